@@ -4,7 +4,7 @@ Model testers found it. With an `every_window` size above `deduplicate.retention
 
 **Cause.** The continuation's watermark starts at the end of the backfill's rows, one window after its last event, and expiry is measured from it.
 
-**Fix.** The continuation stores a former retention that holds the expiry limit still, from the backfill's last event or submission until the watermark
+**Fix.** The continuation stores a former retention that holds the expiry limit still, from the backfill's submission until the watermark
 has passed that end (`UpdateHistory.suspendExpiry`). Expiry and the retained ids use the same duration, so no id repeats. The classifier is unchanged, so
 stored input keeps its classes.
 

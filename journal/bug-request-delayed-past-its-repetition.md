@@ -6,18 +6,18 @@
 round trip later. The node's own round trip to the coordinator is shorter.
 
 **Fix.** A delayed request looks like a new one, so the log uses what it can prove: the request was sent after its connection was opened. If another connection has since
-asked to delete the same name, or committed the same partition in the same generation, the request may be that one's original. It is refused, and its connection closed, which
-drops the requests behind it too. Change numbers now count microseconds, so that a node can compute the number at which a connection was opened.
+asked to delete the same name, or committed the same partition in the same generation, the request may be that one's original. The node then waits 750 ms, and
+proceeds only if the connection is still open. Change numbers now count microseconds, so that a node can compute the number at which a connection was opened.
 
 | option | why not |
 |---|---|
-| wait a second for the close | the close may be lost again |
+| close such a connection | this was the first fix. It [failed other clients](bug-second-client-deletion-fails.md) |
 | a retriable error | the next delayed request of that connection would pass for the retry |
 | wait for the TCP acknowledgement of a probe byte | only epoll reports it |
 
-**Cost.** A client whose connection is older than another's deletion of the same name must reconnect. Java clients retry by themselves; others may report one transport error.
+**Cost.** A client whose connection is older than another's deletion of the same name waits 750 ms.
 
-**Limit.** The record is in the active coordinator's memory, so a failover between the repetition and the delayed request loses it. A delayed creation can still bring back a
+**Limit.** The request still takes effect if its close is delayed by over 750 ms more, as when a node is both paused and cut off. The record is in the active coordinator's memory, so a failover between the repetition and the delayed request loses it. A delayed creation can still bring back a
 deleted topic, empty.
 
 **Tests.** `KafkaEndpointFaultTest.deletionThatArrivesAfterItsRepetitionSparesTheRecreatedTopic` and `commitThatArrivesAfterItsRepetitionDoesNotReplaceALaterOne`.

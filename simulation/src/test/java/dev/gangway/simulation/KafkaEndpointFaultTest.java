@@ -133,14 +133,22 @@ class KafkaEndpointFaultTest {
         new Client(nodeIndex).callNode(deletion, DeleteTopicsResponseData.class);
         fixture.createTopic(TOPIC);
 
-        delayed.sendRequest(deletion);
+        delayed.abandonRequest(deletion, 300);
         fixture.runForSeconds(2);
 
         assertThat(fixture.listTopicNames()).containsExactly(TOPIC);
-        assertThat(delayed.closed).isTrue();
-        Client reconnected = new Client(2);
-        for (int count = 0; count < 2; count++) {
-            reconnected.callNode(deletion, DeleteTopicsResponseData.class);
+    }
+
+    @Test
+    void clientsThatStayConnectedTakeTurnsDeletingAndCommitting() {
+        int nodeIndex = findGroupNode(0);
+        List<Client> clients = List.of(new Client(nodeIndex), new Client(nodeIndex));
+        var deletion = new DeleteTopicsRequestData().setTopicNames(List.of(TOPIC));
+        for (int turn = 0; turn < 4; turn++) {
+            Client client = clients.get(turn % 2);
+            commitOffset(client, turn);
+            assertThat(fetchOffset(client)).isEqualTo(turn);
+            client.callNode(deletion, DeleteTopicsResponseData.class);
             assertThat(fixture.listTopicNames()).isEmpty();
             fixture.createTopic(TOPIC);
         }
@@ -156,11 +164,10 @@ class KafkaEndpointFaultTest {
         commitOffset(next, 200);
         commitOffset(next, 300);
 
-        delayed.sendRequest(createCommit(200));
+        delayed.abandonRequest(createCommit(200), 300);
         fixture.runForSeconds(2);
 
         assertThat(fetchOffset(next)).isEqualTo(300);
-        assertThat(delayed.closed).isTrue();
     }
 
     private long fetchOffset(Client client) {

@@ -139,22 +139,16 @@ public final class JobSwitches {
     }
 
     /**
-     * The rows of a backfill end up to one window after its last event. New events follow that event or the backfill's
-     * submission, so nothing expires between the earlier of these and {@code liveFromMs}.
+     * The rows of a backfill end up to one window after its last event. New events follow the backfill's submission, so
+     * nothing expires between it and {@code liveFromMs}. An earlier start would change how the backfill's own input replays.
      */
     private static JobSpec suspendExpiry(JobSpec spec, long liveFromMs, long submittedAtMs) {
         JobSpec.Deduplicate deduplicate = spec.deduplicate();
         if (deduplicate == null || liveFromMs == Watermarks.MIN) {
             return spec;
         }
-        long fromMs = submittedAtMs;
-        for (JobSpec.Window window : spec.windows()) {
-            long leadMs = window.emit() == JobSpec.Emit.ON_EVENT ? window.slideMs() : window.findLargestSizeMs();
-            // The last event is within one slide after liveFromMs - leadMs.
-            fromMs = Math.min(fromMs, liveFromMs - leadMs + Math.min(window.slideMs(), deduplicate.retentionMs() / 2));
-        }
         Decoding decoding = spec.source().decoding();
         return spec.replaceDecoding(
-                decoding.replaceUpdates(decoding.updates().suspendExpiry(deduplicate.retentionMs(), fromMs)));
+                decoding.replaceUpdates(decoding.updates().suspendExpiry(deduplicate.retentionMs(), submittedAtMs)));
     }
 }

@@ -8,6 +8,7 @@ import java.util.Map;
 /**
  * Recognizes a request that the network may have delayed until after its own repetition. The client's close follows such a
  * request, so {@link ChangeFence} lets it pass. Its repetition came on another connection, and after its own was opened.
+ * So may the request of another client; the log node tells them apart by waiting for the close.
  */
 final class RepeatedRequests {
     private static final int MAX_SUBJECT_COUNT = 1 << 16;

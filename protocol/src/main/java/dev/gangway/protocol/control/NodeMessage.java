@@ -233,7 +233,7 @@ public sealed interface NodeMessage {
     /**
      * The client connection on which a change arrived.
      *
-     * @param openedNumber at most the change number at the time when it was accepted
+     * @param openedNumber at most the change number at the time when it was accepted, or last proven to be in use
      * @param generation of the committing group member, or -1
      */
     record Origin(long connectionId, long openedNumber, int generation) {}

@@ -168,9 +168,15 @@ public final class TopicAdminHandler {
             KafkaRequest<?> request, ChangeFactory factory, long changeNumber, Consumer<Reply> callback) {
         service.requestCoordinator(requestId -> factory.createMessage(requestId, changeNumber), reply -> {
             if (reply.status() == Reply.Status.SUPERSEDED) {
-                request.closeConnection();
-            }
-            if (reply.status() != Reply.Status.STALE) {
+                request.awaitDelayedClose(open -> {
+                    if (open) {
+                        forwardChange(request, factory, 0, callback);
+                    } else {
+                        callback.accept(reply);
+                    }
+                });
+                return;
+            } else if (reply.status() != Reply.Status.STALE) {
                 callback.accept(reply);
                 return;
             }

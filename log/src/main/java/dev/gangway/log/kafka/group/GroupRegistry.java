@@ -259,6 +259,14 @@ public final class GroupRegistry {
                 if (reply.status() == Reply.Status.STALE) {
                     dropGroup(loaded);
                     retry.run();
+                } else if (reply.status() == Reply.Status.SUPERSEDED) {
+                    request.awaitDelayedClose(open -> {
+                        if (open) {
+                            retry.run();
+                        } else {
+                            callback.accept(reply);
+                        }
+                    });
                 } else {
                     callback.accept(reply);
                 }

@@ -91,9 +91,6 @@ public final class OffsetCommitHandler {
                 (requestId, changeNumber) ->
                         new NodeMessage.CommitOffsets(requestId, changeNumber, origin, groupId, offsets),
                 reply -> {
-                    if (reply.status() == Reply.Status.SUPERSEDED) {
-                        request.closeConnection();
-                    }
                     acceptedResults.forEach(result -> result.setErrorCode(
                             convertCommitStatus(reply.status()).code()));
                     request.sendResponse(response);

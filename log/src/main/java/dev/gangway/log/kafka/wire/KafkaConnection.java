@@ -31,6 +31,9 @@ final class KafkaConnection implements Connection.Listener {
     private static final int MAX_WAITING_REQUESTS = 256;
     private static final int MAX_WAITING_BYTES = 1 << 20;
     private static final int MAX_UNSENT_BYTES = 1 << 20;
+    /** Several round trips of any network, and below the request timeout of tuned clients. */
+    private static final long DELAYED_CLOSE_TIMEOUT_NS = 750_000_000;
+
     private static final long UNSENT_POLL_INTERVAL_NS = 2_000_000;
 
     /** Is called once, after the last request has started. */
@@ -50,7 +53,9 @@ final class KafkaConnection implements Connection.Listener {
     private List<LogNodeInfo> liveNodes = List.of();
     private long waitingBytes;
     private long runningBytes;
-    private final long acceptedNs;
+    /** The client had not abandoned the connection by this time. */
+    private long usedSinceNs;
+
     private long confirmedOpenNs;
     private boolean processing;
     private boolean pollScheduled;
@@ -73,7 +78,7 @@ final class KafkaConnection implements Connection.Listener {
         this.apis = apis;
         this.responses = responses;
         this.closeListener = closeListener;
-        acceptedNs = environment.loop().getNanoTime();
+        usedSinceNs = environment.loop().getNanoTime();
         // A node that resumes from a pause accepts connections that their clients have closed since.
         confirmedOpenNs = environment.loop().getNanoTime() - Long.MAX_VALUE / 2;
         requestAccount = requests.openAccount(() -> {
@@ -136,8 +141,21 @@ final class KafkaConnection implements Connection.Listener {
         return lost;
     }
 
-    long getAcceptedNs() {
-        return acceptedNs;
+    long getUsedSinceNs() {
+        return usedSinceNs;
+    }
+
+    /** See {@link KafkaRequest#awaitDelayedClose}. */
+    void awaitDelayedClose(Consumer<Boolean> callback) {
+        environment.loop().scheduleTask(DELAYED_CLOSE_TIMEOUT_NS, () -> {
+            long nowNs = environment.loop().getNanoTime();
+            confirmOpen(nowNs, open -> {
+                if (open) {
+                    usedSinceNs = nowNs;
+                }
+                callback.accept(open);
+            });
+        });
     }
 
     long getId() {

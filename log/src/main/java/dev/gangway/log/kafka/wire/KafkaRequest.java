@@ -104,12 +104,17 @@ public final class KafkaRequest<T extends ApiMessage> {
         connection.processRequests();
     }
 
+    /** Yields whether the connection stays open. A close follows a retransmitted request by one round trip. */
+    public void awaitDelayedClose(Consumer<Boolean> callback) {
+        connection.awaitDelayedClose(callback);
+    }
+
     /**
      * Change numbers count microseconds, and {@code changeNumber} was current at or before {@code receivedNs}. A client
      * sends its changes after the answer to its ApiVersions request, so after the connection was accepted.
      */
     public NodeMessage.Origin createOrigin(long changeNumber, long receivedNs, int generation) {
-        long openedNumber = changeNumber + TimeUnit.NANOSECONDS.toMicros(connection.getAcceptedNs() - receivedNs);
+        long openedNumber = changeNumber + TimeUnit.NANOSECONDS.toMicros(connection.getUsedSinceNs() - receivedNs);
         return new NodeMessage.Origin(connection.getId(), openedNumber, generation);
     }
 
