@@ -14,4 +14,7 @@ So a node now admits, for each job and tick, a 32nd of its available space or of
 
 **Limit.** A majority of the replicas decides, so that one small disk does not stop a shard. That disk can still fill up, and its replicas are then [rebuilt](bug-failed-disk-not-rebuilt.md).
 
-**Test.** `JobDiskSpaceTest`.
+**Open.** Each leader admits at least one append per tick, usually of up to 1 MiB. On disks of 200 MiB, 19 MiB stayed free and other topics stayed writable, but a backlog still fills a simulated disk of 4 MiB.
+Carrying an append's excess over to the next ticks did not prevent that. Where another program occupies most of a disk, the margin above the reserve is small too.
+
+**Tests.** `JobDiskSpaceTest`; `backlogLeavesSpaceOnADiskOfAFewAppends` is an expected failure.

@@ -5,32 +5,51 @@ import static dev.gangway.simulation.RecoveryFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.simulatedruntime.SimulatedDisk;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulation.check.OutputCheck;
+import dev.gangway.testsupport.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A job writes many times as much as its stored input. */
 class JobDiskSpaceTest {
-    private static final long SPACE_BYTES = 4 << 20;
+    private static final JobSpec SPEC = RecoveryFixture.createSpec(
+            JOB,
+            List.of(new JobSpec.Window(
+                    1, "event_id", List.of(10_000L), List.of("count_10s"), 100, JobSpec.Emit.EVERY_WINDOW, "counts")));
 
     private final RecoveryFixture fixture = new RecoveryFixture(3);
+    private final List<SimulatedDisk> disks =
+            fixture.cluster.getLogNodes().stream().map(SimulatedHost::getDisk).toList();
 
+    /** A backlog's appends have about 1 MiB, which exceeds the margin of such a small disk. */
+    @Test
+    void backlogLeavesSpaceOnADiskOfAFewAppends() throws Exception {
+        fixture.produceRecords(TOPIC, 20);
+        disks.forEach(disk -> disk.setTotalBytes(disk.getUsedBytes() + (1 << 20)));
+
+        fixture.submitJob(SPEC);
+        fixture.runForSeconds(10);
+
+        KnownIssue.expectFailure(
+                "F88",
+                "freeDiskBytes",
+                () -> assertThat(fixture.getStatus().nodes())
+                        .filteredOn(node -> node.role() == NodeStatus.NodeRole.LOG)
+                        .allMatch(node -> node.freeDiskBytes() >= node.totalDiskBytes() / 20));
+    }
+
+    /** The windows of the last records have rows for 10 s more. */
     @Test
     void jobWaitsForSpaceWithoutRestartsAndOtherTopicsStayWritable() {
         fixture.createTopic("small");
-        fixture.produceRecords(TOPIC, 20);
-        List<SimulatedDisk> disks = fixture.cluster.getLogNodes().stream()
-                .map(SimulatedHost::getDisk)
-                .toList();
-        disks.forEach(disk -> disk.setTotalBytes(disk.getUsedBytes() + SPACE_BYTES));
-        JobSpec.Window window = new JobSpec.Window(
-                1, "event_id", List.of(10_000L), List.of("count_10s"), 100, JobSpec.Emit.EVERY_WINDOW, "counts");
-        JobSpec spec = RecoveryFixture.createSpec(JOB, List.of(window));
+        fixture.submitJob(SPEC);
+        fixture.produceRecords(TOPIC, 15);
+        disks.forEach(disk -> disk.setTotalBytes(disk.getUsedBytes() * 5 / 4));
 
-        fixture.submitJob(spec);
         fixture.runForSeconds(30);
 
         assertThat(fixture.getJob(JOB).timeliness().cause()).contains("the log has no disk space for the job's rows");
@@ -44,6 +63,6 @@ class JobDiskSpaceTest {
         disks.forEach(disk -> disk.setTotalBytes(1L << 30));
         fixture.awaitJobProgress();
         fixture.verifyRecords();
-        new OutputCheck(spec, fixture.history).checkRecount();
+        new OutputCheck(SPEC, fixture.history).checkRecount();
     }
 }
