@@ -8,3 +8,5 @@ rebuild deduplicated the backfill's own input differently.
 **Fix.** The longer retention begins at the backfill's submission, and nothing is estimated.
 
 **Limit.** Events of the backfill that are dated after its submission still replay with the longer retention.
+
+**Test.** `UpdatedSettingsTest.continuedBackfillKeepsBothCountsOfAnIdThatRecurredAfterItsRetention`.

@@ -2,6 +2,7 @@ package dev.gangway.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.testsupport.KnownIssue;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -98,6 +99,7 @@ class RunCommandTest {
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
         where: a > b       | u;100.50;99.50 / u;9.50;100.25 / u;100.5;99.5 | count_2s:2
         where: a = b       | u;12.5;12.50 / u;TRUE;true / u;x;y            | count_2s:2
+        where: a <> b      | u;17.4;17.4.1 / u;1,250.00;900.00 / u;9.0;9.00 | count_2s:2
         where: a           | u;TRUE; / u;True; / u;FALSE;                  | count_2s:2
         where: NOT a       | u;TRUE; / u;FALSE; / u;NULL;                  | count_2s:1
         where: a IS NULL   | u;NULL; / u;; / u;x;                          | count_2s:2
@@ -132,6 +134,22 @@ class RunCommandTest {
 
         assertThat(result.exitCode()).isEqualTo(2);
         assertThat(result.stderr()).containsPattern("\\b3\\b").contains(expectedMessage);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        where: a > '100' | u;99.5; / u;1000.5;
+        where: a > b     | u;99.50 EUR;100.00 EUR / u;300.00 EUR;200.00 EUR
+        """)
+    void csvAmountsThatLookLikeTextAreOrderedAsNumbersOrRefused(String rule, String cells) throws Exception {
+        CommandResult result = runRule(rule, cells);
+
+        KnownIssue.expectFailure(
+                "CSV amounts as text",
+                "rows or refusal",
+                () -> assertThat(result.exitCode() == 2 || result.stdout().contains("\"count_2s\":1"))
+                        .as("rows or refusal")
+                        .isTrue());
     }
 
     @ParameterizedTest

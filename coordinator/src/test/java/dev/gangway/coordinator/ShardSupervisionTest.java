@@ -113,6 +113,18 @@ class ShardSupervisionTest {
     }
 
     @Test
+    void logNodesThatNoWorkerReachesAreExcludedForAJobWithOneWorker() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 3, 4, 3);
+        cluster.submitJob("job", 1);
+        cluster.runForMs(1_000);
+        cluster.workers.keySet().forEach(id -> cluster.behavior.unreachableLogNodes.put(id, Set.of("log-0", "log-1")));
+        cluster.waitUntil(
+                () -> listShards(cluster).stream()
+                        .allMatch(shard -> shard.leader().equals("log-2")),
+                28);
+    }
+
+    @Test
     void onlyWorkerOfAJobThatReachesNoLogNodeIsExcluded() {
         SimulatedCluster cluster = new SimulatedCluster(1, 3, 4, 3);
         String workerId = cluster.submitJob("job", 1).workers().get(0);

@@ -307,6 +307,27 @@ class UpdatedSettingsTest {
     }
 
     @Test
+    void continuedBackfillKeepsBothCountsOfAnIdThatRecurredAfterItsRetention() {
+        JobSpec live = createJob(
+                3_000,
+                300,
+                new JobSpec.Window(
+                        0, "card", List.of(60_000L), List.of("count_60s"), 20_000, JobSpec.Emit.ON_EVENT, "cards"));
+        base.simulator.runFor(Duration.ofMillis(22_000 - fixture.getTimeMs() % 20_000));
+        CountingFixture.Event event = fixture.sendEvent(1, fixture.getTimeMs());
+        base.runForSeconds(8);
+        sendRestampedCopy(event);
+        base.runForSeconds(1);
+        finishBackfill(live);
+        fixture.updateJob(live);
+        base.runForSeconds(12);
+        fixture.sendEvent(1, fixture.getTimeMs());
+        base.runForSeconds(22);
+
+        assertThat(fixture.readRows("cards")).last().asString().contains("\"count_60s\":3");
+    }
+
+    @Test
     void stageThatIsAddedToAContinuedBackfillCountsItsUnorderedInput() {
         long nowMs = fixture.getTimeMs();
         IntStream.range(0, 200).forEach(index -> fixture.sendEvent(index % 3, nowMs - index * 37 % 200 * 10L));

@@ -29,6 +29,7 @@ final class ColumnUses {
     private final String field;
     private final Set<Use> uses = EnumSet.noneOf(Use.class);
     private final Set<String> comparedStrings = new HashSet<>();
+    private final Set<String> pairedFields = new HashSet<>();
 
     ColumnUses(JobSpec job, String field) {
         this.field = field;
@@ -46,6 +47,10 @@ final class ColumnUses {
 
     boolean isComparedWith(String text) {
         return comparedStrings.contains(text);
+    }
+
+    boolean isPairedWith(String otherField) {
+        return pairedFields.contains(otherField);
     }
 
     private void addRules(WindowRules rules) {
@@ -80,7 +85,10 @@ final class ColumnUses {
     /** The syntax tree has {@code TRUE} and {@code FALSE} as strings. */
     private void addComparison(Kind kind, Expression other) {
         switch (other.kind()) {
-            case FIELD -> uses.addAll(kind == Kind.LESS ? EnumSet.of(Use.PAIRED, Use.ORDERED) : EnumSet.of(Use.PAIRED));
+            case FIELD -> {
+                pairedFields.add(other.text());
+                uses.addAll(kind == Kind.LESS ? EnumSet.of(Use.PAIRED, Use.ORDERED) : EnumSet.of(Use.PAIRED));
+            }
             case STRING -> {
                 comparedStrings.add(other.text());
                 uses.add(other.text().equals("true") || other.text().equals("false") ? Use.BOOLEAN : Use.TEXT);

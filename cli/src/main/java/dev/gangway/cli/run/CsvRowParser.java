@@ -108,7 +108,7 @@ final class CsvRowParser implements InputFormat.Parser {
                 object.setCell(index, start, end);
             }
             if (column.isUntyped() && column.uses().hasUse(Use.VALUE) && !column.isTime()) {
-                convertComparedCell(line, index, Utf8Text.decodeText(text, start, end));
+                convertComparedCell(line, index, Utf8Text.decodeText(text, start, end), text);
             }
         }
         ByteWriter json = object.finishRow(text);
@@ -128,7 +128,7 @@ final class CsvRowParser implements InputFormat.Parser {
     }
 
     /** Gives the cell the type that conditions need, since they would compare text, or silently be unknown. */
-    private void convertComparedCell(long line, int index, String cell) {
+    private void convertComparedCell(long line, int index, String cell, byte[] text) {
         ColumnUses uses = columns[index].uses();
         boolean testsBoolean = uses.hasUse(Use.BOOLEAN);
         if (uses.isComparedWith(cell)) {
@@ -142,7 +142,7 @@ final class CsvRowParser implements InputFormat.Parser {
                     line,
                     "field " + columns[index].field() + ": a condition tests it as a boolean; export true or false");
         } else if (Expression.isNumber(cell)) {
-            if (uses.hasUse(Use.PAIRED) && JSON_NUMBER.matcher(cell).matches()) {
+            if (uses.hasUse(Use.PAIRED) && JSON_NUMBER.matcher(cell).matches() && !isPairedWithText(uses, text)) {
                 object.setLiteral(index, cell);
             }
         } else if ((uses.hasUse(Use.NUMBER) && cell.chars().anyMatch(Character::isDigit))
@@ -153,6 +153,21 @@ final class CsvRowParser implements InputFormat.Parser {
                             + ": a condition compares it as a number; export it as in -1250.75,"
                             + " without separators, plus sign or unit");
         }
+    }
+
+    /** A comparison of a number with a string is unknown, so both cells must then stay text. */
+    private boolean isPairedWithText(ColumnUses uses, byte[] text) {
+        for (int index = 0; index < Math.min(columns.length, tokenizer.getCellCount()); index++) {
+            int start = tokenizer.getStart(index);
+            int end = tokenizer.getEnd(index);
+            if (start < end
+                    && uses.isPairedWith(columns[index].field())
+                    && !isAbsentValue(columns[index], text, start, end)
+                    && !Expression.isNumber(Utf8Text.decodeText(text, start, end))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** A time whose every digit is written is exact. A key in that form has been through a double. */

@@ -141,8 +141,11 @@ final class StallDetector {
         String logNodeId = requireNonNull(logNodes.findMostVotedNode());
         boolean leadersCanMove = membership.getLogNodes().size() > 1 && !exclusions.isExcluded(logNodeId);
         boolean firstNode = logNodes.countNodes() == 1 && exclusions.countExcluded(membership.getLogNodes()) == 0;
-        if (!(leadersCanMove && firstNode)
-                && 2 * workers.countNodes() <= membership.getWorkers().size()) {
+        // Workers outside the attempt are presumed to reach the log, until the replacement of one waits too.
+        int workerCount = exclusions.countExcluded(membership.getWorkers()) == 0
+                ? membership.getWorkers().size()
+                : driver.getWorkerIds().size();
+        if (!(leadersCanMove && firstNode) && 2 * workers.countNodes() <= workerCount) {
             return excludeWorker(requireNonNull(workers.findMostVotedNode()), "cannot reach log node " + logNodeId);
         } else if (leadersCanMove && (logNodes.countNodes() == 1 || stallMs >= START_TIMEOUT_MS)) {
             exclusions.recordFault(
