@@ -24,6 +24,11 @@ public final class ExceptionRouter {
     }
 
     public void routeRow(@Nullable Key id, long effectiveTime, int partition, ByteWriter row) {
+        routeRow(id, id, effectiveTime, partition, row);
+    }
+
+    /** The deduplicate stage can reach only the key group of {@code routingId}, even if the row does not show it. */
+    public void routeRow(@Nullable Key routingId, @Nullable Key id, long effectiveTime, int partition, ByteWriter row) {
         record.clear();
         record.writeLong(effectiveTime);
         record.writeVarint(id == null ? 0 : id.getLength());
@@ -31,7 +36,7 @@ public final class ExceptionRouter {
             record.writeBytes(id.getBytes(), 0, id.getLength());
         }
         record.writeBytes(row.getArray(), 0, row.getLength());
-        int keyGroup = id == null ? partition % keyGroupCount : id.computeKeyGroup(keyGroupCount);
+        int keyGroup = routingId == null ? partition % keyGroupCount : routingId.computeKeyGroup(keyGroupCount);
         router.routeRecord(JobSpec.EXCEPTIONS_STAGE_ID, keyGroup, record.getArray(), 0, record.getLength());
     }
 }

@@ -98,16 +98,18 @@ public final class WindowEdges implements EventEdge {
     }
 
     private void reportLateEvent(byte[] array, int record, long eventTime, long effectiveTime) {
-        Key id = rows.selectId(readId(array, record), effectiveTime);
+        Key routingId = readId(array, record);
+        Key id = rows.selectId(routingId, effectiveTime);
         int partition = EventRecords.getPartition(array, record);
         ByteWriter row =
                 rows.encodeLateRow(id, eventTime, effectiveTime, partition, EventRecords.getInputOffset(array, record));
-        exceptions.routeRow(id, effectiveTime, partition, row);
+        exceptions.routeRow(routingId, id, effectiveTime, partition, row);
     }
 
     /** Returns the offset after the problems, which start at {@code offset}. */
     private int reportProblems(byte[] array, int record, int offset, int end, long effectiveTime) {
-        Key id = rows.selectId(readId(array, record), effectiveTime);
+        Key routingId = readId(array, record);
+        Key id = rows.selectId(routingId, effectiveTime);
         int partition = EventRecords.getPartition(array, record);
         long watermark = Bytes.getLong(array, offset);
         problems.wrapArray(array, offset + Long.BYTES, end - offset - Long.BYTES);
@@ -117,7 +119,7 @@ public final class WindowEdges implements EventEdge {
             if (!detail.isEmpty()) {
                 ByteWriter row = rows.encodeRow(
                         reason, id, watermark, partition, EventRecords.getInputOffset(array, record), detail);
-                exceptions.routeRow(id, effectiveTime, partition, row);
+                exceptions.routeRow(routingId, id, effectiveTime, partition, row);
             }
         }
         return problems.getPosition();
