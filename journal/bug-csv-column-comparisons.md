@@ -1,9 +1,15 @@
-# Comparisons of CSV columns (partly open)
+# Comparisons of CSV columns
 
-**Found by** a model tester who attacked the fix of F57.
+**Found by** a model tester who attacked the fix of F57. `17.4 <> 17.4.1` dropped its row; `amount > '100'` and `99.50 EUR > 100.00 EUR` were ordered as text; and the versions `17.10` and `17.1` were equal.
+Reading the code showed one more: an integer cell was always a number, so `code <> 'A1'` dropped the code `51`.
 
-**Fixed.** That fix made every cell that looks like a number one, so `17.4 <> 17.4.1` compared a number with text, and dropped the row. A cell now stays text if the cell that it is compared
-with is text. Test: `RunCommandTest.csvCellsHaveTheTypeThatARuleReads`.
+**Cause.** A cell's type came from its column's uses, and nothing checked a comparison's two actual operands.
 
-**Open.** `amount > '100'`, and amounts with a currency code, are still ordered as text; no fix was attempted. The versions `17.10` and `17.1` are equal, because nothing tells them from
-amounts. Expected failure: `RunCommandTest.csvAmountsThatLookLikeTextAreOrderedAsNumbersOrRefused`.
+**Fix.** `ComparedCells` sees both. A numeric cell is a string if it is compared with text, and otherwise a number. The run ends with exit code 2 if amounts would still be ordered as text with another
+result, or if an equality meets two spellings of one number. Nothing tells the versions `17.10` and `17.1` from amounts, so only a refusal is right for both.
+
+**Cost.** `a = b` over `12.5` and `12.50` is refused too; `a - b = 0` compares them. The test rows that expected them to be equal now use that form.
+
+**What failed.** The first fix kept only decimals as text beside text, and missed integers and string literals.
+
+**Tests.** `RunCommandTest.csvCellsHaveTheTypeThatARuleReads` and `refusesCsvCellThatARuleWouldMisread`.

@@ -2,7 +2,6 @@ package dev.gangway.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.testsupport.KnownIssue;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -98,8 +97,18 @@ class RunCommandTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
         where: a > b       | u;100.50;99.50 / u;9.50;100.25 / u;100.5;99.5 | count_2s:2
-        where: a = b       | u;12.5;12.50 / u;TRUE;true / u;x;y            | count_2s:2
-        where: a <> b      | u;17.4;17.4.1 / u;1,250.00;900.00 / u;9.0;9.00 | count_2s:2
+        where: a = b       | u;12.5;12.5 / u;TRUE;true / u;x;y            | count_2s:2
+        where: a <> b      | u;17.4;17.4.1 / u;1,250.00;900.00 / u;9.0;9.0 | count_2s:2
+        where: a - b = 0   | u;12.5;12.50 / u;9.0;9.00 / u;1;2             | count_2s:2
+        where: a > '100'   | u;99.5; / u;1000.5;                           | count_2s:1
+        where: a BETWEEN '9.5' AND '100' | u;9.5; / u;20.5; / u;100.5;     | count_2s:2
+        where: a <> 'A1'   | u;51; / u;05; / u;A1;                         | count_2s:2
+        where: a <> b      | u;17;17.4.1 / u;x;y                           | count_2s:2
+        where: a <> 'none' AND a > b | u;100.5;99.5 / u;none;1 / u;3;2     | count_2s:2
+        where: a > b       | u;300.00 EUR;200.00 EUR / u;B9;B10 / u;9f;10f | count_2s:3
+        where: a >= '1000' | u;1000 AA; / u;0999 ZZ; / u;2026-03-02;       | count_2s:2
+        where: a = '17.1' OR a = '17.10' | u;17.1; / u;17.10; / u;17.2;    | count_2s:2
+        where: user > '1'  | 1.5;;                                         | count_2s:1
         where: a           | u;TRUE; / u;True; / u;FALSE;                  | count_2s:2
         where: NOT a       | u;TRUE; / u;FALSE; / u;NULL;                  | count_2s:1
         where: a IS NULL   | u;NULL; / u;; / u;x;                          | count_2s:2
@@ -124,6 +133,15 @@ class RunCommandTest {
         where: a >= 500 | u;1; / u;12,50;         | field a: a condition compares it as a number
         where: a * 2 > 1 | u;1; / u;+50.00;       | field a: a condition compares it as a number
         where: a > b    | u;1;2 / u;9,50;100,25   | field a: a condition compares it as a number
+        where: a > b    | u;1;2 / u;99.50 EUR;100.00 EUR | field a: a condition compares it as a number
+        where: a > b    | u;1;2 / u;USD99.50;USD100.00 | field a: a condition compares it as a number
+        where: a > b    | u;1;2 / u;R$ 99,50;R$ 100,00 | field a: a condition compares it as a number
+        where: a > b    | u;1;2 / u;9 kg;10       | field a: a condition compares it as a number
+        where: a > '100' | u;1; / u;1,250.75;     | field a: a condition compares it as a number
+        where: a <> 'x' AND a > '100' | u;1; / u;99.5; | field a: a condition compares it as a number
+        where: a = b    | u;1;1 / u;17.10;17.1    | field a: a condition compares it with another spelling
+        where: a <> b   | u;1;1 / u;007;7         | field b: a condition compares it with another spelling
+        where: a = '12.50' | u;1; / u;12.5;       | field a: a condition compares it with another spelling
         where: NOT a    | u;true; / u;Y;          | field a: a condition tests it as a boolean
         emit: on_event  | 1;; / 5.5e+15;;         | field user: the number is in scientific notation
         emit: on_event  | 1;; / 4.111111111111111E15;; | field user: the number is in scientific notation
@@ -134,22 +152,6 @@ class RunCommandTest {
 
         assertThat(result.exitCode()).isEqualTo(2);
         assertThat(result.stderr()).containsPattern("\\b3\\b").contains(expectedMessage);
-    }
-
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-        where: a > '100' | u;99.5; / u;1000.5;
-        where: a > b     | u;99.50 EUR;100.00 EUR / u;300.00 EUR;200.00 EUR
-        """)
-    void csvAmountsThatLookLikeTextAreOrderedAsNumbersOrRefused(String rule, String cells) throws Exception {
-        CommandResult result = runRule(rule, cells);
-
-        KnownIssue.expectFailure(
-                "CSV amounts as text",
-                "rows or refusal",
-                () -> assertThat(result.exitCode() == 2 || result.stdout().contains("\"count_2s\":1"))
-                        .as("rows or refusal")
-                        .isTrue());
     }
 
     @ParameterizedTest

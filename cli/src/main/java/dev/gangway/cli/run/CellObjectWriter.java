@@ -64,7 +64,7 @@ final class CellObjectWriter {
         literals[columnIndex] = null;
     }
 
-    /** Follows {@link #setCell}. {@code literal} is a JSON number or boolean. */
+    /** Follows {@link #setCell}. {@code literal} is a JSON scalar in ASCII. */
     void setLiteral(int columnIndex, String literal) {
         literals[columnIndex] = literal;
     }

@@ -6,6 +6,7 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.WindowRules;
 import java.util.EnumSet;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,7 @@ final class ColumnUses {
         NUMBER,
         /** In a comparison with another field. */
         PAIRED,
-        /** In such a comparison other than an equality. */
+        /** In a comparison other than an equality, with another field or a string. */
         ORDERED,
         BOOLEAN,
         /** In a comparison with a string. */
@@ -26,10 +27,25 @@ final class ColumnUses {
         DISTINCT
     }
 
+    /**
+     * A comparison of the field with a string, or with the field named {@code operand}.
+     *
+     * @param expectedSign the sign of the field minus the operand that satisfies it
+     */
+    record Comparison(String operand, boolean isField, int expectedSign) {
+        boolean isOrdered() {
+            return expectedSign != 0;
+        }
+
+        boolean isSatisfiedBy(int order) {
+            return Integer.signum(order) == expectedSign;
+        }
+    }
+
     private final String field;
     private final Set<Use> uses = EnumSet.noneOf(Use.class);
     private final Set<String> comparedStrings = new HashSet<>();
-    private final Set<String> pairedFields = new HashSet<>();
+    private final Set<Comparison> comparisons = new LinkedHashSet<>();
 
     ColumnUses(JobSpec job, String field) {
         this.field = field;
@@ -49,8 +65,12 @@ final class ColumnUses {
         return comparedStrings.contains(text);
     }
 
-    boolean isPairedWith(String otherField) {
-        return pairedFields.contains(otherField);
+    boolean isEquatedWith(String text) {
+        return comparisons.contains(new Comparison(text, false, 0));
+    }
+
+    Set<Comparison> getComparisons() {
+        return comparisons;
     }
 
     private void addRules(WindowRules rules) {
@@ -74,7 +94,9 @@ final class ColumnUses {
             } else if (operand.text().equals(field)) {
                 uses.add(Use.VALUE);
                 if (node.kind() == Kind.EQUAL || node.kind() == Kind.LESS) {
-                    addComparison(node.kind(), node.operands().get(1 - index));
+                    addComparison(
+                            node.kind() == Kind.EQUAL ? 0 : 2 * index - 1,
+                            node.operands().get(1 - index));
                 } else if (node.kind() != Kind.IS_NULL) {
                     uses.add(Use.NUMBER);
                 }
@@ -83,12 +105,15 @@ final class ColumnUses {
     }
 
     /** The syntax tree has {@code TRUE} and {@code FALSE} as strings. */
-    private void addComparison(Kind kind, Expression other) {
-        switch (other.kind()) {
-            case FIELD -> {
-                pairedFields.add(other.text());
-                uses.addAll(kind == Kind.LESS ? EnumSet.of(Use.PAIRED, Use.ORDERED) : EnumSet.of(Use.PAIRED));
+    private void addComparison(int expectedSign, Expression other) {
+        if (other.kind() == Kind.FIELD || other.kind() == Kind.STRING) {
+            comparisons.add(new Comparison(other.text(), other.kind() == Kind.FIELD, expectedSign));
+            if (expectedSign != 0) {
+                uses.add(Use.ORDERED);
             }
+        }
+        switch (other.kind()) {
+            case FIELD -> uses.add(Use.PAIRED);
             case STRING -> {
                 comparedStrings.add(other.text());
                 uses.add(other.text().equals("true") || other.text().equals("false") ? Use.BOOLEAN : Use.TEXT);

@@ -4,11 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.gangway.cli.run.ColumnUses.Use;
 import dev.gangway.operators.format.ByteWriter;
-import dev.gangway.protocol.job.Expression;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,12 +21,6 @@ final class CsvRowParser implements InputFormat.Parser {
     private static final Pattern ROUNDED_NUMBER =
             Pattern.compile("-?[0-9](?:[.,]([0-9]+)[eE]\\+?|[eE]\\+)([0-9]{1,4})");
 
-    private static final Pattern JSON_NUMBER = Pattern.compile("-?(0|[1-9][0-9]*)(\\.[0-9]+)?([eE][+-]?[0-9]{1,3})?");
-
-    /** A number with separators, a currency or another sign, as spreadsheets display it. */
-    private static final Pattern FORMATTED_NUMBER =
-            Pattern.compile("[-+(\\p{Sc}\\h]*[0-9.,'\\h]*[0-9][-)%\\p{Sc}\\h]*");
-
     /** How databases, data frames and spreadsheets export an absent value. As a key it would merge unrelated rows. */
     private static final Set<String> ABSENT_KEYS = Set.of("NULL", "null", "\\N", "NaN", "nan", "#N/A", "<NA>");
 
@@ -40,6 +32,7 @@ final class CsvRowParser implements InputFormat.Parser {
     private final CsvFormat.Column[] columns;
     private final CsvTokenizer tokenizer;
     private final CellObjectWriter object;
+    private final ComparedCells comparedCells;
     private final KeySpellings.Recorder spellings;
     private final LocalSource source;
 
@@ -53,6 +46,7 @@ final class CsvRowParser implements InputFormat.Parser {
         this.columns = columns.toArray(CsvFormat.Column[]::new);
         tokenizer = new CsvTokenizer(header.delimiter());
         this.object = object;
+        comparedCells = new ComparedCells(columns, object);
         this.spellings = spellings;
         this.source = source;
     }
@@ -87,6 +81,7 @@ final class CsvRowParser implements InputFormat.Parser {
 
     private void convertRow(long line, byte[] text) throws IOException {
         object.startRow();
+        comparedCells.startRow();
         for (int index = 0; index < tokenizer.getCellCount(); index++) {
             int start = tokenizer.getStart(index);
             int end = tokenizer.getEnd(index);
@@ -107,10 +102,11 @@ final class CsvRowParser implements InputFormat.Parser {
             } else {
                 object.setCell(index, start, end);
             }
-            if (column.isUntyped() && column.uses().hasUse(Use.VALUE) && !column.isTime()) {
-                convertComparedCell(line, index, Utf8Text.decodeText(text, start, end), text);
+            if (column.isUntyped() && column.uses().hasUse(Use.VALUE)) {
+                comparedCells.addCell(index, Utf8Text.decodeText(text, start, end));
             }
         }
+        comparedCells.convertCells(line);
         ByteWriter json = object.finishRow(text);
         source.acceptRow(line, json.getArray(), 0, json.getLength());
         source.getSummary().requireValidRows();
@@ -125,49 +121,6 @@ final class CsvRowParser implements InputFormat.Parser {
         }
         String cell = Utf8Text.decodeText(text, start, end);
         return ABSENT_KEYS.contains(cell) && (column.isExact() || !column.uses().isComparedWith(cell));
-    }
-
-    /** Gives the cell the type that conditions need, since they would compare text, or silently be unknown. */
-    private void convertComparedCell(long line, int index, String cell, byte[] text) {
-        ColumnUses uses = columns[index].uses();
-        boolean testsBoolean = uses.hasUse(Use.BOOLEAN);
-        if (uses.isComparedWith(cell)) {
-            return;
-        } else if ((testsBoolean || uses.hasUse(Use.PAIRED))
-                && !columns[index].isExact()
-                && (cell.equalsIgnoreCase("true") || cell.equalsIgnoreCase("false"))) {
-            object.setLiteral(index, cell.toLowerCase(Locale.ROOT));
-        } else if (testsBoolean && !uses.hasUse(Use.TEXT)) {
-            throw InputFileException.createForLine(
-                    line,
-                    "field " + columns[index].field() + ": a condition tests it as a boolean; export true or false");
-        } else if (Expression.isNumber(cell)) {
-            if (uses.hasUse(Use.PAIRED) && JSON_NUMBER.matcher(cell).matches() && !isPairedWithText(uses, text)) {
-                object.setLiteral(index, cell);
-            }
-        } else if ((uses.hasUse(Use.NUMBER) && cell.chars().anyMatch(Character::isDigit))
-                || (uses.hasUse(Use.ORDERED) && FORMATTED_NUMBER.matcher(cell).matches())) {
-            throw InputFileException.createForLine(
-                    line,
-                    "field " + columns[index].field()
-                            + ": a condition compares it as a number; export it as in -1250.75,"
-                            + " without separators, plus sign or unit");
-        }
-    }
-
-    /** A comparison of a number with a string is unknown, so both cells must then stay text. */
-    private boolean isPairedWithText(ColumnUses uses, byte[] text) {
-        for (int index = 0; index < Math.min(columns.length, tokenizer.getCellCount()); index++) {
-            int start = tokenizer.getStart(index);
-            int end = tokenizer.getEnd(index);
-            if (start < end
-                    && uses.isPairedWith(columns[index].field())
-                    && !isAbsentValue(columns[index], text, start, end)
-                    && !Expression.isNumber(Utf8Text.decodeText(text, start, end))) {
-                return true;
-            }
-        }
-        return false;
     }
 
     /** A time whose every digit is written is exact. A key in that form has been through a double. */
