@@ -121,6 +121,41 @@ class ClockStepTest {
         assertThat(cluster.readValues(INPUT_TOPIC, 0)).hasSize(100);
     }
 
+    /** Leaves log0, log1 and log2 with all shards. */
+    private static void loseLastTwoNodes(LogCluster cluster) {
+        List.of("log3", "log4").forEach(nodeId -> cluster.getHost(nodeId).killProcess());
+        cluster.runForMs(2_000);
+        for (int shardId = 1; shardId <= FakeCoordinator.CHANGELOG_SHARD; shardId++) {
+            cluster.getCoordinator().updateShard(shardId, "log0", cluster.getNodeIds().subList(0, 3), List.of("log3", "log4"));
+        }
+        cluster.runForMs(15_000);
+    }
+
+    @Test
+    void minorityThatStartedWithAWrongClockChangesNothingAfterOtherNodesAreLost() {
+        LogCluster cluster = createCluster(5);
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).killProcess());
+        cluster.getNodeIds().forEach(nodeId -> restartNode(cluster, nodeId, nodeId.compareTo("log2") < 0 ? STEP : Duration.ZERO));
+        cluster.awaitHealthy();
+        loseLastTwoNodes(cluster);
+
+        assertAppendTimes(cluster, Duration.ZERO, 2);
+        assertThat(cluster.readValues(INPUT_TOPIC, 0)).hasSize(100);
+    }
+
+    @Test
+    void minorityThatHasDriftedChangesNothingWhileTheOthersAreSilent() {
+        LogCluster cluster = createCluster(5);
+        for (int driftMs = 400; driftMs <= 20_000; driftMs += 400) {
+            stepClocks(cluster, 2, Duration.ofMillis(driftMs));
+            cluster.runForMs(200);
+        }
+        cluster.getNodeIds().subList(2, 5).forEach(nodeId -> cluster.getHost(nodeId).pauseProcess());
+        cluster.runForMs(15_000);
+
+        assertThat(cluster.getCoordinator().getHeartbeat("log0").clockErrorMs()).isBetween(19_900L, 20_100L);
+    }
+
     /** The coordinator's clock is as wrong as that of log0. */
     private static LogCluster startTwoNodesThatDisagree(Duration error) {
         LogCluster cluster = createCluster(3);

@@ -42,6 +42,7 @@ final class LogClock {
     /** The latest time that the earliest clock gave, while it stands in. */
     private @Nullable Long unconfirmedTimeMs;
 
+    private boolean aligned;
     private long pendingStepMs;
     private long pendingSinceNs;
     private @Nullable Long sharedNs;
@@ -105,12 +106,7 @@ final class LogClock {
             if (SteadyClock.isStep(2 * roundTripMs)) {
                 return;
             }
-            // The estimate may be off by half of the round trip, so it replaces only a steady clock that is a step
-            // away.
-            long estimateMs = logClockMs + roundTripMs / 2;
-            if (SteadyClock.isStep(steadyClock.getTimeMs(node.getNanoTime()) - estimateMs)) {
-                steadyClock.setIgnoredMs(node.getLoop().getCurrentTimeMs() - estimateMs);
-            }
+            alignSteadyClock(logClockMs + roundTripMs / 2);
             medianClock.adoptClock(pingSentNs, logClockMs);
         } else if (medianClock.isFinal() && logClockMs == null) {
             // The peer has just started, and is about to take over this clock.
@@ -122,6 +118,17 @@ final class LogClock {
         medianClock.addSample(peerId, pingSentNs, report.voteMs());
         recordUnconfirmedStep();
         adoptedSteps.addSteps(report.adoptedSteps(), getTimeMs());
+    }
+
+    /**
+     * From now on, the error that the wall clock had at the start counts as a step. The estimate may be off by half of a
+     * round trip, so it replaces only a steady clock that is a step away.
+     */
+    private void alignSteadyClock(long estimateMs) {
+        aligned = true;
+        if (SteadyClock.isStep(steadyClock.getTimeMs(node.getNanoTime()) - estimateMs)) {
+            steadyClock.setIgnoredMs(node.getLoop().getCurrentTimeMs() - estimateMs);
+        }
     }
 
     /** If the earliest clock was wrong, its correction must not age what was appended under it. */
@@ -139,6 +146,9 @@ final class LogClock {
         recordUnconfirmedStep();
         if (!isReady()) {
             return;
+        }
+        if (!aligned && medianClock.isFinal()) {
+            alignSteadyClock(getTimeMs());
         }
         peerClocks.values().removeIf(peer -> node.getElapsedMs(peer.receivedNs) > REPORT_TIMEOUT_MS);
         long errorMs = getWallClockErrorMs();

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * the peer votes for it, so agreeing clocks give exactly the local time. Otherwise the peer votes for the previous
  * median if that lies in the interval, or else for the lower bound, which is never ahead of its clock.
  *
- * <p>If an even number of nodes answers, or no peer does, the previous median, carried forward on the monotonic clock,
- * votes too.
+ * <p>The previous median, carried forward on the monotonic clock, votes for each required node that does not answer, so
+ * that no fault turns a minority into a majority. It also breaks a tie.
  *
  * <p>After a start, the median is <b>confirmed</b> once most log nodes agree with it, or a peer passes on a confirmed one.
  * Once all required nodes have answered, most of those that answer suffice. Without such a majority, the earliest clock
@@ -166,16 +166,14 @@ final class MedianClock {
             return localMs;
         }
         long fallbackMs = previousMedian == null ? Long.MIN_VALUE : previousMedian.getVote(nowNs, Long.MIN_VALUE);
-        long[] votes = new long[sampleByPeer.size() + 2];
+        int voterCount = 1 + Math.max(sampleByPeer.size(), isFinal() ? requiredPeerIds.size() : 0);
+        long[] votes = new long[Math.max(3, voterCount | 1)];
         int voteCount = 0;
         votes[voteCount++] = localMs;
         for (Sample sample : sampleByPeer.values()) {
             votes[voteCount++] = sample.getVote(nowNs, localMs, fallbackMs);
         }
-
-        if (previousMedian != null && voteCount == 1) {
-            return previousMedian.getVote(nowNs, localMs);
-        } else if (previousMedian != null && voteCount % 2 == 0) {
+        while (previousMedian != null && voteCount < votes.length) {
             votes[voteCount++] = previousMedian.getVote(nowNs, localMs);
         }
         Arrays.sort(votes, 0, voteCount);
