@@ -140,6 +140,23 @@ class JobStatusTest {
     }
 
     @Test
+    void lossOfTheCoordinatorsMajorityIsNoDelay() {
+        startJob();
+        fixture.startProducer(RecoveryFixture.TOPIC, fixture.history);
+        fixture.runForSeconds(3);
+        SimulatedHost active = findActiveCoordinator();
+        List<SimulatedHost> standbys = fixture.cluster.getCoordinators().stream()
+                .filter(host -> !host.equals(active))
+                .toList();
+        standbys.forEach(SimulatedHost::pauseProcess);
+        fixture.runForSeconds(15);
+        standbys.forEach(SimulatedHost::resumeProcess);
+        fixture.runForSeconds(8);
+
+        assertThat(fixture.getJob(JOB).incidents()).extracting(Incident::kind).doesNotContain(Kind.DELAYED_RESULTS);
+    }
+
+    @Test
     void wrongClockOfTheCoordinatorNeitherHidesNorInventsADelay() {
         startJob();
         SimulatedHost coordinator = findActiveCoordinator();

@@ -51,6 +51,8 @@ final class TimelinessReader {
     private final LogOutages outages;
     private final ShardHealth health;
     private long logClockOffsetMs;
+    private @Nullable Long pendingCommandId;
+    private boolean commitsStalled;
 
     TimelinessReader(LeaderClock clock, MetadataStore store, Membership membership, JobExecutor executor) {
         this.clock = clock;
@@ -59,6 +61,14 @@ final class TimelinessReader {
         this.executor = executor;
         outages = new LogOutages(membership);
         health = new ShardHealth(membership);
+        clock.schedulePeriodicTask(MAX_PROCESSING_LAG_MS / 4, this::checkCommitProgress);
+    }
+
+    /** Rows flow while the coordinators cannot commit, so the committed watermark then says nothing about them. */
+    private void checkCommitProgress() {
+        Long commandId = store.findOldestPendingCommandId();
+        commitsStalled = commandId != null && commandId.equals(pendingCommandId);
+        pendingCommandId = commandId;
     }
 
     /** {@code job}, {@code copy} and {@code metrics} belong to the copy that delivers the rows. */
@@ -95,6 +105,8 @@ final class TimelinessReader {
             return new Timeliness(State.UNKNOWN, lagMs, allowedLagMs, null, "the job is starting");
         } else if (open == null && clock.getTimeMs() < STARTUP_MS) {
             return new Timeliness(State.UNKNOWN, null, allowedLagMs, null, "a coordinator is taking over");
+        } else if (open == null && commitsStalled && fault.isEmpty()) {
+            return new Timeliness(State.UNKNOWN, null, allowedLagMs, null, "the coordinators cannot commit");
         }
         return new Timeliness(
                 State.DELAYED,

@@ -1,0 +1,10 @@
+# F105: the loss of both standby coordinators was recorded as a delay of the job
+
+**Found by** a model tester, who stopped both for 15 s under load. Rows were on time.
+
+**Cause.** Timeliness follows the committed watermark. An active coordinator that had lost its majority, but not yet stepped down, saw it stand still, and proposed an incident.
+Raft committed that entry once the majority was back. My first guess was the successor, which has to collect the missed commits, but it already waits for those.
+
+**Fix.** While a proposed command has been waiting for over 250 ms, a job without a known fault is `UNKNOWN` instead of `DELAYED`.
+
+**Test.** `JobStatusTest.lossOfTheCoordinatorsMajorityIsNoDelay`.
