@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.coordinator.fixtures.SimulatedCluster;
 import dev.gangway.protocol.admin.JobState;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LostWorkersTest {
@@ -31,5 +32,24 @@ class LostWorkersTest {
         cluster.workers.get("worker-0").exceedMemoryLimit();
         cluster.runForMs(1_000);
         assertThat(cluster.getJob("job").state()).isEqualTo(JobState.FAILED);
+    }
+
+    @Test
+    void jobsThatDoNotFitTogetherOnTheSurvivorAreSeparatedWhenWorkersReturn() {
+        List<String> names = List.of("first", "second", "third");
+        names.forEach(name -> cluster.submitJob(name, 1));
+        cluster.getHost("worker-1").killProcess();
+        cluster.getHost("worker-2").killProcess();
+        cluster.runForMs(3_000);
+        cluster.addWorker(100);
+        cluster.addWorker(100);
+        cluster.runForMs(300);
+        names.forEach(name -> assertThat(cluster.getJob(name).workers()).containsExactly("worker-0"));
+
+        cluster.workers.get("worker-0").exceedMemoryLimit();
+        cluster.runForMs(15_000);
+
+        assertThat(names).allMatch(name -> cluster.getJob(name).state() == JobState.RUNNING);
+        assertThat(names).flatMap(name -> cluster.getJob(name).workers()).doesNotHaveDuplicates();
     }
 }

@@ -32,7 +32,9 @@ public final class GroupPlanner {
          */
         FAST_RESTORE,
         /** Even load. */
-        BALANCE
+        BALANCE,
+        /** Even load, also among jobs: no task stays where it is only to keep its state. */
+        REDISTRIBUTE
     }
 
     private final List<WorkerSlots> workers;
@@ -94,7 +96,7 @@ public final class GroupPlanner {
         }
         Map<Long, TaskGroup> groups = new TreeMap<>();
         for (Draft draft : completeDrafts) {
-            if (goal == Goal.BALANCE) {
+            if (goal != Goal.FAST_RESTORE) {
                 draft.layout().spreadPipelines();
             }
             groups.put(draft.job().id(), buildGroup(draft));
@@ -168,7 +170,7 @@ public final class GroupPlanner {
 
     private void retainTasks(Draft draft) {
         TaskGroup previous = draft.job().attempt().group();
-        if (previous == null || draft.job().awaitsFirstCopy()) {
+        if (previous == null || draft.job().awaitsFirstCopy() || goal == Goal.REDISTRIBUTE) {
             return;
         }
         List<Integer> stageIds = listStageIds(draft.job());
@@ -225,7 +227,7 @@ public final class GroupPlanner {
             int[] previousStandbys = previous.findMembers(stageId, TaskGroup.Stage::standbys);
             KeyGroupAssigner assigner = new KeyGroupAssigner(taskCounts, previousOwners);
             boolean stateless = stageId == TaskGroup.SOURCE_STAGE_ID;
-            int[] owners = goal == Goal.BALANCE || stateless
+            int[] owners = goal != Goal.FAST_RESTORE || stateless
                     ? assigner.assignBalanced(previousStandbys)
                     : assigner.assignScattered(previousStandbys, restoreCounts);
             // The other copy delivers the rows during a restore, so standbys would only cost memory and log reads.

@@ -3,28 +3,34 @@ package dev.gangway.coordinator.scheduling;
 import dev.gangway.coordinator.execution.AttemptFailure;
 import dev.gangway.coordinator.execution.Execution;
 import dev.gangway.coordinator.metadata.Job;
-import dev.gangway.protocol.admin.JobState;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Remembers how many workers each copy had before a failure. That its state does not fit on fewer is not final. */
+/** That a copy ran out of memory is not final if workers have been missing since its placement. */
 final class LostWorkers {
-    private final Map<Long, Integer> formerCountsByCopyId = new HashMap<>();
+    /** Numbers of usable workers: the fewest since the copy was placed, and the most since it needs slots. */
+    private record PoolSizes(int minimum, int maximum) {}
 
-    /** Call it for each copy in each pass of the scheduler. */
-    void recordExecution(Job copy, @Nullable Execution execution) {
-        if (!copy.state().occupiesSlots() && copy.state() != JobState.WAITING_FOR_SLOTS) {
-            formerCountsByCopyId.remove(copy.id());
-        } else if (execution != null) {
-            int workerCount = execution.getDriver().getWorkerIds().size();
-            AttemptFailure failure = execution.getFailure();
-            if (failure != null && !failure.fatal()) {
-                formerCountsByCopyId.merge(copy.id(), workerCount, Math::max);
-            } else if (failure == null && workerCount >= formerCountsByCopyId.getOrDefault(copy.id(), 0)) {
-                formerCountsByCopyId.remove(copy.id());
-            }
+    private final Map<Long, PoolSizes> sizesByCopyId = new HashMap<>();
+
+    /** Call it in each pass of the scheduler. */
+    void recordPoolSize(Collection<Job> copies, int usableWorkerCount) {
+        Set<Long> activeIds = copies.stream().filter(Job::needsSlots).map(Job::id).collect(Collectors.toSet());
+        sizesByCopyId.keySet().retainAll(activeIds);
+        for (long copyId : activeIds) {
+            sizesByCopyId.merge(
+                    copyId,
+                    new PoolSizes(usableWorkerCount, usableWorkerCount),
+                    (old, latest) -> new PoolSizes(Math.min(old.minimum(), usableWorkerCount), Math.max(old.maximum(), usableWorkerCount)));
         }
+    }
+
+    void recordPlacement(long copyId, int usableWorkerCount) {
+        sizesByCopyId.computeIfPresent(copyId, (id, old) -> new PoolSizes(usableWorkerCount, old.maximum()));
     }
 
     /**
@@ -33,14 +39,8 @@ final class LostWorkers {
      */
     boolean explainsFailure(Job copy, @Nullable Execution execution, int usableWorkerCount) {
         AttemptFailure failure = execution == null ? null : execution.getFailure();
-        if (execution == null || failure == null || !failure.outOfMemory()) {
-            return false;
-        }
-        int workerCount = execution.getDriver().getWorkerIds().size();
-        return workerCount
-                        < Math.min(
-                                formerCountsByCopyId.getOrDefault(copy.id(), 0),
-                                copy.spec().parallelism())
-                && (!execution.getDriver().hasCommitted() || workerCount < usableWorkerCount);
+        PoolSizes sizes = sizesByCopyId.get(copy.id());
+        return execution != null && failure != null && failure.outOfMemory() && sizes != null
+                && sizes.minimum() < (execution.getDriver().hasCommitted() ? usableWorkerCount : sizes.maximum());
     }
 }

@@ -85,9 +85,8 @@ public final class Scheduler {
     /** Proposes whatever is due. */
     public void scheduleJobs() {
         deleteWithdrawnJobs();
-        store.getProposed()
-                .getCopies()
-                .forEach(copy -> lostWorkers.recordExecution(copy, executor.findExecution(copy)));
+        int usableWorkerCount = pool.listUsableWorkers(store.getProposed()).size();
+        lostWorkers.recordPoolSize(store.getProposed().getCopies(), usableWorkerCount);
         stopCompletedJobs();
         Metadata metadata = store.getProposed();
         Map<Long, Trigger> triggers = new TreeMap<>();
@@ -122,7 +121,7 @@ public final class Scheduler {
                 .forEach(copy -> triggers.putIfAbsent(copy.id(), new Trigger(null, "the first copy restarts", false)));
         GroupPlanner.Goal goal =
                 triggers.keySet().stream().map(metadata::getJob).anyMatch(this::lacksLostWorkers)
-                        ? GroupPlanner.Goal.BALANCE
+                        ? GroupPlanner.Goal.REDISTRIBUTE
                         : GroupPlanner.Goal.FAST_RESTORE;
         Map<Long, Optional<TaskGroup>> groups =
                 triggers.isEmpty() ? new TreeMap<>() : planSlots(metadata, triggers, goal);
@@ -135,6 +134,7 @@ public final class Scheduler {
             scheduleJobs();
         } else if (!groups.isEmpty()) {
             store.proposeChanges(buildAttempts(metadata, groups, triggers));
+            groups.keySet().forEach(copyId -> lostWorkers.recordPlacement(copyId, usableWorkerCount));
         }
     }
 
