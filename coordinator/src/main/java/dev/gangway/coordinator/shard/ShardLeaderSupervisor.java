@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * log; the rules here only decide availability and balance.
  *
  * <p>A shard gets a new leader when its leader is lost, has restarted, has a failed disk, is recovering while another
- * replica is healthy, is far behind, lacks older segments, stalls, is slow, is drained, is excluded or leaves the shard. It returns to its preferred leader once it has been
+ * replica is healthy, reaches no majority, is far behind, lacks older segments, stalls, is slow, is drained, is excluded or leaves the shard. It returns to its preferred leader once it has been
  * fully replicated for a while, and that node answers as quickly as its peers. While the load is balanced enough, that
  * takes minutes.
  */
@@ -123,8 +123,16 @@ public final class ShardLeaderSupervisor {
         }
         Predicate<LogSession> healthyFollower = replica -> !replica.getNodeId().equals(shard.leader())
                 && health.isHealthy(shard, replica.getNodeId())
-                && !isFarBehind(shard, replica);
+                && !isFarBehind(shard, replica)
+                && (reachesMajority(shard, replica) || !reachesMajority(shard, leader));
         long idleMs = clock.getTimeMs() - times.lastWorkingMs;
+        if (idleMs >= ELECTION_TIMEOUT_MS && !reachesMajority(shard, leader)) {
+            List<LogSession> connected = listLiveReplicas(
+                    shard, replica -> reachesMajority(shard, replica) && !hasState(shard, replica, State.FAILED));
+            if (!connected.isEmpty()) {
+                return connected;
+            }
+        }
         boolean serving = health.isServing(shard);
         if (!serving && idleMs >= STALLED_OPERATION_MS && isFarBehind(shard, leader)) {
             return listLiveReplicas(
@@ -148,6 +156,14 @@ public final class ShardLeaderSupervisor {
             return successors;
         }
         return listPlannedSuccessors(shard);
+    }
+
+    /** An election needs a majority of healthy replicas. The candidate itself may be recovering. */
+    private boolean reachesMajority(ShardInfo shard, LogSession node) {
+        return health.listHealthyReplicas(shard).stream()
+                        .filter(nodeId -> !node.getHeartbeat().unreachablePeers().contains(nodeId))
+                        .count()
+                >= shard.countMajority();
     }
 
     /** Then the load is the likelier cause of a stall, and each change of a leader adds to it. */

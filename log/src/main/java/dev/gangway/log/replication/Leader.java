@@ -343,11 +343,21 @@ public final class Leader {
 
     /** Whether the leader is elected, receives from a majority and commits. */
     public boolean isResponsive() {
+        return isElected() && getMajoritySilenceMs() == 0 && getStalledMs() < QUORUM_TIMEOUT_MS;
+    }
+
+    /** How long no majority has answered; 0 until that reaches {@link #QUORUM_TIMEOUT_MS}. */
+    long getMajoritySilenceMs() {
         int responsiveCount = 1;
+        long shortestSilenceMs = Long.MAX_VALUE;
         for (FollowerLink link : links) {
-            responsiveCount += isVoter(link) && link.getSilenceMs() < QUORUM_TIMEOUT_MS ? 1 : 0;
+            if (isVoter(link) && link.getSilenceMs() < QUORUM_TIMEOUT_MS) {
+                responsiveCount++;
+            } else if (isVoter(link)) {
+                shortestSilenceMs = Math.min(shortestSilenceMs, link.getSilenceMs());
+            }
         }
-        return isElected() && responsiveCount >= getShard().countMajority() && getStalledMs() < QUORUM_TIMEOUT_MS;
+        return responsiveCount >= getShard().countMajority() ? 0 : shortestSilenceMs;
     }
 
     /** Whether the entries that only memory holds are within their limit. */

@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
  * One replica's view of its shard.
  *
  * @param leaderEpoch the newest leader epoch that the replica has accepted
- * @param stalledMs how long the replica's oldest unfinished write, replication or election has waited; 0 if none
+ * @param stalledMs how long the replica's oldest unfinished write, replication or election has waited, or its followers
+ *     have left it without a majority; 0 if none
  * @param fence the number of the newest fence that a majority has synced; reported by the leader
  * @param endWatermark no partition of a job shard is written beyond this barrier; reported by the leader
  * @param detail for {@code cluster status}: what the replica waits for, or its error

@@ -1,0 +1,45 @@
+package dev.gangway.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.protocol.admin.AdminRequest;
+import dev.gangway.protocol.admin.Timeliness;
+import org.junit.jupiter.api.Test;
+
+/** Cuts between log nodes, all of which still reach the coordinators, the workers and the clients. */
+class LogLinkFaultTest {
+    private static final String JOB = "job";
+
+    private final RecoveryFixture fixture = new RecoveryFixture(3);
+
+    private void cutLink(int first, int second) {
+        fixture.simulator.getNetwork().cutLink(fixture.getLogNode(first), fixture.getLogNode(second));
+    }
+
+    @Test
+    void cutOffLeaderLosesItsIdleShards() {
+        fixture.submitJob(JOB);
+        fixture.produceRecords(RecoveryFixture.TOPIC, 5);
+        fixture.callAdmin((service, requestId) -> service.suspendJob(new AdminRequest.ChangeJob(requestId, JOB)));
+        fixture.runForSeconds(5);
+        assertThat(fixture.getStatus().shards()).anyMatch(shard -> shard.leader().equals("log-0"));
+        cutLink(0, 1);
+        cutLink(0, 2);
+        fixture.runForSeconds(8);
+
+        assertThat(fixture.getStatus().shards()).noneMatch(shard -> shard.leader().equals("log-0"));
+    }
+
+    @Test
+    void restartedNodeLeadsIfItAloneReachesBothOthers() {
+        fixture.submitJob(JOB);
+        fixture.startProducer(RecoveryFixture.TOPIC, fixture.history);
+        fixture.runForSeconds(5);
+        cutLink(0, 1);
+        fixture.runForSeconds(5);
+        fixture.getLogNode(2).restartProcess();
+        fixture.runForSeconds(25);
+
+        assertThat(fixture.getJob(JOB).timeliness().state()).isEqualTo(Timeliness.State.ON_TIME);
+    }
+}
