@@ -126,7 +126,8 @@ class ClockStepTest {
         List.of("log3", "log4").forEach(nodeId -> cluster.getHost(nodeId).killProcess());
         cluster.runForMs(2_000);
         for (int shardId = 1; shardId <= FakeCoordinator.CHANGELOG_SHARD; shardId++) {
-            cluster.getCoordinator().updateShard(shardId, "log0", cluster.getNodeIds().subList(0, 3), List.of("log3", "log4"));
+            cluster.getCoordinator()
+                    .updateShard(shardId, "log0", cluster.getNodeIds().subList(0, 3), List.of("log3", "log4"));
         }
         cluster.runForMs(15_000);
     }
@@ -135,7 +136,8 @@ class ClockStepTest {
     void minorityThatStartedWithAWrongClockChangesNothingAfterOtherNodesAreLost() {
         LogCluster cluster = createCluster(5);
         cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).killProcess());
-        cluster.getNodeIds().forEach(nodeId -> restartNode(cluster, nodeId, nodeId.compareTo("log2") < 0 ? STEP : Duration.ZERO));
+        cluster.getNodeIds()
+                .forEach(nodeId -> restartNode(cluster, nodeId, nodeId.compareTo("log2") < 0 ? STEP : Duration.ZERO));
         cluster.awaitHealthy();
         loseLastTwoNodes(cluster);
 
@@ -150,7 +152,9 @@ class ClockStepTest {
             stepClocks(cluster, 2, Duration.ofMillis(driftMs));
             cluster.runForMs(200);
         }
-        cluster.getNodeIds().subList(2, 5).forEach(nodeId -> cluster.getHost(nodeId).pauseProcess());
+        cluster.getNodeIds()
+                .subList(2, 5)
+                .forEach(nodeId -> cluster.getHost(nodeId).pauseProcess());
         cluster.runForMs(15_000);
 
         assertThat(cluster.getCoordinator().getHeartbeat("log0").clockErrorMs()).isBetween(19_900L, 20_100L);

@@ -22,12 +22,14 @@ class LogLinkFaultTest {
         fixture.produceRecords(RecoveryFixture.TOPIC, 5);
         fixture.callAdmin((service, requestId) -> service.suspendJob(new AdminRequest.ChangeJob(requestId, JOB)));
         fixture.runForSeconds(5);
-        assertThat(fixture.getStatus().shards()).anyMatch(shard -> shard.leader().equals("log-0"));
+        assertThat(fixture.getStatus().shards())
+                .anyMatch(shard -> shard.leader().equals("log-0"));
         cutLink(0, 1);
         cutLink(0, 2);
         fixture.runForSeconds(8);
 
-        assertThat(fixture.getStatus().shards()).noneMatch(shard -> shard.leader().equals("log-0"));
+        assertThat(fixture.getStatus().shards())
+                .noneMatch(shard -> shard.leader().equals("log-0"));
     }
 
     @Test

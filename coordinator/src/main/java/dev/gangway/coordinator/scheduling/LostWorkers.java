@@ -19,13 +19,15 @@ final class LostWorkers {
 
     /** Call it in each pass of the scheduler. */
     void recordPoolSize(Collection<Job> copies, int usableWorkerCount) {
-        Set<Long> activeIds = copies.stream().filter(Job::needsSlots).map(Job::id).collect(Collectors.toSet());
+        Set<Long> activeIds =
+                copies.stream().filter(Job::needsSlots).map(Job::id).collect(Collectors.toSet());
         sizesByCopyId.keySet().retainAll(activeIds);
         for (long copyId : activeIds) {
             sizesByCopyId.merge(
                     copyId,
                     new PoolSizes(usableWorkerCount, usableWorkerCount),
-                    (old, latest) -> new PoolSizes(Math.min(old.minimum(), usableWorkerCount), Math.max(old.maximum(), usableWorkerCount)));
+                    (old, latest) -> new PoolSizes(
+                            Math.min(old.minimum(), usableWorkerCount), Math.max(old.maximum(), usableWorkerCount)));
         }
     }
 
@@ -40,7 +42,10 @@ final class LostWorkers {
     boolean explainsFailure(Job copy, @Nullable Execution execution, int usableWorkerCount) {
         AttemptFailure failure = execution == null ? null : execution.getFailure();
         PoolSizes sizes = sizesByCopyId.get(copy.id());
-        return execution != null && failure != null && failure.outOfMemory() && sizes != null
+        return execution != null
+                && failure != null
+                && failure.outOfMemory()
+                && sizes != null
                 && sizes.minimum() < (execution.getDriver().hasCommitted() ? usableWorkerCount : sizes.maximum());
     }
 }

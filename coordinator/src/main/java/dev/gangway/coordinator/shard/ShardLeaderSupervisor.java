@@ -161,7 +161,8 @@ public final class ShardLeaderSupervisor {
     /** An election needs a majority of healthy replicas. The candidate itself may be recovering. */
     private boolean reachesMajority(ShardInfo shard, LogSession node) {
         return health.listHealthyReplicas(shard).stream()
-                        .filter(nodeId -> !node.getHeartbeat().unreachablePeers().contains(nodeId))
+                        .filter(nodeId ->
+                                !node.getHeartbeat().unreachablePeers().contains(nodeId))
                         .count()
                 >= shard.countMajority();
     }

@@ -399,7 +399,9 @@ public final class Replica implements ShardLog.Listener {
                 shard.id(),
                 promisedTerm >>> ELECTION_COUNT_BITS,
                 getState(),
-                Math.max(diskStalledMs, leader == null ? 0 : Math.max(leader.getStalledMs(), leader.getMajoritySilenceMs())),
+                Math.max(
+                        diskStalledMs,
+                        leader == null ? 0 : Math.max(leader.getStalledMs(), leader.getMajoritySilenceMs())),
                 servedStore == null ? 0 : servedStore.getIndex().getFence(),
                 servedStore == null ? 0 : servedStore.getState().getJob().findEndWatermark(),
                 getSizeBytes(),
