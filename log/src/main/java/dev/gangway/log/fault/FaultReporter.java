@@ -61,7 +61,7 @@ public final class FaultReporter {
 
     /** The processes that observed the silence in the shard's last report may all have ended. */
     private void continueStoredSilence(long clockAgeMs) {
-        LogEvent event = leader.getStore().findLastEvent(LogEvent.Kind.FAULTS);
+        LogEvent event = leader.getStore().findLastFaultEvent();
         if (event == null) {
             return;
         }

@@ -57,6 +57,7 @@ final class SealedSegmentLoader {
                 committedPosition = Math.max(committedPosition, segment.getEndPosition());
                 if (base + files.getSegmentSizes().getOrDefault(base, 0L) >= segment.getEndPosition()
                         && !files.hasUnfinishedRepair(base)) {
+                    segment.releaseEvents();
                     segmentsByBase.put(base, segment);
                 }
             }

@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * The batches and events that the entries of one segment decide.
  *
  * <p>The summary, 24 bytes for each partition, stays in memory. The runs, one for each partition with 32 bytes for each
- * batch, are read from the index file once the segment is sealed and no longer recent.
+ * batch, and the events are read from the index file once the segment is sealed and no longer recent.
  *
  * <p>File layout: the summary in an {@link Envelope}, then each non-empty run followed by its CRC-32C.
  */
@@ -34,7 +35,15 @@ public final class SegmentIndex {
     private final long basePosition;
     private final long dataPosition;
     private final PartitionBounds endBounds;
-    private final List<LogEvent> events = new ArrayList<>();
+    /** Null after {@link #releaseEvents}. */
+    private @Nullable List<LogEvent> events = new ArrayList<>();
+
+    /** The callbacks of the running read of the events, which the partitions of one fetch share. */
+    private @Nullable List<Consumer<@Nullable List<LogEvent>>> eventCallbacks;
+
+    private @Nullable LogEvent lastFaultEvent;
+    private long lastEventTimeMs;
+    private int eventCount;
     private int[] batchCounts = new int[0];
     private int[] byteCounts = new int[0];
     private long[][] runs = new long[0][];
@@ -75,10 +84,19 @@ public final class SegmentIndex {
             firstBatchClockMs = Math.min(firstBatchClockMs, effect.clockMs());
         }
         if (!effect.events().isEmpty()) {
-            events.addAll(effect.events());
+            effect.events().forEach(this::addEvent);
         }
         endPosition = effect.endPosition();
         endClockMs = effect.clockMs();
+    }
+
+    private void addEvent(LogEvent event) {
+        Objects.requireNonNull(events).add(event);
+        eventCount++;
+        lastEventTimeMs = event.timeMs();
+        if (event.kind() == LogEvent.Kind.FAULTS) {
+            lastFaultEvent = event;
+        }
     }
 
     void addBatch(StoredBatch batch) {
@@ -178,8 +196,8 @@ public final class SegmentIndex {
         for (int ordinal = 0; ordinal < endBounds.getOrdinalCount(); ordinal++) {
             output.writeInt(getBatchCount(ordinal)).writeInt(getByteCount(ordinal));
         }
-        output.writeInt(events.size());
-        for (LogEvent event : events) {
+        output.writeInt(eventCount);
+        for (LogEvent event : Objects.requireNonNull(events)) {
             output.writeByte(EVENT_KINDS.indexOf(event.kind()));
             output.writeLong(event.timeMs()).writeLong(event.sinceMs()).writeLong(event.value());
         }
@@ -226,7 +244,7 @@ public final class SegmentIndex {
         }
         for (int eventCount = input.readInt(); eventCount > 0; eventCount--) {
             LogEvent.Kind kind = EVENT_KINDS.get(input.readByte());
-            segment.events.add(new LogEvent(kind, input.readLong(), input.readLong(), input.readLong()));
+            segment.addEvent(new LogEvent(kind, input.readLong(), input.readLong(), input.readLong()));
         }
         segment.releaseRuns();
         return segment;
@@ -240,8 +258,40 @@ public final class SegmentIndex {
         return ordinal < byteCounts.length ? byteCounts[ordinal] : 0;
     }
 
-    List<LogEvent> getEvents() {
-        return events;
+    /** Drops the events of a segment whose index file is durable. */
+    void releaseEvents() {
+        events = null;
+    }
+
+    /** Yields the events in the order of their times, possibly inside the call, or null if the index file is damaged. */
+    void readEvents(ShardFiles files, Consumer<@Nullable List<LogEvent>> callback) {
+        if (events != null) {
+            callback.accept(events);
+        } else if (eventCallbacks != null) {
+            eventCallbacks.add(callback);
+        } else {
+            List<Consumer<@Nullable List<LogEvent>>> callbacks = new ArrayList<>();
+            callbacks.add(callback);
+            eventCallbacks = callbacks;
+            readSummary(files, basePosition, stored -> {
+                eventCallbacks = null;
+                callbacks.forEach(waiting -> waiting.accept(stored == null ? null : stored.events));
+            });
+        }
+    }
+
+    int getEventCount() {
+        return eventCount;
+    }
+
+    /** Requires an event. */
+    long getLastEventTimeMs() {
+        return lastEventTimeMs;
+    }
+
+    @Nullable
+    LogEvent getLastFaultEvent() {
+        return lastFaultEvent;
     }
 
     public long getBasePosition() {

@@ -4,8 +4,9 @@ import dev.gangway.protocol.log.LogEvent;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** What readers may see of a shard: the effects that no failure can undo. */
@@ -13,7 +14,9 @@ public final class ShardIndex {
     /** Ascending and consecutive, with a {@linkplain SegmentIndex#isGap placeholder} for each gap; the last one is open. */
     private final List<SegmentIndex> segments = new ArrayList<>();
 
-    private final NavigableMap<Long, List<LogEvent>> eventsByTimeMs = new TreeMap<>();
+    /** The segments that have events. Events of one time are in one entry, so the keys differ. */
+    private final NavigableMap<Long, SegmentIndex> segmentsByLastEventMs = new TreeMap<>();
+
     private final NavigableMap<Long, SegmentIndex> gapsByBase = new TreeMap<>();
     private LogStart logStart = LogStart.createInitial();
     private PartitionBounds removedBounds = new PartitionBounds();
@@ -29,8 +32,13 @@ public final class ShardIndex {
             }
             segments.add(newSegment);
         }
-        getOpenSegment().addEffect(effect);
-        addEvents(effect.events());
+        if (effect.events().isEmpty()) {
+            getOpenSegment().addEffect(effect);
+        } else {
+            removeEvents(getOpenSegment());
+            getOpenSegment().addEffect(effect);
+            addEvents(getOpenSegment());
+        }
         batchCount += effect.batches().size();
         clockMs = effect.clockMs();
         fence = effect.fence();
@@ -50,7 +58,7 @@ public final class ShardIndex {
         }
         if (trimCount > 0) {
             removedBounds = segments.get(trimCount - 1).getEndBounds();
-            eventsByTimeMs
+            segmentsByLastEventMs
                     .headMap(segments.get(trimCount - 1).getEndClockMs(), true)
                     .clear();
             segments.subList(0, trimCount).clear();
@@ -103,13 +111,13 @@ public final class ShardIndex {
         if (gap.getBasePosition() < segment.getBasePosition()) {
             segments.add(gapIndex, createGap(gap.getBasePosition(), gap.getDataPosition(), start));
         }
-        addEvents(segment.getEvents());
+        addEvents(segment);
     }
 
     /** Removes the segments from {@code base} on, which become a gap once the next segment starts. */
     void removeSegments(long base) {
         List<SegmentIndex> removed = segments.subList(findSegmentIndex(base), segments.size());
-        removed.forEach(segment -> segment.getEvents().forEach(event -> eventsByTimeMs.remove(event.timeMs())));
+        removed.forEach(this::removeEvents);
         removed.clear();
     }
 
@@ -131,38 +139,39 @@ public final class ShardIndex {
 
     void addSealedSegment(SegmentIndex segment) {
         segments.add(segment);
-        addEvents(segment.getEvents());
+        addEvents(segment);
     }
 
-    private void addEvents(List<LogEvent> events) {
-        for (LogEvent event : events) {
-            eventsByTimeMs
-                    .computeIfAbsent(event.timeMs(), timeMs -> new ArrayList<>())
-                    .add(event);
+    private void addEvents(SegmentIndex segment) {
+        if (segment.getEventCount() > 0) {
+            segmentsByLastEventMs.put(segment.getLastEventTimeMs(), segment);
         }
     }
 
-    /** The events with a time above {@code afterMs} and at most {@code throughMs}. */
-    public List<LogEvent> findEvents(long afterMs, long throughMs) {
-        if (afterMs >= throughMs || eventsByTimeMs.higherKey(afterMs) == null) {
-            return List.of();
-        }
-        List<LogEvent> events = new ArrayList<>();
-        eventsByTimeMs.subMap(afterMs, false, throughMs, true).values().forEach(events::addAll);
-        return events;
+    private void removeEvents(SegmentIndex segment) {
+        segmentsByLastEventMs.remove(segment.getLastEventTimeMs(), segment);
     }
 
-    /** The clock, lowered so that about {@code maxEventCount} events at most lie between {@code afterMs} and it. */
-    public long limitClockMs(long afterMs, int maxEventCount) {
-        int eventCount = 0;
-        for (Map.Entry<Long, List<LogEvent>> entry :
-                eventsByTimeMs.tailMap(afterMs, false).entrySet()) {
-            eventCount += entry.getValue().size();
-            if (eventCount >= maxEventCount) {
-                return entry.getKey();
+    /** The segments that hold the first {@code eventCount} events after {@code afterMs}, or all if there are fewer. */
+    List<SegmentIndex> selectEventSegments(long afterMs, int eventCount) {
+        List<SegmentIndex> selected = new ArrayList<>();
+        long selectedCount = 0;
+        for (SegmentIndex segment :
+                segmentsByLastEventMs.tailMap(afterMs, false).values()) {
+            selectedCount += selected.isEmpty() ? 1 : segment.getEventCount();
+            selected.add(segment);
+            if (selectedCount >= eventCount) {
+                break;
             }
         }
-        return clockMs;
+        return selected;
+    }
+
+    Optional<LogEvent> findLastFaultEvent() {
+        return segmentsByLastEventMs.descendingMap().values().stream()
+                .map(SegmentIndex::getLastFaultEvent)
+                .filter(Objects::nonNull)
+                .findFirst();
     }
 
     /** Whether no sealed segment has a batch that {@code query} selects. */

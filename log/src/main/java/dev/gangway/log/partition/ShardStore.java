@@ -12,7 +12,6 @@ import java.util.Deque;
 import java.util.NavigableMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,6 +122,7 @@ public final class ShardStore {
     public void fillGap(IndexRebuilder rebuilder) {
         SegmentIndex segment = rebuilder.getSegment();
         segment.releaseRuns();
+        segment.releaseEvents();
         index.fillGap(rebuilder.getStart(), segment);
         log.restoreSegment(segment.getBasePosition(), segment.getEndPosition());
     }
@@ -191,6 +191,7 @@ public final class ShardStore {
             }
             if (lastWrittenSegment != null) {
                 spareRunArrays = lastWrittenSegment.releaseRuns();
+                lastWrittenSegment.releaseEvents();
             }
             lastWrittenSegment = segment;
             writeNextIndex();
@@ -288,13 +289,13 @@ public final class ShardStore {
         return index;
     }
 
-    /** The last retained event of {@code kind}, committed or not. */
-    public @Nullable LogEvent findLastEvent(LogEvent.Kind kind) {
-        return Stream.concat(
-                        index.findEvents(Long.MIN_VALUE, Long.MAX_VALUE).stream(),
-                        uncommittedEffects.stream().flatMap(effect -> effect.events().stream()))
-                .filter(event -> event.kind() == kind)
+    /** The last retained {@code FAULTS} event, committed or not. */
+    public @Nullable LogEvent findLastFaultEvent() {
+        return uncommittedEffects.stream()
+                .flatMap(effect -> effect.events().stream())
+                .filter(event -> event.kind() == LogEvent.Kind.FAULTS)
                 .reduce((earlier, later) -> later)
+                .or(index::findLastFaultEvent)
                 .orElse(null);
     }
 

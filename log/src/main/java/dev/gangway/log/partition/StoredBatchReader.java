@@ -3,6 +3,7 @@ package dev.gangway.log.partition;
 import dev.gangway.log.storage.ResultCollector;
 import dev.gangway.log.storage.ShardFiles;
 import dev.gangway.log.storage.ShardLog;
+import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -12,7 +13,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds and reads the batches that are visible when a call begins. Callbacks may run inside the call. They receive null
+ * Finds and reads the batches and events that are visible when a call begins. Callbacks may run inside the call. They receive null
  * if a file is damaged or missing, which also requests its repair, or if the store has closed.
  */
 public final class StoredBatchReader {
@@ -30,6 +31,9 @@ public final class StoredBatchReader {
     /** The receiver owns {@code data}. {@code lastBatch} is null if it is empty. */
     public record Result(ByteBuf data, @Nullable StoredBatch lastBatch) {}
 
+    /** {@code events} are all those from the start of a read through the clock {@code throughMs}. */
+    public record EventRange(List<LogEvent> events, long throughMs) {}
+
     StoredBatchReader(ShardFiles files, ShardLog log, ShardIndex index) {
         this.files = files;
         this.log = log;
@@ -42,6 +46,46 @@ public final class StoredBatchReader {
         } else {
             findBatches(query, batches -> readData(batches, callback));
         }
+    }
+
+    /** Reads the events after {@code afterMs}. The range ends with the time at which it has {@code maxEventCount}. */
+    public void readEvents(long afterMs, int maxEventCount, Consumer<@Nullable EventRange> callback) {
+        long clockMs = index.getClockMs();
+        List<SegmentIndex> segments = index.selectEventSegments(afterMs, maxEventCount);
+        if (segments.isEmpty()) {
+            callback.accept(new EventRange(List.of(), clockMs));
+            return;
+        }
+        ResultCollector<List<LogEvent>> collector = new ResultCollector<>(
+                segments.size(),
+                events -> {},
+                lists -> callback.accept(lists == null ? null : selectEvents(lists, afterMs, clockMs, maxEventCount)));
+        for (int segmentIndex = 0; segmentIndex < segments.size(); segmentIndex++) {
+            int resultIndex = segmentIndex;
+            SegmentIndex segment = segments.get(segmentIndex);
+            segment.readEvents(files, events -> {
+                if (events == null) {
+                    log.reportDamage(segment.getBasePosition());
+                }
+                collector.setResult(resultIndex, events);
+            });
+        }
+    }
+
+    private static EventRange selectEvents(List<List<LogEvent>> lists, long afterMs, long clockMs, int maxEventCount) {
+        List<LogEvent> selected = new ArrayList<>();
+        long throughMs = clockMs;
+        for (List<LogEvent> events : lists) {
+            int eventIndex = BinarySearch.findFirstIndex(
+                    0, events.size(), candidate -> events.get(candidate).timeMs() > afterMs);
+            for (; eventIndex < events.size() && events.get(eventIndex).timeMs() <= throughMs; eventIndex++) {
+                selected.add(events.get(eventIndex));
+                if (selected.size() == maxEventCount) {
+                    throughMs = events.get(eventIndex).timeMs();
+                }
+            }
+        }
+        return new EventRange(selected, throughMs);
     }
 
     /** Finds the first batch with a timestamp of at least {@code timestampMs}; the list is empty if there is none. */

@@ -143,18 +143,35 @@ final class InputRequests {
             int maxBytes,
             long readClockMs,
             Consumer<@Nullable PartitionData> callback) {
-        ShardIndex index = store.getIndex();
         int ordinal = store.getState().getPartitions().findOrdinal(topicId, position.partition());
-        long endOffset = index.getEndOffset(ordinal);
-        long gapClockMs = index.findGapClockMs(position.clockMs());
+        long gapClockMs = store.getIndex().findGapClockMs(position.clockMs());
         if (gapClockMs <= position.clockMs()) {
             store.getReader().reportGapRead();
             callback.accept(null);
             return;
         }
-        long maxClockMs = Math.min(gapClockMs, index.limitClockMs(position.clockMs(), MAX_EVENTS_PER_PARTITION));
-        boolean reachesCommit = maxClockMs == index.getClockMs();
-        List<LogEvent> events = index.findEvents(position.clockMs(), maxClockMs);
+        store.getReader().readEvents(position.clockMs(), MAX_EVENTS_PER_PARTITION, range -> {
+            // A trim may have passed the offset during the read.
+            if (range == null || position.offset() < store.getIndex().getStartOffset(ordinal)) {
+                callback.accept(null);
+            } else {
+                long maxClockMs = Math.min(gapClockMs, range.throughMs());
+                readBatches(store, ordinal, position, maxBytes, readClockMs, maxClockMs, range.events(), callback);
+            }
+        });
+    }
+
+    private static void readBatches(
+            ShardStore store,
+            int ordinal,
+            LogRequest.InputPosition position,
+            int maxBytes,
+            long readClockMs,
+            long maxClockMs,
+            List<LogEvent> events,
+            Consumer<@Nullable PartitionData> callback) {
+        long endOffset = store.getIndex().getEndOffset(ordinal);
+        boolean reachesCommit = maxClockMs == store.getIndex().getClockMs();
         BatchQuery query = new BatchQuery(
                 ordinal, position.offset(), Long.MIN_VALUE, maxClockMs, Math.min(position.maxBytes(), maxBytes));
         store.getReader().readBatches(query, result -> {

@@ -9,6 +9,7 @@ import dev.gangway.log.storage.EntryType;
 import dev.gangway.log.storage.ShardFiles;
 import dev.gangway.log.storage.ShardLog;
 import dev.gangway.log.storage.TermHistory;
+import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.protocol.log.RecordBatches;
 import dev.gangway.runtime.Environment;
 import dev.gangway.simulatedruntime.SimulatedHost;
@@ -19,6 +20,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -56,10 +58,7 @@ class LargePositionTest implements ShardLog.Listener {
                 appendEntry(store, snapshot, store.getLog().getEndPosition(), boundary);
             }
         }
-        store.commitThrough(Long.MAX_VALUE);
-        simulator.runFor(Duration.ofSeconds(1));
-        store.maintainFiles(() -> 0);
-        simulator.runFor(Duration.ofSeconds(1));
+        writeIndexFiles(store);
         host.cutPower();
 
         ShardStore reloaded = loadStore(host.start());
@@ -97,6 +96,62 @@ class LargePositionTest implements ShardLog.Listener {
         reloaded.maintainFiles(() -> 0);
         simulator.runFor(Duration.ofSeconds(1));
         assertThat(loadingHost.getDisk().listFiles()).anyMatch(path -> path.endsWith("/index"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void eventsOfOldSegmentsAreReadFromTheirIndexFiles(boolean reloads) throws IOException {
+        ShardStore store = loadStore(host.start());
+        appendEntry(store, createFirstSnapshot(0), 0, 1);
+        List<LogEvent> storedEvents = new ArrayList<>();
+        for (long timeMs = 1; timeMs <= 30; timeMs++) {
+            ByteBuf entry = allocateEntry(timeMs % 4 == 0 || timeMs > 22 ? EntryType.SEGMENT_START : EntryType.EVENTS);
+            if (Entries.getType(entry) == EntryType.SEGMENT_START) {
+                store.getState().writeSnapshot(entry);
+            } else {
+                for (long[] values : new long[][] {{timeMs}, {7}, {}, {}}) {
+                    Buffers.writeLongs(entry, values);
+                }
+                storedEvents.add(new LogEvent(LogEvent.Kind.FAULTS, timeMs, timeMs - 1, timeMs));
+                storedEvents.add(new LogEvent(LogEvent.Kind.PRODUCER_CLOSED, timeMs, timeMs, 7));
+            }
+            Entries.sealEntry(entry, store.getLog().getEndPosition(), 1, timeMs);
+            store.appendEntry(entry);
+        }
+        store.getLog().flushEntries();
+        writeIndexFiles(store);
+        if (reloads) {
+            host.cutPower();
+            store = loadStore(host.start());
+        }
+
+        assertThat(store.findLastFaultEvent()).isEqualTo(storedEvents.get(storedEvents.size() - 2));
+        for (long afterMs : LongStream.range(0, 22).toArray()) {
+            List<LogEvent> laterEvents = storedEvents.stream()
+                    .filter(event -> event.timeMs() > afterMs)
+                    .toList();
+            for (int maxEventCount = 1; maxEventCount <= 40; maxEventCount++) {
+                CompletableFuture<StoredBatchReader.EventRange> result = new CompletableFuture<>();
+                store.getReader().readEvents(afterMs, maxEventCount, result::complete);
+                assertThat(result).as("a read that must wait for the disk").isNotDone();
+                simulator.runUntil(result::isDone, Duration.ofSeconds(5));
+                long throughMs = maxEventCount > laterEvents.size()
+                        ? 30
+                        : laterEvents.get(maxEventCount - 1).timeMs();
+                assertThat(result.join().throughMs()).isEqualTo(throughMs);
+                assertThat(result.join().events())
+                        .isEqualTo(laterEvents.stream()
+                                .filter(event -> event.timeMs() <= throughMs)
+                                .toList());
+            }
+        }
+    }
+
+    private void writeIndexFiles(ShardStore store) {
+        store.commitThrough(Long.MAX_VALUE);
+        simulator.runFor(Duration.ofSeconds(1));
+        store.maintainFiles(() -> 0);
+        simulator.runFor(Duration.ofSeconds(1));
     }
 
     @Override
