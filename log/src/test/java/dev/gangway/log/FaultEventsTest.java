@@ -451,16 +451,28 @@ class FaultEventsTest {
         assertThat(collectFaults(pollReports(3_000))).contains(RECONNECT).doesNotContain(SILENT_NODE);
     }
 
-    /** The clients' connections stay open, but no node can tell this from a plain kill. */
-    @Test
-    void killOfAllNodesWhileTheNetworkDropsTheirResetsIsASilence() throws Exception {
+    /** The network drops all packets from {@code partitionMs} before the kill until after it. */
+    private Set<Fault> killAllNodesDuringPartition(long partitionMs) {
         for (String nodeId : cluster.getNodeIds()) {
             cluster.getSimulator().getNetwork().isolateHost(cluster.getHost(nodeId));
         }
+        cluster.runForMs(partitionMs);
         cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).killProcess());
         cluster.getSimulator().getNetwork().healAllLinks();
         cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).restartProcess());
-        Set<Fault> faults = collectFaults(pollReports(3_000));
+        return getLast(pollReports(5_000)).ongoing();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {400, 1_000, 20_000})
+    void killOfAllNodesDuringAPartitionThatTheyHaveDetectedIsASilence(long partitionMs) {
+        assertThat(killAllNodesDuringPartition(partitionMs)).contains(SILENT_NODE);
+    }
+
+    /** The clients' connections stay open, but no node can tell this from a plain kill. */
+    @Test
+    void killOfAllNodesWhileTheNetworkDropsTheirResetsIsASilence() throws Exception {
+        Set<Fault> faults = killAllNodesDuringPartition(0);
 
         KnownIssue.expectFailure("K4", "SILENT_NODE", () -> assertThat(faults).contains(SILENT_NODE));
     }

@@ -5,12 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.log.fixture.LogCluster;
 import dev.gangway.log.fixture.TestBatches;
+import dev.gangway.log.service.PartitionService;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.protocol.log.RecordBatches;
+import dev.gangway.runtime.Connection;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.record.MemoryRecords;
+import org.apache.kafka.common.record.SimpleRecord;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,6 +66,68 @@ class ReadClockTest {
         cluster.runForMs(waitMs);
         cluster.getHost("log0").resumeProcess();
         assertThat(readStoredClockMs(0)).isBetween(arrivalMs - 15, arrivalMs);
+    }
+
+    /** Like a Java producer, it sends nothing while five requests are unanswered. */
+    private final class LimitedProducer implements Connection.Listener {
+        private static final short VERSION = 7;
+
+        private final Connection connection = cluster.connectKafkaClient("log0", this);
+        private int queuedCount;
+        private int inFlightCount;
+
+        void sendRequests(int requestCount) {
+            for (queuedCount += requestCount; queuedCount > 0 && inFlightCount < 5; queuedCount--, inFlightCount++) {
+                var partition = new ProduceRequestData.PartitionProduceData()
+                        .setIndex(1)
+                        .setRecords(MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1])));
+                ProduceRequestData request = new ProduceRequestData().setAcks((short) -1);
+                request.topicData()
+                        .add(new ProduceRequestData.TopicProduceData()
+                                .setName("topic" + INPUT_TOPIC)
+                                .setPartitionData(List.of(partition)));
+                RequestHeader header = new RequestHeader(ApiKeys.PRODUCE, VERSION, "test", 1);
+                connection.sendFrame(Unpooled.wrappedBuffer(
+                        RequestUtils.serialize(header.data(), header.headerVersion(), request, VERSION)));
+            }
+        }
+
+        @Override
+        public void onFrame(ByteBuf frame) {
+            inFlightCount--;
+            sendRequests(0);
+        }
+
+        @Override
+        public void onClose() {}
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {25, 35, 200})
+    void batchThatWaitedAtTheRequestLimitOfItsClientStoresATimeBeforeItsCreation(long commitMs) {
+        LimitedProducer producer = new LimitedProducer();
+        cluster.runForMs(500);
+        List.of("log1", "log2").forEach(nodeId -> cluster.getHost(nodeId).pauseProcess());
+        producer.sendRequests(5);
+        cluster.runForMs(2);
+        long creationMs = getTimeMs();
+        producer.sendRequests(1);
+        cluster.runForMs(commitMs);
+        List.of("log1", "log2").forEach(nodeId -> cluster.getHost(nodeId).resumeProcess());
+
+        assertThat(readStoredClockMs(5)).isBetween(creationMs - 15, creationMs);
+        long laterCreationMs = getTimeMs();
+        producer.sendRequests(1);
+        assertThat(readStoredClockMs(6)).isGreaterThan(laterCreationMs - 15);
+    }
+
+    @Test
+    void producerThatGetsNoResponseStopsTheReadClockForOneSecond() {
+        cluster.callService("log0", PartitionService::addBlockedProducer);
+        cluster.runForMs(1_050);
+        long arrivalMs = getTimeMs();
+        sendBatch();
+        assertThat(readStoredClockMs(0)).isGreaterThan(arrivalMs - 15);
     }
 
     @Test

@@ -164,6 +164,11 @@ final class LocalPartitionService implements PartitionService {
     }
 
     @Override
+    public Runnable addBlockedProducer() {
+        return services.faults().getReadBarrier().addBlockedProducer();
+    }
+
+    @Override
     public void closeProducerConnection(long connectionId, boolean orderly) {
         for (Shard shard : shards.getShards()) {
             InputWriter writer = shard.getInputWriter();

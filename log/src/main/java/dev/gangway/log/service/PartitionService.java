@@ -28,6 +28,9 @@ public interface PartitionService {
      */
     void appendBatches(long connectionId, int topicId, List<ProducedBatch> batches);
 
+    /** Reports a producer that cannot send before its next response. Watermarks wait until the returned action has run. */
+    Runnable addBlockedProducer();
+
     /**
      * Reports the end of a connection that has produced.
      *

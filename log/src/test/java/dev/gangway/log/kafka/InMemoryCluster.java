@@ -222,6 +222,11 @@ final class InMemoryCluster {
         }
 
         @Override
+        public Runnable addBlockedProducer() {
+            return () -> {};
+        }
+
+        @Override
         public void closeProducerConnection(long connectionId, boolean orderly) {
             synchronized (InMemoryCluster.this) {
                 producerCloses.add(orderly);

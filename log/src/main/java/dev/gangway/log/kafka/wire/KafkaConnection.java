@@ -11,10 +11,12 @@ import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +38,9 @@ final class KafkaConnection implements Connection.Listener {
 
     private static final long UNSENT_POLL_INTERVAL_NS = 2_000_000;
 
+    /** The Java client's default, and the maximum of every idempotent producer. */
+    private static final int CLIENT_MAX_IN_FLIGHT_REQUESTS = 5;
+
     /** Is called once, after the last request has started. */
     interface CloseListener {
         void onClosed(boolean produced, boolean orderly);
@@ -47,10 +52,14 @@ final class KafkaConnection implements Connection.Listener {
     private final ApiTable apis;
     private final ConnectionBudget.Account requestAccount;
     private final ResponseBudget responses;
+    private final Supplier<Runnable> blockListener;
     private final CloseListener closeListener;
     private final ArrayDeque<ByteBuf> waitingFrames = new ArrayDeque<>();
     private final ArrayDeque<KafkaRequest<?>> runningRequests = new ArrayDeque<>();
     private List<LogNodeInfo> liveNodes = List.of();
+    /** The result of {@link #blockListener}, while the client is at its limit of unanswered requests. */
+    private @Nullable Runnable releaseListener;
+
     private long waitingBytes;
     private long runningBytes;
     /** The client had not abandoned the connection by this time. */
@@ -71,12 +80,14 @@ final class KafkaConnection implements Connection.Listener {
             ApiTable apis,
             ConnectionBudget requests,
             ResponseBudget responses,
+            Supplier<Runnable> blockListener,
             CloseListener closeListener) {
         this.id = id;
         this.connection = connection;
         this.environment = environment;
         this.apis = apis;
         this.responses = responses;
+        this.blockListener = blockListener;
         this.closeListener = closeListener;
         usedSinceNs = environment.loop().getNanoTime();
         // A node that resumes from a pause accepts connections that their clients have closed since.
@@ -186,6 +197,11 @@ final class KafkaConnection implements Connection.Listener {
             sendFinishedResponses();
         }
         processing = false;
+        if (!isProducing() || runningRequests.size() + waitingFrames.size() != CLIENT_MAX_IN_FLIGHT_REQUESTS) {
+            releaseProducer();
+        } else if (releaseListener == null) {
+            releaseListener = blockListener.get();
+        }
         // The log has copied the batches of a running produce request, and bounds them itself.
         requestAccount.setBufferedBytes(waitingBytes + (isProducing() ? 0 : runningBytes));
         responses.updateUnsentBytes(this);
@@ -197,10 +213,18 @@ final class KafkaConnection implements Connection.Listener {
         }
     }
 
+    private void releaseProducer() {
+        if (releaseListener != null) {
+            releaseListener.run();
+            releaseListener = null;
+        }
+    }
+
     private void sendFinishedResponses() {
         while (!runningRequests.isEmpty() && runningRequests.element().isFinished()) {
             KafkaRequest<?> request = runningRequests.remove();
             runningBytes -= request.getSizeInBytes();
+            releaseProducer();
             ByteBuf response = request.getEncodedResponse();
             if (response != null) {
                 connection.sendFrame(response);

@@ -44,7 +44,14 @@ public final class KafkaServer {
         // Random, since connection ids must differ between nodes and between restarts.
         long connectionId = environment.loop().getRandom().nextLong(Long.MAX_VALUE);
         KafkaConnection client = new KafkaConnection(
-                connectionId, connection, environment, apis, requests, responses, (produced, orderly) -> {
+                connectionId,
+                connection,
+                environment,
+                apis,
+                requests,
+                responses,
+                service::addBlockedProducer,
+                (produced, orderly) -> {
                     connectionsById.remove(connectionId);
                     if (produced) {
                         service.closeProducerConnection(connectionId, orderly);
