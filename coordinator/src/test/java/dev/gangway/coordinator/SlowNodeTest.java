@@ -9,6 +9,7 @@ import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.testsupport.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -182,7 +183,7 @@ class SlowNodeTest {
 
     @Test
     void logNodeThatIsBusyWithABacklogIsExcludedOnlyIfItsDelayOutlastsTheBacklog() {
-        SimulatedCluster cluster = startJobWithBacklog();
+        SimulatedCluster cluster = startJobWithBacklog(4);
         long leaderEpochSum = sumLeaderEpochs(cluster);
         cluster.logNodes.get("log-1").stalledMs = 120;
         cluster.waitUntil(() -> cluster.getJob("job").committedWatermark() >= 2 * cluster.behavior.backlogEndMs, 20);
@@ -192,13 +193,41 @@ class SlowNodeTest {
 
     @Test
     void verySlowLogNodeIsExcludedDuringABacklog() {
-        SimulatedCluster cluster = startJobWithBacklog();
+        SimulatedCluster cluster = startJobWithBacklog(4);
         cluster.logNodes.get("log-1").stalledMs = 240;
         waitUntilLeadersLeave(cluster, "log-1", 2);
     }
 
-    private static SimulatedCluster startJobWithBacklog() {
-        SimulatedCluster cluster = new SimulatedCluster(1, 3, 4, 4);
+    @Test
+    void backlogThatSlowsSeveralLogNodesExcludesOnlyOneUntilItEnds() {
+        SimulatedCluster cluster = startJobWithBacklog(8);
+        cluster.logNodes.get("log-1").stalledMs = 240;
+        waitUntilLeadersLeave(cluster, "log-1", 2);
+        cluster.logNodes.get("log-2").stalledMs = 240;
+        cluster.runForMs(4_000);
+        assertThat(cluster.getNode("log-2").state()).isEqualTo(NodeStatus.State.UP);
+
+        cluster.waitUntil(() -> cluster.getJob("job").committedWatermark() >= 2 * cluster.behavior.backlogEndMs, 20);
+        cluster.waitUntil(() -> cluster.getNode("log-2").state() == NodeStatus.State.EXCLUDED, 5.5);
+    }
+
+    /** A delay does not tell a queue from a slow device, and {@link #verySlowLogNodeIsExcludedDuringABacklog} has the latter. */
+    @Test
+    void logNodeWhoseQueueEndsWithTheBacklogIsNotExcluded() throws Exception {
+        SimulatedCluster cluster = startJobWithBacklog(8);
+        cluster.logNodes.get("log-1").stalledMs = 240;
+        cluster.runForMs(4_000);
+
+        KnownIssue.expectFailure(
+                "K25",
+                "state of log-1",
+                () -> assertThat(cluster.getNode("log-1").state())
+                        .as("state of log-1")
+                        .isEqualTo(NodeStatus.State.UP));
+    }
+
+    private static SimulatedCluster startJobWithBacklog(int logNodeCount) {
+        SimulatedCluster cluster = new SimulatedCluster(1, 3, 4, logNodeCount);
         cluster.behavior.backlogEndMs = 15_000;
         cluster.submitJob("job", 3);
         cluster.runForMs(3_000);

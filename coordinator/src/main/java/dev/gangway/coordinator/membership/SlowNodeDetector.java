@@ -66,7 +66,10 @@ public final class SlowNodeDetector {
         logNodes.forEach(node -> node.setWorkDelayMs(node.computeWriteDelayMs(logNodes)));
         Session.sendProbeUnlessPending(logNodes, clock.getNanoTime());
         for (LogSession node : listSlowNodes(logNodes, LOG_NODE)) {
-            if (node.isLeader() && mayExcludeNode(logNodes)) {
+            // During a backlog, the leaders of an excluded node saturate the nodes that take them.
+            boolean mayBeSaturated = exclusions.countExcluded(logNodes) > 0
+                    && hadBacklogSince(clock.getTimeMs() - LOG_NODE.minPeriodMs());
+            if (node.isLeader() && mayExcludeNode(logNodes) && !mayBeSaturated) {
                 exclusions.recordFault(node.getNodeId(), Exclusions.Fault.BLOCKING, CAUSE);
             }
         }
@@ -101,6 +104,10 @@ public final class SlowNodeDetector {
         return exclusions.countExcluded(nodes) < Math.max(1, nodes.size() / 4);
     }
 
+    private boolean hadBacklogSince(long startMs) {
+        return workers.stream().anyMatch(worker -> worker.hadBacklogSince(startMs));
+    }
+
     /** Leaves out the nodes that are already excluded. */
     private <T extends Session> List<T> listSlowNodes(Collection<T> nodes, Role role) {
         return LongStream.iterate(role.minPeriodMs(), periodMs -> periodMs <= role.periodMs(), periodMs -> 2 * periodMs)
@@ -113,7 +120,7 @@ public final class SlowNodeDetector {
     private <T extends Session> Stream<T> findSlowNodes(Collection<T> nodes, Role role, long periodMs) {
         long startMs = clock.getTimeMs() - periodMs;
         // A backlog saturates healthy nodes.
-        boolean backlog = workers.stream().anyMatch(worker -> worker.hadBacklogSince(startMs));
+        boolean backlog = hadBacklogSince(startMs);
         long limitMs = Math.max(backlog ? BACKLOG_LIMIT_MS : 0, role.limitMs() * role.periodMs() / periodMs);
         List<T> candidates = nodes.stream()
                 .filter(node -> node.isAlive() && !exclusions.isExcluded(node.getNodeId()))
