@@ -17,7 +17,7 @@ public final class FaultReporter {
     /** A client stops sending once five requests are unanswered. */
     private static final long COMMIT_STALL_MS = 40;
 
-    /** Log events stay on the heap, so shorter delays are reported only at a limited rate. */
+    /** Every reader gets each log event, so shorter delays are reported only at a limited rate. */
     private static final long LONG_DELAY_MS = 100;
 
     private final FaultDetector detector;

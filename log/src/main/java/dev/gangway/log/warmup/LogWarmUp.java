@@ -29,6 +29,8 @@ public final class LogWarmUp {
     private final Runnable completionListener;
     private int round = -1;
     private int pendingResponseCount;
+    /** A fetch from an old clock would read events from index files, which the disk has discarded. */
+    private long inputClockMs;
 
     private LogWarmUp(Network network, int roundCount, Runnable completionListener) {
         this.roundCount = roundCount;
@@ -85,7 +87,7 @@ public final class LogWarmUp {
         sendRequest(consumer, requests.encodeKafkaFetch(round));
 
         for (int memberIndex = 0; memberIndex < SampleRequests.MEMBER_COUNT; memberIndex++) {
-            sendRequest(worker, requests.encodeFetchInput(round, memberIndex));
+            sendRequest(worker, requests.encodeFetchInput(round, memberIndex, inputClockMs));
             sendRequest(worker, requests.encodeFetchChangelog(round, memberIndex));
             sendRequest(worker, requests.encodeAppend(round, memberIndex));
         }
@@ -106,6 +108,8 @@ public final class LogWarmUp {
         LogResponse response = LogResponse.CODEC.decodeMessage(frame);
         if (response instanceof LogResponse.Failure failure) {
             throw new IllegalStateException("a request of round=" + round + " failed: " + failure.detail());
+        } else if (response instanceof LogResponse.Input input) {
+            inputClockMs = input.partitions().get(0).clockMs();
         }
     }
 }

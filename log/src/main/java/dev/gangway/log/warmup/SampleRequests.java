@@ -101,10 +101,10 @@ final class SampleRequests {
     }
 
     /** Reads the input of the previous round, and fails unless its batches were appended. */
-    ByteBuf encodeFetchInput(int round, int memberIndex) {
+    ByteBuf encodeFetchInput(int round, int memberIndex, long clockMs) {
         long offset = (long) Math.max(0, round - 1) * PRODUCER_COUNT * RECORDS_PER_BATCH;
         List<LogRequest.InputPosition> positions = streamPartitions(memberIndex)
-                .mapToObj(partition -> new LogRequest.InputPosition(partition, offset, 0, MAX_FETCH_BYTES))
+                .mapToObj(partition -> new LogRequest.InputPosition(partition, offset, clockMs, MAX_FETCH_BYTES))
                 .toList();
         return LogRequest.CODEC.encodeMessage(
                 allocator,

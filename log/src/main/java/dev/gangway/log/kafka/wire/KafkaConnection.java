@@ -66,6 +66,7 @@ final class KafkaConnection implements Connection.Listener {
     private long usedSinceNs;
 
     private long confirmedOpenNs;
+    private boolean hasHigherRequestLimit;
     private boolean processing;
     private boolean pollScheduled;
     private boolean produced;
@@ -197,11 +198,7 @@ final class KafkaConnection implements Connection.Listener {
             sendFinishedResponses();
         }
         processing = false;
-        if (!isProducing() || runningRequests.size() + waitingFrames.size() != CLIENT_MAX_IN_FLIGHT_REQUESTS) {
-            releaseProducer();
-        } else if (releaseListener == null) {
-            releaseListener = blockListener.get();
-        }
+        reportRequestLimit();
         // The log has copied the batches of a running produce request, and bounds them itself.
         requestAccount.setBufferedBytes(waitingBytes + (isProducing() ? 0 : runningBytes));
         responses.updateUnsentBytes(this);
@@ -210,6 +207,16 @@ final class KafkaConnection implements Connection.Listener {
         } else if (waitingFrames.isEmpty() && !closeReported) {
             closeReported = true;
             closeListener.onClosed(produced, closedOrderly);
+        }
+    }
+
+    private void reportRequestLimit() {
+        int requestCount = runningRequests.size() + waitingFrames.size();
+        hasHigherRequestLimit |= requestCount > CLIENT_MAX_IN_FLIGHT_REQUESTS;
+        if (hasHigherRequestLimit) {
+            releaseProducer();
+        } else if (requestCount == CLIENT_MAX_IN_FLIGHT_REQUESTS && isProducing() && releaseListener == null) {
+            releaseListener = blockListener.get();
         }
     }
 
