@@ -172,4 +172,5 @@ def main() -> int:
         options.data_parent, lambda directory, cleanup: Benchmark(options, directory, cleanup).run_benchmark()
     )
     print(format_summary(summary))
-    return 1 if summary["verdict"] in ("MISMATCH", "LATE_UNEXPLAINED") or summary["load"]["failed_count"] else 0
+    has_failed = summary["verdict"] in ("MISMATCH", "INCONCLUSIVE", "LATE_UNEXPLAINED")
+    return 1 if has_failed or summary["load"]["failed_count"] else 0

@@ -3,6 +3,7 @@ package dev.gangway.verifier.recount;
 import dev.gangway.verifier.format.Hashes;
 import dev.gangway.verifier.job.Job;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -17,9 +18,16 @@ import java.util.stream.IntStream;
  * retained.
  */
 final class DeduplicationShard {
+    /** A copy that is assumed to be on time and canonical, although it may have been late until {@code latestTimeMs}. */
+    private record AssumedCopy(long valueHash, long latestTimeMs) {}
+
+    /** By id hash, in the order of the decisions. Empty if unique rows show the canonical copies. */
+    private final Long2ObjectLinkedOpenHashMap<AssumedCopy> assumedCopies = new Long2ObjectLinkedOpenHashMap<>();
+
     private final TimeQueue candidates = new TimeQueue();
     private final long[] expectedRow = new long[RowMatcher.COUNTS];
     private final Job job;
+    private final KeyShare share;
     private final long retentionMs;
     private final int candidateLength;
     private final IdTable ids;
@@ -35,8 +43,9 @@ final class DeduplicationShard {
     @SuppressWarnings("UnusedVariable") // Keeps the prefetching loads from being optimized away.
     private long prefetchedBits;
 
-    DeduplicationShard(Job job, Exchanges exchanges, ExceptionIndex exceptions, Violations violations) {
+    DeduplicationShard(Job job, KeyShare share, Exchanges exchanges, ExceptionIndex exceptions, Violations violations) {
         this.job = job;
+        this.share = share;
         this.exceptions = exceptions;
         this.violations = violations;
         retentionMs = job.buildRetention().findSmallestMs();
@@ -78,6 +87,10 @@ final class DeduplicationShard {
     void decideCandidatesBefore(long horizonMs) {
         while (candidates.peekTimeMs() < horizonMs) {
             matcher.matchReceivedThrough(candidates.peekTimeMs());
+            while (!assumedCopies.isEmpty()
+                    && assumedCopies.get(assumedCopies.firstLongKey()).latestTimeMs() < candidates.peekTimeMs()) {
+                assumedCopies.removeFirst();
+            }
             LongArrayList list = candidates.removeEarliestList();
             long[] entries = list.elements();
             int count = list.size() / candidateLength;
@@ -115,10 +128,18 @@ final class DeduplicationShard {
         } else if (ids.isRetained(idHigh, idLow, timeMs)) {
             if (status == Candidates.STATUS_REPORTED_LATE) {
                 reportRecord(Violation.WRONG_EXCEPTION, location, "is reported late, but is not the canonical copy");
+            } else if (status == Candidates.STATUS_UNREPORTED && conflictsWithAssumedCopy(entries, start)) {
+                reportRecord(Violation.AMBIGUOUS_COPY, location, "is canonical if an earlier, differing copy was late");
             }
         } else if (status != Candidates.STATUS_UNREPORTED_LATE
                 && !(isAmbiguous && hasLostToOtherCopy(entries, start))) {
             ids.putCanonical(idHigh, idLow, timeMs);
+            if (isAmbiguous && !hasUniqueRows(timeMs)) {
+                assumedCopies.putAndMoveToLast(
+                        idHigh,
+                        new AssumedCopy(
+                                entries[start + Candidates.VALUE_HASH], entries[start + Candidates.LATEST_TIME]));
+            }
             expectRows(entries, start);
         } else if (isAmbiguous) {
             // Steps of at most the retention cannot skip the period in which the canonical copy is retained.
@@ -130,12 +151,22 @@ final class DeduplicationShard {
         }
     }
 
+    private boolean conflictsWithAssumedCopy(long[] entries, int start) {
+        AssumedCopy assumed = assumedCopies.get(entries[start + Candidates.ID_HIGH]);
+        return assumed != null
+                && assumed.valueHash() != entries[start + Candidates.VALUE_HASH]
+                && assumed.latestTimeMs() >= entries[start + Candidates.TIME];
+    }
+
+    private boolean hasUniqueRows(long timeMs) {
+        return job.getUniqueTopic() != null && timeMs >= job.source().startFromMs();
+    }
+
     private boolean hasLostToOtherCopy(long[] entries, int start) {
         long eventTimeMs = entries[start + Candidates.EVENT_TIME];
         return exceptions.hasLateCopy(
                         entries[start + Candidates.ID_HIGH], eventTimeMs, entries[start + Candidates.LATEST_TIME])
-                || (job.getUniqueTopic() != null
-                        && eventTimeMs >= job.source().startFromMs()
+                || (hasUniqueRows(eventTimeMs)
                         && !matcher.hasUnmatchedReceivedRow(entries[start + Candidates.VALUE_HASH], eventTimeMs));
     }
 
@@ -154,7 +185,7 @@ final class DeduplicationShard {
             Exchange.Outbox outbox = windowOutboxes.get(stage);
             long key = entries[start + Candidates.WINDOW_KEYS + stage];
             hasProblems |= findProblems(entries, start, stage) != 0;
-            if (key == Candidates.MISSING_KEY) {
+            if (key == Candidates.MISSING_KEY || !share.containsKey(key)) {
                 continue;
             }
             System.arraycopy(

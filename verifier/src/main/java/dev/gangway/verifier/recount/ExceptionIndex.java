@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ExceptionIndex {
     /** {@code eventId} is absent if the row's is null or not a valid key text. */
-    record Row(Reason reason, long watermarkMs, KeyHash eventId, long location) {}
+    record Row(Reason reason, long watermarkMs, KeyHash eventId, long location, boolean hasMissingSchema) {}
 
     private static final ObjectReader READER =
             new ObjectMapper().reader().with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
@@ -54,6 +54,7 @@ final class ExceptionIndex {
     private final List<LateRecord> lateRecords = new ArrayList<>();
     private final Map<Reason, FieldProblemMatcher> fieldProblems = new EnumMap<>(Reason.class);
     private final String topic;
+    private final boolean hasRegistry;
     private final boolean hasBinaryIds;
     private final Violations violations;
 
@@ -63,6 +64,7 @@ final class ExceptionIndex {
         for (Reason reason : List.of(Reason.MISSING_KEY, Reason.INVALID_VALUE)) {
             fieldProblems.put(reason, new FieldProblemMatcher(topic, reason, violations));
         }
+        hasRegistry = job.source().registry() != null;
         hasBinaryIds = job.hasBinaryIds();
         outputPartitionsById.defaultReturnValue(-1);
     }
@@ -75,13 +77,14 @@ final class ExceptionIndex {
             violations.addViolation(Violation.UNDECODABLE_ROW, topic, record::describeLocation);
             return Recount.START_MS;
         }
-        Row row = new Row(reason, value.path("watermark").asLong(), readEventId(record, value), record.packLocation());
-        storeRow(
-                value.path("partition").asInt(),
-                value.path("offset").asLong(),
-                row,
-                record.timestampMs(),
-                value.path("detail").asText());
+        String detail = value.path("detail").asText();
+        Row row = new Row(
+                reason,
+                value.path("watermark").asLong(),
+                readEventId(record, value),
+                record.packLocation(),
+                hasRegistry && reason == Reason.MALFORMED && detail.endsWith("does not exist in the registry"));
+        storeRow(value.path("partition").asInt(), value.path("offset").asLong(), row, record.timestampMs(), detail);
         return row.watermarkMs();
     }
 

@@ -38,7 +38,6 @@ final class InputClassifier {
     private final long liveFromMs;
     private final RecordDecoder decoder;
     private final @Nullable KeyHash eventId;
-    private final KeyHash[] windowKeys;
 
     /** If so, an exception may omit the id. */
     private final boolean isIdWindowKey;
@@ -49,6 +48,7 @@ final class InputClassifier {
     private final ExceptionIndex exceptions;
     private final LongSupplier horizonMs;
     private final Violations violations;
+    private long maxDelayMs;
 
     InputClassifier(
             Job job,
@@ -91,9 +91,6 @@ final class InputClassifier {
         isIdWindowKey = deduplicate != null
                 && job.windows().stream()
                         .anyMatch(window -> window.listKeyFields().contains(deduplicate.keyField()));
-        windowKeys = job.windows().stream()
-                .map(window -> decoder.getKey(window.keyField()))
-                .toArray(KeyHash[]::new);
         retention = job.buildRetention();
         maxRetentionMs = retention.findLargestMs();
         outOfOrderness = job.buildOutOfOrderness();
@@ -102,6 +99,11 @@ final class InputClassifier {
 
     LogDigest getDigest() {
         return digest;
+    }
+
+    /** See {@link Recount#findMaxDelayMs}. */
+    long getMaxDelayMs() {
+        return maxDelayMs;
     }
 
     /** Returns the partition's progress: the append time, or in backfill mode the watermark. */
@@ -128,6 +130,17 @@ final class InputClassifier {
                 : Math.max(liveFromMs, outOfOrderness.subtractFrom(record.timestampMs()));
         partition.minWatermarkMs = Math.max(partition.minWatermarkMs, horizonMs.getAsLong());
         ExceptionIndex.Row exception = exceptions.removeRow(record.partition(), record.offset());
+        if (isValid && exception != null && exception.hasMissingSchema()) {
+            reportRecord(Violation.UNVERIFIABLE_SCHEMA_ID, record, "is reported with a missing id that exists now");
+            isValid = false;
+        }
+        if (exception != null || isValid) {
+            long neededWatermarkMs =
+                    Math.max(exception != null ? exception.watermarkMs() : eventTimeMs, Recount.START_MS);
+            if (neededWatermarkMs < horizonMs.getAsLong()) {
+                maxDelayMs = Math.max(maxDelayMs, record.timestampMs() - neededWatermarkMs);
+            }
+        }
         if (exception != null) {
             acceptWatermark(record, exception.watermarkMs(), partition, maxWatermarkMs);
         }
@@ -196,7 +209,7 @@ final class InputClassifier {
                             + exception.reason().getText());
         }
         // A decoder may stop before the id of a value with invalid syntax.
-        boolean isIdRequired = (decoder.isWellFormed() && !isIdWindowKey)
+        boolean isIdRequired = (decoder.isWellFormed() && !isIdWindowKey && !exception.hasMissingSchema())
                 || exception.eventId().isPresent();
         if (eventId != null
                 && eventId.isPresent()
@@ -207,13 +220,13 @@ final class InputClassifier {
         }
     }
 
+    /** The keys of a count topic are divided only after the deduplication. */
     private boolean isInShare() {
-        KeyHash key = windowKeys.length > 0 ? windowKeys[0] : eventId;
-        return key == null || share.containsKey(key);
+        return stageInputs.length > 0 || eventId == null || share.containsKey(eventId.getHigh());
     }
 
     private void sendCandidate(long[] entry) {
-        for (int stage = 0; stage < windowKeys.length; stage++) {
+        for (int stage = 0; stage < stageInputs.length; stage++) {
             entry[Candidates.WINDOW_KEYS + stage] = stageInputs[stage].encodeEvent(entry, stageStarts[stage]);
         }
         if (eventId == null) {

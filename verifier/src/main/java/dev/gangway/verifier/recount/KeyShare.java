@@ -1,7 +1,6 @@
 package dev.gangway.verifier.recount;
 
 import dev.gangway.verifier.format.Hashes;
-import dev.gangway.verifier.format.KeyHash;
 import dev.gangway.verifier.job.Job;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -10,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a recount that one of several processes performs: the rows of {@code topic} whose key falls into share
- * {@code index} of {@code count}. A share of a count topic deduplicates only its own records, so it requires that all
- * copies of an id have the same window key.
+ * {@code index} of {@code count}. A share of a count topic deduplicates all ids, since the copies of one may have
+ * window keys of different shares.
  *
  * @param topic null for all topics
  */
@@ -52,7 +51,7 @@ public record KeyShare(@Nullable String topic, int index, int count) {
     }
 
     /** Mixes the hash again, so that the keys of a share spread evenly over its shards and tables. */
-    boolean containsKey(KeyHash key) {
-        return count == 1 || (key.isPresent() ? Math.floorMod(Hashes.mixBits(key.getHigh()), count) : 0) == index;
+    boolean containsKey(long keyHash) {
+        return count == 1 || Math.floorMod(Hashes.mixBits(keyHash), count) == index;
     }
 }

@@ -61,7 +61,8 @@ public final class Recount {
         this.parallel = parallel;
         exchanges = Exchanges.createExchanges(job, shardCount);
         exceptions = new ExceptionIndex(job, violations);
-        deduplicationShards = Stream.generate(() -> new DeduplicationShard(job, exchanges, exceptions, violations))
+        deduplicationShards = Stream.generate(
+                        () -> new DeduplicationShard(job, share, exchanges, exceptions, violations))
                 .limit(shardCount)
                 .toList();
         windowShards = job.windows().stream()
@@ -163,6 +164,14 @@ public final class Recount {
                         .mapToLong(DeduplicationShard::getPendingCount)
                         .sum()
                 * entryBytes;
+    }
+
+    /**
+     * Of the records that were added after the horizon had passed their reported watermark or, without one, their event
+     * time: the largest distance from that time to the append time. 0 if there is none.
+     */
+    public long findMaxDelayMs() {
+        return classifiers.stream().mapToLong(InputClassifier::getMaxDelayMs).reduce(0, Math::max);
     }
 
     public long countExpectedRows() {

@@ -38,6 +38,14 @@ public record RecountResult(
         return mismatches.isEmpty();
     }
 
+    /** Whether the output is wrong whatever the watermarks and the registry's answers were. */
+    public boolean provesMismatch() {
+        List<Violation> kinds = mismatches.stream().map(Mismatch::kind).toList();
+        return kinds.stream()
+                .filter(kind -> kind != Violation.AMBIGUOUS_COPY && kind != Violation.UNVERIFIABLE_SCHEMA_ID)
+                .anyMatch(kind -> !(kind.dependsOnCanonicalCopy() && kinds.contains(Violation.AMBIGUOUS_COPY)));
+    }
+
     /** Returns one line per kind and topic, each followed by its examples. */
     public String describeMismatches() {
         return mismatches.stream()

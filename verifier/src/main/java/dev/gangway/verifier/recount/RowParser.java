@@ -71,7 +71,8 @@ final class RowParser {
             violations.addViolation(Violation.UNDECODABLE_ROW, record.topic(), record::describeLocation);
             return Recount.START_MS;
         }
-        if (!share.containsKey(key)) {
+        long keyHash = window != null ? RuleInput.hashKey(keyParts) : key.getHigh();
+        if (!share.containsKey(keyHash)) {
             return decoder.getTimeMs(record.timestampMs());
         }
         if (!hasExpectedRecordKey(record)) {
@@ -79,7 +80,7 @@ final class RowParser {
         }
         long[] entry = outbox.entry;
         entry[RowMatcher.LOCATION] = record.packLocation();
-        entry[RowMatcher.KEY] = window != null ? RuleInput.hashKey(keyParts) : Hashes.hashValue(value);
+        entry[RowMatcher.KEY] = window != null ? keyHash : Hashes.hashValue(value);
         entry[RowMatcher.TIME] = decoder.getTimeMs(record.timestampMs());
         if (window != null && format != null) {
             readResults(window, format, entry);

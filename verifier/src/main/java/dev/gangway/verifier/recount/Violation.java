@@ -17,5 +17,20 @@ public enum Violation {
     MISSING_EXCEPTION,
     /** An input record that was neither emitted, nor reported, nor a copy of a retained id. */
     DROPPED_RECORD,
-    LOST_ACKNOWLEDGED_RECORD
+    LOST_ACKNOWLEDGED_RECORD,
+    /** A schema id that is reported missing exists now. The registry does not tell since when. */
+    UNVERIFIABLE_SCHEMA_ID,
+    /**
+     * Differing copies of an id may each be canonical, and no unique row tells which is. It is reported only together
+     * with a violation that {@link #dependsOnCanonicalCopy}.
+     */
+    AMBIGUOUS_COPY;
+
+    /** Whether correct output has this violation if the recount assumes the wrong canonical copy. */
+    boolean dependsOnCanonicalCopy() {
+        return switch (this) {
+            case MISSING_ROW, UNEXPECTED_ROW, CHANGED_ROW, WRONG_EXCEPTION, MISSING_EXCEPTION, DROPPED_RECORD -> true;
+            default -> false;
+        };
+    }
 }

@@ -25,7 +25,7 @@ final class Violations {
         if (group.count++ < MAX_EXAMPLES) {
             group.examples.add(example.get());
         }
-        totalCount++;
+        totalCount += kind == Violation.AMBIGUOUS_COPY ? 0 : 1;
     }
 
     synchronized long getTotalCount() {
@@ -36,6 +36,9 @@ final class Violations {
         List<RecountResult.Mismatch> mismatches = new ArrayList<>();
         groupsByTopic.forEach((topic, groups) -> groups.forEach((kind, group) ->
                 mismatches.add(new RecountResult.Mismatch(kind, topic, group.count, List.copyOf(group.examples)))));
+        if (mismatches.stream().noneMatch(mismatch -> mismatch.kind().dependsOnCanonicalCopy())) {
+            mismatches.removeIf(mismatch -> mismatch.kind() == Violation.AMBIGUOUS_COPY);
+        }
         return mismatches;
     }
 }

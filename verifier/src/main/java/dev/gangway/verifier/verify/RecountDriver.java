@@ -37,10 +37,20 @@ final class RecountDriver {
     private final LogProbe probe;
     private final RecountReaders readers;
     private final Recount recount;
+    private final long assumedDelayMs;
+    private boolean hasDecidedEarly;
     private long stepMs = MIN_STEP_MS;
     private volatile String progress = "recount: waiting for output";
 
-    RecountDriver(Job job, VerifyOptions options, LogProbe probe, RecountReaders readers, Recount recount) {
+    /** Whatever the lookahead, it decides nothing within {@code assumedDelayMs} of the unread input's append times. */
+    RecountDriver(
+            Job job,
+            VerifyOptions options,
+            LogProbe probe,
+            RecountReaders readers,
+            Recount recount,
+            long assumedDelayMs) {
+        this.assumedDelayMs = assumedDelayMs;
         this.job = job;
         this.options = options;
         this.probe = probe;
@@ -78,6 +88,11 @@ final class RecountDriver {
         return false;
     }
 
+    /** Whether a violation may be false, because an early decision has preceded a record that it depends on. */
+    boolean hasExceededLookahead() {
+        return hasDecidedEarly && recount.findMaxDelayMs() > assumedDelayMs;
+    }
+
     private void followJob() {
         VerifyOptions.sleepPollInterval();
         if (job.source().isBackfill()) {
@@ -107,8 +122,9 @@ final class RecountDriver {
         readers.extendInput(checkpoint.inputEnd().endOffsets());
         long inputProgressMs = readers.findInputProgressMs();
         while (inputProgressMs < Recount.END_MS && !hasTooManyViolations()) {
-            long limitMs = Math.min(inputProgressMs - job.source().maxOutOfOrdernessMs(), checkpoint.watermarkMs());
+            long limitMs = Math.min(inputProgressMs - assumedDelayMs, checkpoint.watermarkMs());
             if (recount.countPendingBytes() > options.lookaheadMib << 20 && recount.findNextWorkTimeMs() < limitMs) {
+                hasDecidedEarly = true;
                 advanceOneStep(limitMs);
             } else {
                 readers.readInputThrough(inputProgressMs + MIN_STEP_MS);

@@ -48,14 +48,24 @@ final class Verification implements AutoCloseable {
         }
     }
 
+    /** Starts again with a longer lookahead as long as the lookahead may have caused a violation. */
     RecountResult runRecount() throws IOException {
+        int readersPerTopic = job.listRowTopics().size() > 1 ? (options.threadCount + 1) / 2 : options.threadCount;
+        long assumedDelayMs = job.source().maxOutOfOrdernessMs();
         try (Parallel parallel = new Parallel(options.threadCount)) {
-            Recount recount = new Recount(job, options.share, SHARDS_PER_THREAD * options.threadCount, parallel);
-            int readersPerTopic = job.listRowTopics().size() > 1 ? (options.threadCount + 1) / 2 : options.threadCount;
-            try (var readers = new RecountReaders(consumers, job, recount, parallel, readersPerTopic)) {
-                RecountDriver newDriver = new RecountDriver(job, options, probe, readers, recount);
-                driver = newDriver;
-                return newDriver.runToCompletion() ? recount.finishRecount(readAcknowledged()) : recount.abortRecount();
+            while (true) {
+                Recount recount = new Recount(job, options.share, SHARDS_PER_THREAD * options.threadCount, parallel);
+                try (var readers = new RecountReaders(consumers, job, recount, parallel, readersPerTopic)) {
+                    RecountDriver newDriver = new RecountDriver(job, options, probe, readers, recount, assumedDelayMs);
+                    driver = newDriver;
+                    RecountResult result = newDriver.runToCompletion()
+                            ? recount.finishRecount(readAcknowledged())
+                            : recount.abortRecount();
+                    if (result.isExact() || !newDriver.hasExceededLookahead()) {
+                        return result;
+                    }
+                }
+                assumedDelayMs = Math.max(recount.findMaxDelayMs(), 2 * assumedDelayMs);
             }
         }
     }
@@ -73,6 +83,7 @@ final class Verification implements AutoCloseable {
 
     private LogDigest readAcknowledged() throws IOException {
         LogDigest acknowledged = new LogDigest();
+        acknowledgedCount = 0;
         for (Path file : options.loadReports) {
             LoadReport report = LoadReport.readFile(file);
             acknowledged.addBlocks(report.acknowledgedBlocks());

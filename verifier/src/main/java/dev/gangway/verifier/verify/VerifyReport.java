@@ -25,10 +25,12 @@ record VerifyReport(
         LATE_UNEXPLAINED,
         /** The output contradicts the input and the reported watermarks. */
         MISMATCH,
+        /** The output differs from the recount, but the log lacks a fact that could explain the difference. */
+        INCONCLUSIVE,
         NOT_CHECKED;
 
         boolean isFailure() {
-            return this == MISMATCH || this == LATE_UNEXPLAINED;
+            return this == MISMATCH || this == INCONCLUSIVE || this == LATE_UNEXPLAINED;
         }
     }
 
@@ -43,7 +45,7 @@ record VerifyReport(
 
     private static Verdict decideVerdict(RecountResult recount, LatenessReport lateness) {
         if (!recount.isExact()) {
-            return Verdict.MISMATCH;
+            return recount.provesMismatch() ? Verdict.MISMATCH : Verdict.INCONCLUSIVE;
         }
         if (lateness.countRecords(LateCause.UNEXPLAINED) > 0) {
             return Verdict.LATE_UNEXPLAINED;

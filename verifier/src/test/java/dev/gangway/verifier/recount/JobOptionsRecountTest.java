@@ -3,6 +3,7 @@ package dev.gangway.verifier.recount;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.verifier.format.RegistrySchemas;
 import dev.gangway.verifier.job.Job;
 import dev.gangway.verifier.job.JobReader;
 import java.io.IOException;
@@ -11,6 +12,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.apache.avro.Schema;
+import org.apache.avro.SchemaBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -37,6 +40,41 @@ class JobOptionsRecountTest {
 
         addException("missing_key", 1, "1", MISSING_CARD);
         assertThat(listViolations(job)).containsExactly(Violation.WRONG_EXCEPTION);
+    }
+
+    @Test
+    void differingCopiesExcuseRowsOnlyIfTheFirstMayHaveBeenLate() {
+        Job job = createJob("time", Job.Source.EARLIEST);
+        for (long firstAppendTimeMs : List.of(1000L, 5000L)) {
+            records.clear();
+            addRecord("input", firstAppendTimeMs, null, "{'id':1,'card':7,'time':1000}");
+            addRecord("input", 5000, null, "{'id':1,'card':8,'time':1010}");
+            addRecord("counts", 0, "8", "{'card':8,'window_end':1011,'count':1}");
+            RecountResult result = Recount.checkShare(job, KeyShare.parseShare("counts:0/1"), records);
+
+            assertThat(result.isExact()).isFalse();
+            assertThat(result.provesMismatch()).isEqualTo(firstAppendTimeMs == 1000);
+        }
+    }
+
+    @Test
+    void schemaIdThatWasAssignedAfterItsDenialIsInconclusive() {
+        Schema schema =
+                SchemaBuilder.record("Event").fields().requiredLong("id").endRecord();
+        RegistrySchemas registry = new RegistrySchemas("http://registry");
+        registry.putSchema(1, schema);
+        Job job = new Job(
+                new Job.Source("input", schema, null, 0, 10, 0, 0, false, Job.Source.EARLIEST, registry),
+                new Job.Deduplicate("id", 100, "unique"),
+                List.of(),
+                "exceptions");
+        addRecord("input", 1000, null, "\0\0\0\0\1\2");
+        addException("malformed", 0, "1", "schema id 1 does not exist in the registry");
+        assertThat(listViolations(job)).containsExactly(Violation.UNVERIFIABLE_SCHEMA_ID);
+        assertThat(Recount.checkRecords(job, records).provesMismatch()).isFalse();
+
+        addRecord("unique", 1000, null, "\0\0\0\0\1\2");
+        assertThat(Recount.checkRecords(job, records).provesMismatch()).isTrue();
     }
 
     @Test

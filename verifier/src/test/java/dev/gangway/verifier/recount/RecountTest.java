@@ -3,6 +3,7 @@ package dev.gangway.verifier.recount;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.testsupport.KnownIssue;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -106,7 +107,7 @@ class RecountTest {
     @ParameterizedTest
     @CsvSource({"unique", "instant", "hopping"})
     void exactlyOneShareReportsDuplicatedRow(String topic) {
-        // Copies of an id differ in their window key here, so only the unique topic is checked with deduplication.
+        // Without unique rows, a share of a count topic cannot tell the canonical copies of this input.
         ReferenceJob correct = new ReferenceJob(7, 1, 300, topic.equals("unique"), false);
         List<LogRecord> changed = correct.listRecords();
         assertThat(listInexactShares(correct, topic, changed)).isEmpty();
@@ -118,6 +119,22 @@ class RecountTest {
         changed.add(changed.indexOf(row), row);
 
         assertThat(listInexactShares(correct, topic, changed)).hasSize(1);
+    }
+
+    @Property(tries = 50, seed = "4")
+    void sharesAcceptCopiesWithDifferentWindowKeys(@ForAll long seed) {
+        ReferenceJob correct = new ReferenceJob(seed, 1, 200, true, true);
+
+        assertThat(listInexactShares(correct, "instant", correct.listRecords())).isEmpty();
+    }
+
+    @Property(tries = 400, seed = "5")
+    void provesNoMismatchOfCorrectOutputWithoutUniqueRows(@ForAll long seed, @ForAll boolean isShort) {
+        ReferenceJob correct = new ReferenceJob(seed, 1, isShort ? 30 : 200, true, false);
+        RecountResult result =
+                Recount.checkShare(correct.getJob(), KeyShare.parseShare("instant:0/1"), correct.listRecords());
+
+        assertThat(result.provesMismatch()).as(result.describeMismatches()).isFalse();
     }
 
     @Test
@@ -175,6 +192,22 @@ class RecountTest {
         assertThat(damaged.confirmAcknowledged(acknowledged, "input", violations))
                 .isEqualTo(1);
         assertThat(violations.getTotalCount()).isEqualTo(2);
+    }
+
+    @Test
+    void reportsReplacedAcknowledgedRecordBesideThoseOfOtherProducers() throws Exception {
+        LogDigest acknowledged = new LogDigest();
+        acknowledged.addRecord(0, 5, 42);
+        LogDigest stored = new LogDigest();
+        stored.addRecord(0, 5, 43);
+        stored.addRecord(0, 6, 44);
+        Violations violations = new Violations();
+        stored.confirmAcknowledged(acknowledged, "input", violations);
+
+        KnownIssue.expectFailure(
+                "K44",
+                "violations",
+                () -> assertThat(violations.getTotalCount()).as("violations").isOne());
     }
 
     private static List<KeyShare> listInexactShares(ReferenceJob correct, String topic, List<LogRecord> records) {

@@ -67,6 +67,20 @@ class VerificationTest {
     }
 
     @Test
+    void recountsHoldBeyondTheLookahead() throws IOException {
+        ReferenceJob reference = new ReferenceJob(6, 60_000, 1500, true, false);
+        List<ReferenceJob.Published> log = new ArrayList<>(reference.getLog());
+        options.lookaheadMib = 0;
+
+        assertThat(runRecount(reference, log, () -> Long.MAX_VALUE).describeMismatches())
+                .isEmpty();
+
+        log.remove(log.size() - 1);
+        assertThat(runRecount(reference, log, () -> Long.MAX_VALUE).provesMismatch())
+                .isTrue();
+    }
+
+    @Test
     void reportsLastRowAsMissingAfterCompletionTimeout() throws IOException {
         ReferenceJob reference = new ReferenceJob(5, UNIT_MS, 100, true, false);
         List<ReferenceJob.Published> log = new ArrayList<>(reference.getLog());
