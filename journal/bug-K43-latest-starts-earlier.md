@@ -7,4 +7,7 @@ T - `max_out_of_orderness`. It has its rows only if S is at most that. No earlie
 the command waits for all of `max_out_of_orderness`, which may be hours. Extra right rows are the lesser harm than missing ones, and a time in `start_from`
 gives an exact start.
 
+Selecting rows by append time does not help. Two on-time events with one key and one event time, one appended before the submission and one after it,
+share a single row, which would be both required and forbidden.
+
 `CompleteRowsTest.latestEmitsNoEarlierEventWithALongOutOfOrderness` is an expected failure.

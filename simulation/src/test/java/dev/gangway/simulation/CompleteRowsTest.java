@@ -381,21 +381,38 @@ class CompleteRowsTest {
     }
 
     @Test
-    void addedStageReportsMissingKeysWhileItIsFilled() throws Exception {
+    void addedStageReportsMissingKeysWhileItIsFilled() {
         startJob(CARDS);
         base.callAdmin((service, requestId) -> service.suspendJob(new AdminRequest.ChangeJob(requestId, "job")));
         fixture.updateJob(createLiveJob(CARDS, MERCHANTS));
-        fixture.appendValue(0, ("{\"id\":-1,\"card\":1,\"time\":" + fixture.getTimeMs() + "}").getBytes(US_ASCII));
+        sendEventWithoutMerchant();
         base.runForSeconds(3);
         base.callAdmin((service, requestId) -> service.resumeJob(new AdminRequest.ChangeJob(requestId, "job")));
         fixture.stopSending("job");
 
-        KnownIssue.expectFailure(
-                "K16",
-                "missing_key rows",
-                () -> assertThat(fixture.readRows("job-exceptions"))
-                        .as("missing_key rows")
-                        .anyMatch(row -> row.contains("missing_key")));
+        assertOneMissingKeyRow();
+    }
+
+    @Test
+    void stageThatIsAddedAgainReportsMissingKeysOfItsAbsence() throws Exception {
+        startJob(CARDS, MERCHANTS);
+        fixture.updateJob(createLiveJob(CARDS));
+        sendEventWithoutMerchant();
+        base.runForSeconds(3);
+        fixture.updateJob(createLiveJob(CARDS, MERCHANTS));
+        fixture.stopSending("job");
+
+        KnownIssue.expectFailure("K16", "missing_key rows", this::assertOneMissingKeyRow);
+    }
+
+    private void sendEventWithoutMerchant() {
+        fixture.appendValue(0, ("{\"id\":-1,\"card\":1,\"time\":" + fixture.getTimeMs() + "}").getBytes(US_ASCII));
+    }
+
+    private void assertOneMissingKeyRow() {
+        assertThat(fixture.readRows("job-exceptions").stream().filter(row -> row.contains("missing_key")))
+                .as("missing_key rows")
+                .hasSize(1);
     }
 
     @Test

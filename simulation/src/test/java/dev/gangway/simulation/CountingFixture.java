@@ -11,6 +11,7 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.simulation.client.History;
 import dev.gangway.simulation.client.ModelConsumers;
+import dev.gangway.verifier.recount.LogRecord;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,7 +42,11 @@ final class CountingFixture {
     }
 
     CountingFixture(int logNodeCount) {
-        base = new RecoveryFixture(logNodeCount);
+        this(new RecoveryFixture(logNodeCount));
+    }
+
+    CountingFixture(RecoveryFixture base) {
+        this.base = base;
     }
 
     long getTimeMs() {
@@ -177,11 +182,15 @@ final class CountingFixture {
     }
 
     List<byte[]> readValues(String topic) {
+        return readRecords(topic).stream().map(LogRecord::value).toList();
+    }
+
+    List<LogRecord> readRecords(String topic) {
         History history = new History();
         ModelConsumers consumers = new ModelConsumers(base.cluster, history, topic::equals);
         consumers.finishReading();
         base.simulator.runUntil(consumers::isFinished, Duration.ofSeconds(30));
-        return history.listRecords(topic).stream().map(record -> record.value()).toList();
+        return history.listRecords(topic);
     }
 
     List<String> readRows(String topic) {

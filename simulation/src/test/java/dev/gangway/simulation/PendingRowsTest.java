@@ -161,6 +161,31 @@ class PendingRowsTest {
         assertCardsSwitchTogether();
     }
 
+    /** The fence finds rows 6 s beyond the commit, and the fill is less than 1 s behind that commit. */
+    @Test
+    void resizeDuringAFillCompletesIfRowsAreFarAheadOfTheCommit() {
+        startJob(SHORT_CARDS, MERCHANTS);
+        fixture.updateJob(createJob(createCards(2), MERCHANTS));
+        while (base.getJob("job").coverage().stream()
+                .anyMatch(limit -> limit.detail().contains("the start of"))) {
+            base.simulator.runFor(Duration.ofMillis(1));
+        }
+        base.cluster.getCoordinators().forEach(SimulatedHost::pauseProcess);
+        base.runForSeconds(6);
+        base.cluster.getWorkers().forEach(SimulatedHost::killProcess);
+        base.cluster.getCoordinators().forEach(SimulatedHost::resumeProcess);
+        suspendJob();
+        assertThat(base.getJob("job").coverage()).isNotEmpty();
+
+        fixture.updateJob(createJob(CARDS, MERCHANTS));
+
+        base.cluster.getWorkers().forEach(SimulatedHost::restartProcess);
+        base.runForSeconds(3);
+        resumeJob();
+        fixture.stopSending("job");
+        assertCardsSwitchTogether();
+    }
+
     /** Without a coordinator the job writes rows beyond its commit, in one partition, before it fails. */
     @Test
     void updateOfAFailedJobSwitchesAtOneWatermark() {

@@ -40,6 +40,7 @@ final class RecoveryFixture {
     static final String JOB = "job";
 
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final int SLOTS_PER_WORKER = 8;
 
     final Simulator simulator;
     final SimulatedCluster cluster;
@@ -50,20 +51,28 @@ final class RecoveryFixture {
     private long lastProducerId;
 
     RecoveryFixture(int logNodeCount) {
-        this(new Simulator(1), logNodeCount, "");
+        this(logNodeCount, 1, SLOTS_PER_WORKER);
+    }
+
+    RecoveryFixture(int logNodeCount, long seed, int slotsPerWorker) {
+        this(new Simulator(seed), logNodeCount, "", slotsPerWorker);
         runForSeconds(3);
         createTopic(TOPIC);
     }
 
     /** Runs no simulated time, so that the caller can still replace the disks. */
     RecoveryFixture(Simulator simulator, int logNodeCount, String hostPrefix) {
+        this(simulator, logNodeCount, hostPrefix, SLOTS_PER_WORKER);
+    }
+
+    private RecoveryFixture(Simulator simulator, int logNodeCount, String hostPrefix, int slotsPerWorker) {
         this.simulator = simulator;
         ClusterShape shape = new ClusterShape(
                 3,
                 logNodeCount,
                 2,
                 1,
-                8,
+                slotsPerWorker,
                 ClusterShape.AMPLE_MEMORY_BYTES,
                 16 << 10,
                 1 << 20,

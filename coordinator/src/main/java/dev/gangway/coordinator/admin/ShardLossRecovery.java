@@ -179,6 +179,11 @@ final class ShardLossRecovery {
                                 + " again, and fails if nothing of that shard is left");
             } else if (job.id() == shard.jobId() && JobSwitches.hasStarted(job)) {
                 jobIdsWithLostState.add(job.id());
+            } else if (job.id() == shard.jobId()) {
+                // The job has no state yet, but a shard that has lost a confirmed fence refuses writes until the next
+                // one.
+                JobTransitions.restartWithoutState(
+                        transaction, job, "changelog shard " + shard.id() + " continued after a loss");
             }
         }
     }

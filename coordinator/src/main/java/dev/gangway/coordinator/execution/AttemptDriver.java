@@ -174,7 +174,7 @@ public final class AttemptDriver {
         SchemaRegistry registry =
                 store.getCommitted().findRegistry(store.getCommitted().getJob(getJobId()));
         return registry == null
-                || deployment.spec().windows().stream()
+                || deployment.listRunningWindows().stream()
                         .allMatch(window -> registry.outputIdsByStageId().containsKey(window.stageId()));
     }
 

@@ -38,19 +38,14 @@ final class Deployments {
                 .map(stage -> buildStage(stage, group))
                 .toList();
         JobSpec spec = definition.spec();
-        List<JobSpec.Window> windows = spec.windows().stream()
-                .filter(window ->
-                        !requireNonNull(definition.findStage(window.stageId())).filling())
-                .toList();
         Fence fence = metadata.findFence(job);
         return new Deployment(
                 job.id(),
                 job.attempt().number(),
-                spec.replaceStages(spec.name(), spec.deduplicate(), windows)
-                        .replaceDecoding(spec.source()
-                                .decoding()
-                                .replaceRegistry(metadata.findRegistry(job))
-                                .replaceRules(findRules(metadata, job))),
+                spec.replaceDecoding(spec.source()
+                        .decoding()
+                        .replaceRegistry(metadata.findRegistry(job))
+                        .replaceRules(findRules(metadata, job))),
                 members,
                 definition.inputTopicId(),
                 definition.exceptionsTopicId(),

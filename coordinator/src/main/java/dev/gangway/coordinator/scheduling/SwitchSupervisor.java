@@ -108,10 +108,11 @@ public final class SwitchSupervisor {
     }
 
     private void confirmFence(Transaction transaction, Job job, long endWatermark) {
+        // This must imply the condition in superviseSwitch, which otherwise fences the job again before any attempt
+        // starts.
+        boolean deferred = shouldDefer(job, 2 * MAX_FILL_LAG_MS);
         transaction.addChange(new Change.UpdateFence(
-                job.id(),
-                shouldDefer(job, endWatermark - 2 * MAX_FILL_LAG_MS) ? Fence.DEFERRED : endWatermark,
-                job.fence().pendingSwitch()));
+                job.id(), deferred ? Fence.DEFERRED : endWatermark, job.fence().pendingSwitch()));
         InputLosses.completeLosses(transaction, job, endWatermark);
         if (job.fence().pendingSwitch() == null) {
             JobSwitches.completeHistory(transaction, job.id(), endWatermark, estimateLogTimeMs());
@@ -119,10 +120,12 @@ public final class SwitchSupervisor {
     }
 
     /**
-     * Whether the job keeps running while its fill writes the rows of a removed stage, up to {@code watermark} or the time
-     * of the update. A new schema must apply when its command returns, so the job stalls for the fill instead.
+     * Whether the job keeps running while its fill writes the rows of a removed stage, up to {@code maxLagMs} before
+     * the job's commit or the time of the update. A new schema must apply when its command returns, so the job stalls for
+     * the fill instead.
      */
-    private boolean shouldDefer(Job job, long watermark) {
+    private boolean shouldDefer(Job job, long maxLagMs) {
+        long watermark = job.committed().watermark() - maxLagMs;
         Fence.Switch pending = job.fence().pendingSwitch();
         return pending != null
                 && pending.stopState() == null
@@ -138,7 +141,7 @@ public final class SwitchSupervisor {
             return null;
         }
         if (job.fence().defersSwitch()) {
-            return shouldDefer(job, job.committed().watermark() - MAX_FILL_LAG_MS)
+            return shouldDefer(job, MAX_FILL_LAG_MS)
                     ? null
                     : transaction -> JobSwitches.fenceJob(transaction, job, pending, "updating");
         }

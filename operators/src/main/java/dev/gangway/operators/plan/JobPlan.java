@@ -24,15 +24,22 @@ import java.util.stream.Stream;
  */
 public final class JobPlan {
     private final JobSpec job;
+    private final List<JobSpec.Window> runningWindows;
     private final List<List<Stage>> rounds;
 
-    private JobPlan(JobSpec job, List<List<Stage>> rounds) {
+    private JobPlan(JobSpec job, List<JobSpec.Window> runningWindows, List<List<Stage>> rounds) {
+        this.runningWindows = runningWindows;
         this.job = job;
         this.rounds = rounds;
     }
 
     public static JobPlan compileJob(JobSpec job) {
-        List<Stage> windows = job.windows().stream()
+        return compileJob(job, job.windows());
+    }
+
+    /** A window of {@code job} that is not in {@code runningWindows} has no stage, but has its exception rows. */
+    public static JobPlan compileJob(JobSpec job, List<JobSpec.Window> runningWindows) {
+        List<Stage> windows = runningWindows.stream()
                 .<Stage>map(window -> new WindowStage(job, window))
                 .toList();
         Stage exceptions = new ExceptionStage();
@@ -40,12 +47,14 @@ public final class JobPlan {
         if (deduplicate == null) {
             return new JobPlan(
                     job,
+                    runningWindows,
                     List.of(Stream.concat(windows.stream(), Stream.of(exceptions))
                             .toList()));
         }
-        List<Stage> firstRound =
-                List.of(new DeduplicateStage(deduplicate, context -> new WindowEdges(job, context)), exceptions);
-        return new JobPlan(job, windows.isEmpty() ? List.of(firstRound) : List.of(firstRound, windows));
+        List<Stage> firstRound = List.of(
+                new DeduplicateStage(deduplicate, context -> new WindowEdges(job, runningWindows, context)),
+                exceptions);
+        return new JobPlan(job, runningWindows, windows.isEmpty() ? List.of(firstRound) : List.of(firstRound, windows));
     }
 
     public int getKeyGroupCount() {
@@ -72,7 +81,7 @@ public final class JobPlan {
     /** Returns the outgoing edges of one member's source. {@code router} sends into round 0. */
     public EventRouter createSourceEdges(RecordRouter router) {
         EventEdge edge = job.deduplicate() == null
-                ? new WindowEdges(job, new OperatorContext(router, new StepCounts(), true))
+                ? new WindowEdges(job, runningWindows, new OperatorContext(router, new StepCounts(), true))
                 : new DeduplicateEdge(job.maxParallelism(), router);
         return new EventRouter(job, WindowEdges.createProjections(job), edge, router);
     }

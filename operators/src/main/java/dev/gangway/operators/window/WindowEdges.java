@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  * not skipped it, and is reported to the exceptions stage if it is late or has problems.
  */
 public final class WindowEdges implements EventEdge {
-    private final WindowRouter[] windowRouters;
+    /** One for each window of the job; null if its stage does not run. */
+    private final @Nullable WindowRouter[] windowRouters;
+
     private final ExceptionRouter exceptions;
     private final ExceptionRows rows;
     private final ByteReader problems = new ByteReader();
@@ -31,9 +33,11 @@ public final class WindowEdges implements EventEdge {
     /** Null if the job's events have no id. */
     private final @Nullable Key reportedId;
 
-    public WindowEdges(JobSpec job, OperatorContext context) {
+    public WindowEdges(JobSpec job, List<JobSpec.Window> runningWindows, OperatorContext context) {
         windowRouters = job.windows().stream()
-                .map(window -> new WindowRouter(job, window, context.router(), context.combines()))
+                .map(window -> runningWindows.contains(window)
+                        ? new WindowRouter(job, window, context.router(), context.combines())
+                        : null)
                 .toArray(WindowRouter[]::new);
         exceptions = new ExceptionRouter(job.maxParallelism(), context.router());
         rows = new ExceptionRows(job);
@@ -71,7 +75,7 @@ public final class WindowEdges implements EventEdge {
         long eventTime = effectiveTime - EventRecords.getLatenessMs(status);
         for (WindowRouter windowRouter : windowRouters) {
             int length = Key.getEncodedLength(array, offset);
-            if (!Key.isMissing(array, offset)) {
+            if (windowRouter != null && !Key.isMissing(array, offset)) {
                 windowRouter.routeEvent(array, offset, length, eventTime, effectiveTime);
             }
             offset += length;
@@ -88,7 +92,9 @@ public final class WindowEdges implements EventEdge {
     @Override
     public void flushRecords() {
         for (WindowRouter windowRouter : windowRouters) {
-            windowRouter.flushCounts();
+            if (windowRouter != null) {
+                windowRouter.flushCounts();
+            }
         }
     }
 

@@ -15,7 +15,8 @@ import java.util.Map;
  * @param members ordered by host, so that a host's members share a shuffle cell
  * @param partitionOwners the reader of each input partition
  * @param exceptionOwners the writer of each partition of the exceptions topic; with deduplication, its owners
- * @param stages the keyed stages: deduplication first, then the windows in the order of {@code spec}
+ * @param stages the keyed stages: deduplication first, then the windows in the order of {@code spec}. A window that
+ *     a fill computes is absent, and the attempt only writes its exception rows
  * @param topologyVersion a topology of at least this version has the job's topics, fence and retention pins
  * @param fence the number of the job's {@link JobFence}
  * @param barrierIntervalMs a multiple of {@link Watermarks#STEP_MS}
@@ -55,6 +56,13 @@ public record Deployment(
         Map<String, Integer> countsByHost = new HashMap<>();
         members.forEach(member -> countsByHost.merge(member.address().host(), 1, Integer::sum));
         return Collections.max(countsByHost.values());
+    }
+
+    /** The windows of {@code spec} that are among {@code stages}. */
+    public List<JobSpec.Window> listRunningWindows() {
+        return spec.windows().stream()
+                .filter(window -> stages.stream().anyMatch(stage -> stage.stageId() == window.stageId()))
+                .toList();
     }
 
     /** Also finds the stage of {@link JobSpec#EXCEPTIONS_STAGE_ID}, which has no changelog and no standbys. */

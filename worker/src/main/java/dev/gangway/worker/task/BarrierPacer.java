@@ -48,7 +48,7 @@ final class BarrierPacer {
         this.maxLeadBytes = maxLeadBytes;
         activeIntervalMs = deployment.barrierIntervalMs();
         idleIntervalMs = Math.max(IDLE_INTERVAL_MS, activeIntervalMs);
-        rowDelayMs = deployment.spec().windows().stream()
+        rowDelayMs = deployment.listRunningWindows().stream()
                 .filter(window -> window.slideMs() % idleIntervalMs != 0)
                 .mapToLong(window ->
                         window.emit() == JobSpec.Emit.ON_EVENT ? window.slideMs() : window.findLargestSizeMs())

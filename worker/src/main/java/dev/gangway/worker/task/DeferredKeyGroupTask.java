@@ -89,7 +89,7 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
         Deployment.Stage placement =
                 context.getDeployment().findStage(replica.getId().stageId());
         long keyGroupCount = (long) placement.keyGroupOwners().length
-                * context.getDeployment().spec().windows().size();
+                * context.getDeployment().listRunningWindows().size();
         workPerMs = 1 + MEMBER_WORK_PER_MS * context.getDeployment().members().size() / keyGroupCount;
         Deployment.CommittedEpoch base = context.getDeployment().base();
         committedWatermark = base.watermark();

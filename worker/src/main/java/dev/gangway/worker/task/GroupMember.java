@@ -77,7 +77,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         this.deployment = deployment;
         this.memberIndex = memberIndex;
         this.reports = reports;
-        plan = JobPlan.compileJob(deployment.spec());
+        plan = JobPlan.compileJob(deployment.spec(), deployment.listRunningWindows());
         List<Address> addresses =
                 deployment.members().stream().map(Deployment.Member::address).toList();
         MemberBudget budget = new MemberBudget(services.memoryLimitBytes(), addresses.size());
