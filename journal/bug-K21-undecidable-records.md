@@ -7,3 +7,5 @@ It was known from reading the code.
 - **An id that the registry denies 1 s after the append is `malformed` for good.** A registry that lags without limit cannot be told from a wrong id. Any finite wait has this case, and an
   unbounded one lets a single record stop the job. The record is reported with its offset. [F53](bug-F53-missing-id-grace.md) closed the cases in which the wait was shorter.
 - **A schema GUID in a header is `malformed`.** That is a format which Gangway does not support, as the manual says, and each such record is reported.
+
+Expected failure for the first: `DecodingRulesTest.rawDatumThatIsTruncatedBeforeAnOptionalFieldIsMalformed`.

@@ -10,6 +10,7 @@ result, or if an equality meets two spellings of one number. Nothing tells the v
 
 **Cost.** `a = b` over `12.5` and `12.50` is refused too; `a - b = 0` compares them. The test rows that expected them to be equal now use that form.
 
-**What failed.** The first fix kept only decimals as text beside text, and missed integers and string literals.
+**What failed.** The first fix kept only decimals as text beside text, and missed integers and string literals. Another model tester found that it also made
+a compared key such as `1200.10` a number, and so invalid in every stage. A key now becomes a number only if it is an integer.
 
 **Tests.** `RunCommandTest.csvCellsHaveTheTypeThatARuleReads` and `refusesCsvCellThatARuleWouldMisread`.

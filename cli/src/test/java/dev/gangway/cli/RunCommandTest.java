@@ -108,6 +108,7 @@ class RunCommandTest {
         where: a > b       | u;300.00 EUR;200.00 EUR / u;B9;B10 / u;9f;10f | count_2s:3
         where: a >= '1000' | u;1000 AA; / u;0999 ZZ; / u;2026-03-02;       | count_2s:2
         where: a = '17.1' OR a = '17.10' | u;17.1; / u;17.10; / u;17.2;    | count_2s:2
+        where: user <> a   | 1200.10;1300.20;                              | count_2s:1
         where: user > '1'  | 1.5;;                                         | count_2s:1
         where: a           | u;TRUE; / u;True; / u;FALSE;                  | count_2s:2
         where: NOT a       | u;TRUE; / u;FALSE; / u;NULL;                  | count_2s:1

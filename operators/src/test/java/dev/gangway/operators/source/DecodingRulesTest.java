@@ -114,6 +114,15 @@ class DecodingRulesTest {
                 () -> assertThat(sink.results.get(1).id()).isEqualTo("6f1c2a9e-3b7d-4e15-9a42-0c8d5e7f1b01"));
     }
 
+    /** The truncated bytes are also a complete datum of the schema without {@code note}, which must be accepted. */
+    @Test
+    void rawDatumThatIsTruncatedBeforeAnOptionalFieldIsMalformed() throws Exception {
+        String schema = createSchema("Sale", FIELDS + ",{'name':'note','type':['null','string']}");
+        List<String> classes = classifyValue(SourceJobs.createAppendTimeJob(schema), List.of(), new byte[] {2, 14});
+
+        KnownIssue.expectFailure("K21", "on_time", () -> assertThat(classes).containsOnly("malformed"));
+    }
+
     @Test
     void idThatIsAWindowKeyIsInNoExceptionFromTheUpgradeOn() {
         JobSpec counting = SourceJobs.createAppendTimeJob(null);
