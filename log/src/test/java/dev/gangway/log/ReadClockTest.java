@@ -12,6 +12,7 @@ import dev.gangway.protocol.log.RecordBatches;
 import dev.gangway.runtime.Connection;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -68,7 +69,7 @@ class ReadClockTest {
         assertThat(readStoredClockMs(0)).isBetween(arrivalMs - 15, arrivalMs);
     }
 
-    /** Like a Java producer, it sends nothing while five requests are unanswered. */
+    /** Like a Java producer, it sends nothing while five requests are unanswered. It handles a response in 20 ms. */
     private final class LimitedProducer implements Connection.Listener {
         private static final short VERSION = 7;
 
@@ -94,8 +95,10 @@ class ReadClockTest {
 
         @Override
         public void onFrame(ByteBuf frame) {
-            inFlightCount--;
-            sendRequests(0);
+            cluster.getSimulator().scheduleAction(Duration.ofMillis(20), () -> {
+                inFlightCount--;
+                sendRequests(0);
+            });
         }
 
         @Override

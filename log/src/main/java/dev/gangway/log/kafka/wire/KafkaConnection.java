@@ -4,6 +4,7 @@ import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.ConnectionBudget;
 import dev.gangway.runtime.Environment;
+import dev.gangway.runtime.EventLoop;
 import dev.gangway.runtime.MalformedFrameException;
 import dev.gangway.runtime.Permissions;
 import io.netty.buffer.ByteBuf;
@@ -40,6 +41,8 @@ final class KafkaConnection implements Connection.Listener {
 
     /** The Java client's default, and the maximum of every idempotent producer. */
     private static final int CLIENT_MAX_IN_FLIGHT_REQUESTS = 5;
+    /** For how long after a response a client that was at that limit is expected to send what it has queued. */
+    private static final long NEXT_REQUEST_TIMEOUT_NS = 50_000_000;
 
     /** Is called once, after the last request has started. */
     interface CloseListener {
@@ -57,9 +60,10 @@ final class KafkaConnection implements Connection.Listener {
     private final ArrayDeque<ByteBuf> waitingFrames = new ArrayDeque<>();
     private final ArrayDeque<KafkaRequest<?>> runningRequests = new ArrayDeque<>();
     private List<LogNodeInfo> liveNodes = List.of();
-    /** The result of {@link #blockListener}, while the client is at its limit of unanswered requests. */
+    /** The result of {@link #blockListener}, from the client's limit of unanswered requests until its next one. */
     private @Nullable Runnable releaseListener;
 
+    private EventLoop.@Nullable Timer releaseTimer;
     private long waitingBytes;
     private long runningBytes;
     /** The client had not abandoned the connection by this time. */
@@ -102,6 +106,7 @@ final class KafkaConnection implements Connection.Listener {
     @Override
     public void onFrame(ByteBuf frame) {
         RequestReader.checkSize(frame);
+        releaseProducer();
         waitingFrames.add(frame.retain());
         waitingBytes += frame.readableBytes();
         if (!isApi(frame, ApiKeys.FETCH)) {
@@ -213,9 +218,10 @@ final class KafkaConnection implements Connection.Listener {
     private void reportRequestLimit() {
         int requestCount = runningRequests.size() + waitingFrames.size();
         hasHigherRequestLimit |= requestCount > CLIENT_MAX_IN_FLIGHT_REQUESTS;
-        if (hasHigherRequestLimit) {
-            releaseProducer();
-        } else if (requestCount == CLIENT_MAX_IN_FLIGHT_REQUESTS && isProducing() && releaseListener == null) {
+        if (!hasHigherRequestLimit
+                && requestCount == CLIENT_MAX_IN_FLIGHT_REQUESTS
+                && isProducing()
+                && releaseListener == null) {
             releaseListener = blockListener.get();
         }
     }
@@ -225,13 +231,19 @@ final class KafkaConnection implements Connection.Listener {
             releaseListener.run();
             releaseListener = null;
         }
+        if (releaseTimer != null) {
+            releaseTimer.cancel();
+            releaseTimer = null;
+        }
     }
 
     private void sendFinishedResponses() {
         while (!runningRequests.isEmpty() && runningRequests.element().isFinished()) {
             KafkaRequest<?> request = runningRequests.remove();
             runningBytes -= request.getSizeInBytes();
-            releaseProducer();
+            if (releaseListener != null && releaseTimer == null) {
+                releaseTimer = environment.loop().scheduleTask(NEXT_REQUEST_TIMEOUT_NS, this::releaseProducer);
+            }
             ByteBuf response = request.getEncodedResponse();
             if (response != null) {
                 connection.sendFrame(response);
