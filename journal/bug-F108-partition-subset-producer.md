@@ -11,6 +11,7 @@ A time instead of bytes was rejected: a sticky producer of 20 events/s stays for
 
 **Limit.** A producer with one partition in a shard is not protected during its first 2 MiB. A threshold of 64 KiB [stalled jobs](bug-sticky-producer-stalls.md).
 
-**Not traced.** The tester's runs also had seconds of input delay in their first 10 s.
+**Not traced.** The tester's runs also had seconds of input delay in their first 10 s. In one cold start of the standard load at 200,000 events/s on five cores, the generator fell 21 s behind, and the slowest
+captured response to a producer took 304 ms. That suggests the client, but the tester's load was not repeated.
 
 **Tests.** `ProducerMonitorTest.flagsProducerThatStaysOnOnePartition` and `flagsProducerThatAlternatesBetweenSomePartitions`.

@@ -14,8 +14,9 @@ A late record is in class 1 if some node had evidence in time. That is a bug. It
 | a busy idempotent producer first uses a dead host after the hold | the silence | [fixed](bug-F70-stale-metadata-after-hold.md) |
 | a paused producer's event times are mostly in the future | those times | [fixed](bug-F71-steady-producer-behind.md) |
 | a continuous producer slows down | its batches in other partitions | [open](bug-F71-steady-producer-behind.md): the attempt broke the latency promise |
-| another client first uses a dead host after the hold: it was idle, is not idempotent, or bootstraps from that host | the silence, but nothing about that client | open. A client may bootstrap at any time, so the hold would have to last until the host returns |
-| all log processes are killed while the network drops their resets | the restart, which looks like a plain kill | open. Each upgrade and each kill of all nodes would stall for 75 s |
+| a client waits at its limit of five requests | the unanswered requests | [fixed](bug-K6-unexplained-late-records.md), but not for a lower limit or a slow handshake |
+| all log processes are killed during a partition that they have detected | the silence in their last report | no bug: `FaultEventsTest` shows the hold |
+| a producer pauses within its first 2 MiB in its only partition of a shard | it falls silent, and continues on no other node | open. Its leader cannot tell it from a sticky producer that moves on, and [a lower threshold](bug-sticky-producer-stalls.md) stalled jobs. Comparing producer ids between nodes was not tried |
 
 ## Class 2
 
@@ -25,6 +26,11 @@ A late record is in class 1 if some node had evidence in time. That is a bug. It
 | the network delays a request of such a producer to a healthy log | the producer had nothing to send |
 | a steady producer pauses for longer than `producer_timeout` | it has crashed |
 | half of a backlog's event times are current, and the others old | the producer is current, and has resent older events |
+| K5: a client that was idle, or that bootstraps, first uses a dead host after the hold | the client sends nothing |
+| K5: so does a busy client that is not idempotent | it never uses that host. A refusal would move it, but loses the record of a client without retries, which sends the same requests |
+| K4: all log processes are killed, and the network drops their resets, within 300 ms of its failure or only towards clients | a plain kill, with which the producer has ended too. Its rows are due within 60 s, and librdkafka returns [after 61 s](bug-F78-power-loss-stall.md). A Java client returns after 30 s, so for it this is class 1: the fix would stall every kill of all nodes for that long, and was not made |
+| K2: a shared clock step is reversed | [all machines were suspended](bug-K2-reversed-shared-clock-step.md) |
+| K6: a client that may send is [slow by itself](bug-K6-unexplained-late-records.md) | it has nothing to send |
 
 In each case the other run needs its row on time and without the event, and this run needs a row with it.
 
@@ -36,4 +42,4 @@ A larger `max_out_of_orderness` covers a delay up to that size, and delays every
 
 ## Not classified
 
-The late records of K6, K7, K8 and K12, which were seen without a fault or on overloaded hosts, have not been traced.
+The late records of K12, and those of K7 in `sparse-30k`, have not been traced.

@@ -53,7 +53,7 @@ public final class ProducerMonitor {
     private final List<Producer> continuousProducers = new ArrayList<>();
     /** Those that became so at the shard's current clock. */
     private final List<Long> resumedProducerIds = new ArrayList<>();
-    /** Each pause causes two log events, which replicas keep on the heap for the topic's retention. */
+    /** Each pause causes two log events, which every reader of the shard gets. */
     private final RateLimiter eventLimiter = new RateLimiter(2000, 1000);
 
     private long irregularForMs;
