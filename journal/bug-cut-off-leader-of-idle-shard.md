@@ -6,4 +6,4 @@
 
 **Fix.** A leader's report counts the silence of its majority as a stall.
 
-**Test.** `LogLinkFaultTest.cutOffLeaderLosesItsIdleShards`.
+**Test.** `LeaderReportTest`. Two tests of the whole simulated cluster passed without the fix, and were dropped.

@@ -76,7 +76,7 @@ class TopicCommandsTest {
         createTopic("other", 1, null);
 
         assertThat(sendRequest("log-0", commit).status()).isEqualTo(Reply.Status.STALE);
-        assertThat(sendRequest(id -> new NodeMessage.DeleteGroup(id, number, "group"))
+        assertThat(sendRequest(id -> new NodeMessage.DeleteGroup(id, number, ORIGIN, "group"))
                         .status())
                 .isEqualTo(Reply.Status.STALE);
         assertThat(sendRequest(id -> new NodeMessage.DeleteTopic(id, number, ORIGIN, "other"))
@@ -204,7 +204,7 @@ class TopicCommandsTest {
         List<GroupListing> page =
                 sendRequest(id -> new NodeMessage.ListGroups(id, "")).groups();
         assertThat(page).hasSize(GroupListing.PAGE_SIZE);
-        assertThat(sendRequest(id -> new NodeMessage.DeleteGroup(id, fetchChangeNumber(), "group-999"))
+        assertThat(sendRequest(id -> new NodeMessage.DeleteGroup(id, fetchChangeNumber(), ORIGIN, "group-999"))
                         .status())
                 .isEqualTo(Reply.Status.OK);
         assertThat(sendRequest(id -> new NodeMessage.ListGroups(

@@ -17,6 +17,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
@@ -165,6 +167,23 @@ class KafkaEndpointFaultTest {
         commitOffset(next, 300);
 
         delayed.abandonRequest(createCommit(200), 300);
+        fixture.runForSeconds(2);
+
+        assertThat(fetchOffset(next)).isEqualTo(300);
+    }
+
+    @Test
+    void groupDeletionThatArrivesAfterItsRepetitionKeepsLaterCommits() {
+        int nodeIndex = findGroupNode(0);
+        Client delayed = new Client(nodeIndex);
+        commitOffset(delayed, 100);
+        fixture.runForSeconds(1);
+        Client next = new Client(nodeIndex);
+        var deletion = new DeleteGroupsRequestData().setGroupsNames(List.of(GROUP));
+        next.callNode(deletion, DeleteGroupsResponseData.class);
+        commitOffset(next, 300);
+
+        delayed.abandonRequest(deletion, 300);
         fixture.runForSeconds(2);
 
         assertThat(fetchOffset(next)).isEqualTo(300);

@@ -2,7 +2,6 @@ package dev.gangway.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.Timeliness;
 import org.junit.jupiter.api.Test;
 
@@ -14,22 +13,6 @@ class LogLinkFaultTest {
 
     private void cutLink(int first, int second) {
         fixture.simulator.getNetwork().cutLink(fixture.getLogNode(first), fixture.getLogNode(second));
-    }
-
-    @Test
-    void cutOffLeaderLosesItsIdleShards() {
-        fixture.submitJob(JOB);
-        fixture.produceRecords(RecoveryFixture.TOPIC, 5);
-        fixture.callAdmin((service, requestId) -> service.suspendJob(new AdminRequest.ChangeJob(requestId, JOB)));
-        fixture.runForSeconds(5);
-        assertThat(fixture.getStatus().shards())
-                .anyMatch(shard -> shard.leader().equals("log-0"));
-        cutLink(0, 1);
-        cutLink(0, 2);
-        fixture.runForSeconds(8);
-
-        assertThat(fixture.getStatus().shards())
-                .noneMatch(shard -> shard.leader().equals("log-0"));
     }
 
     @Test

@@ -8,6 +8,7 @@ import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.job.AvroSchemas;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.protocol.job.WindowRules;
 import dev.gangway.protocol.registry.SchemaPrefix;
 import dev.gangway.protocol.registry.SchemaRegistry;
@@ -38,6 +39,7 @@ class SchemaRegistryTest {
     private final RecoveryFixture base = fixture.base;
     private final SimulatedSchemaRegistry registry = base.cluster.schemaRegistry;
     private final List<Long> sentIds = new ArrayList<>();
+    private long eventAgeMs;
 
     private static String createSchema(String... names) {
         var fields = SchemaBuilder.record("Event").fields();
@@ -67,7 +69,7 @@ class SchemaRegistryTest {
                 .getFields()
                 .forEach(field -> datum.writeZigzag(
                         switch (field.name()) {
-                            case "time" -> fixture.getTimeMs();
+                            case "time" -> fixture.getTimeMs() - eventAgeMs;
                             case "terminal" -> id + 1_000;
                             default -> id;
                         }));
@@ -396,6 +398,51 @@ class SchemaRegistryTest {
                     .toString());
         }
         assertThat(channels).containsExactlyInAnyOrder("POS", "ATM");
+    }
+
+    private static JobSpec createWriter(String schema) {
+        JobSpec job = createJob(schema);
+        return job.replaceSource(job.source().replaceTiming(10_000, JobSpec.Mode.LIVE))
+                .replaceStages("job", new JobSpec.Deduplicate("id", 60_000, "job-unique"), List.of());
+    }
+
+    private static JobSpec createReader(String schema) {
+        JobSpec reader = ChainedJobsTest.createReader("job-unique", "time", "id");
+        return reader.replaceSource(new SourceBuilder("job-unique", JobSpec.Format.AVRO)
+                        .setSchema(schema)
+                        .setEventTimeField("time")
+                        .setStartFromMs(JobSpec.Source.EARLIEST)
+                        .buildSource())
+                .replaceRegistry(new SchemaRegistry("http://registry"));
+    }
+
+    @Test
+    void updateOfAReaderAppliesToLaterRowsWithEarlierTimestamps() {
+        fixture.submitJob(createWriter(createEnumSchema("POS")));
+        fixture.submitJob(createReader(createEnumSchema("POS")));
+        sendEvent(createEnumSchema("POS"));
+        base.runForSeconds(15);
+        String extended = createEnumSchema("POS", "ATM");
+        fixture.updateJob(createReader(extended));
+        fixture.updateJob(createWriter(extended));
+        base.runForSeconds(1);
+        eventAgeMs = 8_000;
+        sendEvent(extended);
+        base.runForSeconds(15);
+
+        assertThat(readField("chained", "id")).isEqualTo(sentIds);
+    }
+
+    @Test
+    void readerRepeatsADeniedRequestForARowWithAnOldTimestamp() {
+        fixture.submitJob(createWriter(VERSION_1));
+        fixture.submitJob(createReader(VERSION_1));
+        sendEvent(VERSION_2);
+        base.runForSeconds(5);
+        registry.denyNextFetch();
+        base.runForSeconds(15);
+
+        assertThat(readField("chained", "id")).isEqualTo(sentIds);
     }
 
     @Test

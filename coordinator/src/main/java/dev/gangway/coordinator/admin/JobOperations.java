@@ -114,7 +114,8 @@ final class JobOperations {
         }
         JobSpec spec = JobUpdates.mergeUpdate(job.definition(), request);
         Topic input = metadata.getTopic(job.definition().inputTopicId());
-        JobSpec.Source merged = JobSchemas.mergeSchema(input, job, update, clock.getWallClockMs());
+        JobSpec.Source merged =
+                JobSchemas.mergeSchema(input, job, update, metadata.findInputTimeMs(job, clock.getWallClockMs()));
         spec = spec.replaceSource(spec.source().replaceSchema(merged.schema(), merged.decoding()));
         if (JobSwitches.hasStarted(job)) {
             spec = spec.replaceDecoding(

@@ -93,8 +93,17 @@ public final class SchemaSupervisor {
             if (entry != null && entry.coversRecord(message.appendTimeMs())) {
                 entries.add(entry);
             } else if (activeRequests.add(request)) {
-                boolean propagated = clock.getWallClockMs() - message.appendTimeMs() >= PROPAGATION_MS;
-                fetchSchema(registry.url(), request, message.appendTimeMs(), propagated, executor.findExecution(job));
+                // A denial says nothing about the records that were appended shortly before it. A row's timestamp does
+                // not tell when it was.
+                long propagatedThroughMs = job.spec().source().decoding().readsOutput()
+                        ? Long.MIN_VALUE
+                        : clock.getWallClockMs() - PROPAGATION_MS;
+                fetchSchema(
+                        registry.url(),
+                        request,
+                        message.appendTimeMs(),
+                        propagatedThroughMs,
+                        executor.findExecution(job));
             }
         }
         if (!entries.isEmpty()) {
@@ -103,12 +112,12 @@ public final class SchemaSupervisor {
     }
 
     private void fetchSchema(
-            String url, Request request, long appendTimeMs, boolean propagated, @Nullable Execution execution) {
-        // A denial says nothing about the records that were appended shortly before it.
-        long decidedThroughMs = Math.max(appendTimeMs, clock.getWallClockMs() - PROPAGATION_MS);
+            String url, Request request, long appendTimeMs, long decidedThroughMs, @Nullable Execution execution) {
         awaitAnswer(request, service.fetchSchema(url, request.id()), (job, schema) -> {
-            if (schema.isEmpty() && !propagated) {
-                clock.scheduleMs(PROPAGATION_MS, () -> fetchSchema(url, request, appendTimeMs, true, execution));
+            if (schema.isEmpty() && appendTimeMs > decidedThroughMs) {
+                long throughMs =
+                        Math.max(appendTimeMs, store.getProposed().findInputTimeMs(job, clock.getWallClockMs()));
+                clock.scheduleMs(PROPAGATION_MS, () -> fetchSchema(url, request, appendTimeMs, throughMs, execution));
                 return;
             }
             SchemaRegistry registry = requireNonNull(store.getProposed().findRegistry(job));

@@ -245,6 +245,15 @@ public final class Metadata {
                 .registry();
     }
 
+    /** The append time that the input of {@code job} has reached. That of an output topic follows its writer's watermark. */
+    public long findInputTimeMs(Job job, long wallClockMs) {
+        Topic input = findTopic(job.definition().inputTopicId());
+        Job writer = input == null ? null : findJob(input.jobId());
+        return writer == null
+                ? wallClockMs
+                : Math.min(wallClockMs, writer.progress().visibleWatermark());
+    }
+
     /** The fence that the job's attempts write with. */
     public Fence findFence(Job job) {
         return job.definition().parentId() == 0

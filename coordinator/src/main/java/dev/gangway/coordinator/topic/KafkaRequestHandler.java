@@ -75,7 +75,7 @@ public final class KafkaRequestHandler {
                     request.requestId(),
                     request.changeNumber(),
                     request.consumerGroup(),
-                    () -> deleteGroup(request.consumerGroup()));
+                    () -> deleteGroup(session, request));
         } else if (message instanceof NodeMessage.StoreMembership request) {
             executeChange(
                     session,
@@ -254,7 +254,9 @@ public final class KafkaRequestHandler {
         return new Reply(request.requestId(), Reply.Status.OK, "", List.of(), null, groups, 0);
     }
 
-    private List<Change> deleteGroup(String name) {
+    private List<Change> deleteGroup(LogSession session, NodeMessage.DeleteGroup request) {
+        String name = request.consumerGroup();
+        requireNoRepetition(session, request.origin(), List.of(new RepeatedRequests.GroupDeletion(name)));
         if (store.getProposed().findGroupMembership(name) != null) {
             throw new AdminException(Kind.CONFLICT, "group=" + name + " has members");
         }

@@ -18,6 +18,8 @@ final class RepeatedRequests {
 
     record TopicDeletion(String name) implements Subject {}
 
+    record GroupDeletion(String name) implements Subject {}
+
     record OffsetCommit(String group, int generation, int topicId, int partition) implements Subject {}
 
     private record LastRequest(long number, long incarnation, long connectionId) {}

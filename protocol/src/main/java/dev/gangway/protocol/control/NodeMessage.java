@@ -255,5 +255,5 @@ public sealed interface NodeMessage {
     record ListGroups(long requestId, String previousName) implements NodeMessage {}
 
     /** Deletes the committed offsets of a group without members. */
-    record DeleteGroup(long requestId, long changeNumber, String consumerGroup) implements NodeMessage {}
+    record DeleteGroup(long requestId, long changeNumber, Origin origin, String consumerGroup) implements NodeMessage {}
 }

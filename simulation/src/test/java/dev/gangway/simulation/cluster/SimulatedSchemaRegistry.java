@@ -12,6 +12,12 @@ import java.util.function.Supplier;
 public final class SimulatedSchemaRegistry implements SchemaRegistryService {
     private final List<String> schemas = new ArrayList<>();
     private boolean reachable = true;
+    private boolean denying;
+
+    /** Like a follower that has yet to learn of an id. */
+    public void denyNextFetch() {
+        denying = true;
+    }
 
     public void setReachable(boolean reachable) {
         this.reachable = reachable;
@@ -34,7 +40,9 @@ public final class SimulatedSchemaRegistry implements SchemaRegistryService {
 
     @Override
     public CompletableFuture<Optional<String>> fetchSchema(String url, int id) {
-        return createAnswer(url, () -> id >= 1 && id <= schemas.size() ? Optional.of(getSchema(id)) : Optional.empty());
+        boolean found = !denying && id >= 1 && id <= schemas.size();
+        denying = false;
+        return createAnswer(url, () -> found ? Optional.of(getSchema(id)) : Optional.empty());
     }
 
     @Override

@@ -173,7 +173,8 @@ public final class GroupAdminHandler {
             return;
         }
         sender.sendChange(
-                (requestId, changeNumber) -> new NodeMessage.DeleteGroup(requestId, changeNumber, groupId),
+                (requestId, changeNumber) ->
+                        new NodeMessage.DeleteGroup(requestId, changeNumber, sender.createOrigin(-1), groupId),
                 reply -> callback.accept(convertStatus(reply.status())));
     }
 
