@@ -12,3 +12,6 @@ A majority of the topology alone was rejected: dead nodes stay in it until they 
 **Cost.** A cluster that starts with under half of its log nodes serves nothing until more arrive, even if some shard has all of its replicas.
 
 **Test.** `ClockStepTest.minorityThatStartsFirstWithAWrongClockChangesNothing`.
+
+**Open.** A later model tester started two wrong nodes and one correct node, and 15 s later two correct nodes without any replica. All 10,000 records were deleted, in one run.
+Left to try: without a majority of the topology, let the clock serve but not delete. The expected failure is `minorityWithAWrongClockDeletesNothingBeforeNodesWithoutDataStart`.

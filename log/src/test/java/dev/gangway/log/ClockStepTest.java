@@ -230,6 +230,22 @@ class ClockStepTest {
     }
 
     @Test
+    void minorityWithAWrongClockDeletesNothingBeforeNodesWithoutDataStart() throws Exception {
+        LogCluster cluster = createCluster(5);
+        loseLastTwoNodes(cluster);
+        List<String> survivorIds = cluster.getNodeIds().subList(0, 3);
+        survivorIds.forEach(nodeId -> cluster.getHost(nodeId).killProcess());
+        survivorIds.forEach(nodeId -> restartNode(cluster, nodeId, nodeId.equals("log2") ? Duration.ZERO : STEP));
+        cluster.runForMs(15_000);
+
+        int recordCount = cluster.readValues(INPUT_TOPIC, 0).size();
+        KnownIssue.expectFailure(
+                "F3",
+                "record count",
+                () -> assertThat(recordCount).as("record count").isEqualTo(100));
+    }
+
+    @Test
     void sharedStepThatIsReversedLeavesNoAppendTimeInTheFuture() throws Exception {
         LogCluster cluster = createCluster(3);
         stepClocks(cluster, 3, STEP);
