@@ -14,7 +14,10 @@ So a node now admits, for each job and tick, a 32nd of its available space or of
 
 **Limit.** A majority of the replicas decides, so that one small disk does not stop a shard. That disk can still fill up, and its replicas are then [rebuilt](bug-failed-disk-not-rebuilt.md).
 
-**Open.** Each leader admits at least one append per tick, usually of up to 1 MiB. On disks of 200 MiB, 19 MiB stayed free and other topics stayed writable, but a backlog still fills a simulated disk of 4 MiB.
-Carrying an append's excess over to the next ticks did not prevent that. Where another program occupies most of a disk, the margin above the reserve is small too.
+**The rest.** Each leader still admitted one append of any size per tick, usually up to 1 MiB, so a backlog filled a simulated disk of 4 MiB. The test that showed it had been
+[replaced by a weaker one](test-audit-0.5.0.md). Carrying an append's excess over to the next ticks did not prevent it alone: the first appends of three leaders already exceed such a margin.
 
-**Tests.** `JobDiskSpaceTest`; `backlogLeavesSpaceOnADiskOfAFewAppends` is an expected failure.
+`AppendLimiter` now carries the excess over, and also admits an append only if most replicas have space for the node's outstanding bytes once for each log node, and once more.
+A refusal travels in the `SpaceReport`, so that the other replicas report the job too and status names the cause. Near a full disk, large appends are thus paced and refused earlier.
+
+**Tests.** `JobDiskSpaceTest.backlogWaitsForSpaceWithoutRestartsAndOtherTopicsStayWritable`. Without `AppendLimiter` it fails with 1, 2 and 4 MiB free.

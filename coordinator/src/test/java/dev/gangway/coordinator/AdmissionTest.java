@@ -17,6 +17,7 @@ import dev.gangway.protocol.admin.TopicStatus;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.simulatedruntime.SimulatedHost;
+import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -160,13 +161,8 @@ class AdmissionTest {
         cluster.submitJob("other", 1);
         cluster.changeJob("other", AdminService::cancelJob);
         cluster.runForMs(3000);
-        String oldLeaderId = cluster.consensus.getLeaderId();
         if (pausesLeader) {
-            cluster.getLeaderHost().pauseProcess();
-            cluster.waitUntil(
-                    () -> cluster.consensus.getLeaderId() != null
-                            && !oldLeaderId.equals(cluster.consensus.getLeaderId()),
-                    5);
+            pauseLeader(cluster);
         } else {
             Stream.of("log-1", "log-2").forEach(id -> cluster.getHost(id).killProcess());
             cluster.runForMs(3000);
@@ -178,6 +174,41 @@ class AdmissionTest {
         assertRefused(() -> cluster.submitJob(usedOutput), Kind.CONFLICT, "other-cards already exists");
 
         assertThat(Duration.ofNanos(cluster.simulator.getElapsedNs() - startNs)).isLessThan(Duration.ofMillis(200));
+    }
+
+    /** The new leader cannot tell the dead worker from one that still waits for the former leader. */
+    @Test
+    void refusalForADeadWorkerTakesUnderTwoSecondsAfterAFailover() throws Exception {
+        SimulatedCluster cluster = new SimulatedCluster(1, 4, 4, 3);
+        cluster.getHost("worker-1").killProcess();
+        cluster.runForMs(3000);
+        pauseLeader(cluster);
+        long startNs = cluster.simulator.getElapsedNs();
+
+        assertRefused(() -> cluster.submitJob("job", 4), Kind.REFUSED_FOR_SLOTS, "needs 16 slots, but 12 are free");
+
+        Duration elapsed = Duration.ofNanos(cluster.simulator.getElapsedNs() - startNs);
+        assertThat(elapsed).isLessThan(Duration.ofSeconds(3));
+        KnownIssue.expectFailure(
+                "K40", "to be less than", () -> assertThat(elapsed).isLessThan(Duration.ofSeconds(2)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3000, 3250, 3500, 3750})
+    void jobThatFitsIsAdmittedWhileIdleWorkersWaitForAPausedLeader(int idleMs) {
+        SimulatedCluster cluster = new SimulatedCluster(1, 4, 4, 3);
+        cluster.runForMs(idleMs);
+        pauseLeader(cluster);
+
+        assertThat(cluster.submitJob("job", 4).parallelism()).isEqualTo(4);
+    }
+
+    private static void pauseLeader(SimulatedCluster cluster) {
+        String oldLeaderId = cluster.consensus.getLeaderId();
+        cluster.getLeaderHost().pauseProcess();
+        cluster.waitUntil(
+                () -> cluster.consensus.getLeaderId() != null && !oldLeaderId.equals(cluster.consensus.getLeaderId()),
+                5);
     }
 
     @Test

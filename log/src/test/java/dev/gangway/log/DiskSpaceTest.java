@@ -128,6 +128,7 @@ class DiskSpaceTest {
                         FakeCoordinator.createChangelogPin(0),
                         new RetentionPin("reader", FakeCoordinator.OUTPUT_TOPIC, new long[2], 0));
         OutputAppender output = new OutputAppender(cluster);
+        output.setMaxRetryCount(10);
         for (int index = 0; index < LIMIT_BYTES * 87 / 100 / 20_000; index++) {
             output.appendBatches(new int[] {FakeCoordinator.OUTPUT_TOPIC}, new long[] {index}, 20_000);
             cluster.runForMs(50);

@@ -126,6 +126,17 @@ class TopicRetentionTest {
     }
 
     @Test
+    void topicLimitBelowOneSegmentAppliesToShardsThatAreWrittenInTurn() {
+        for (int partition : new int[] {0, 2, 0, 2}) {
+            cluster.produceBatches(partition, 30);
+        }
+        setInputLimits(40L * BATCH_BYTES, UNLIMITED);
+        cluster.runForMs(10_000);
+
+        assertThat(countRecords(INPUT_TOPIC, 0) + countRecords(INPUT_TOPIC, 2)).isBetween(40L, 45L);
+    }
+
+    @Test
     void topicLimitBelowOneSegmentAppliesToAllShardsTogether() {
         for (int round = 0; round < 60; round++) {
             cluster.produceBatches(0, 1);

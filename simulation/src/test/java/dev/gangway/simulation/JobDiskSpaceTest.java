@@ -10,9 +10,10 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.simulatedruntime.SimulatedDisk;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulation.check.OutputCheck;
-import dev.gangway.testsupport.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job writes many times as much as its stored input. */
 class JobDiskSpaceTest {
@@ -25,21 +26,17 @@ class JobDiskSpaceTest {
     private final List<SimulatedDisk> disks =
             fixture.cluster.getLogNodes().stream().map(SimulatedHost::getDisk).toList();
 
-    /** A backlog's appends have about 1 MiB, which exceeds the margin of such a small disk. */
-    @Test
-    void backlogLeavesSpaceOnADiskOfAFewAppends() throws Exception {
+    /** A backlog's appends have about 1 MiB, and every leader receives some at once. */
+    @ParameterizedTest(name = "freeMib={0}")
+    @ValueSource(ints = {1, 2, 4, 8})
+    void backlogWaitsForSpaceWithoutRestartsAndOtherTopicsStayWritable(long freeMib) {
+        fixture.createTopic("small");
         fixture.produceRecords(TOPIC, 20);
-        disks.forEach(disk -> disk.setTotalBytes(disk.getUsedBytes() + (1 << 20)));
+        disks.forEach(disk -> disk.setTotalBytes(disk.getUsedBytes() + (freeMib << 20)));
 
         fixture.submitJob(SPEC);
-        fixture.runForSeconds(10);
 
-        KnownIssue.expectFailure(
-                "F88",
-                "freeDiskBytes",
-                () -> assertThat(fixture.getStatus().nodes())
-                        .filteredOn(node -> node.role() == NodeStatus.NodeRole.LOG)
-                        .allMatch(node -> node.freeDiskBytes() >= node.totalDiskBytes() / 20));
+        assertJobWaitsAndThenContinues();
     }
 
     /** The windows of the last records have rows for 10 s more. */
@@ -50,6 +47,10 @@ class JobDiskSpaceTest {
         fixture.produceRecords(TOPIC, 15);
         disks.forEach(disk -> disk.setTotalBytes(disk.getUsedBytes() * 5 / 4));
 
+        assertJobWaitsAndThenContinues();
+    }
+
+    private void assertJobWaitsAndThenContinues() {
         fixture.runForSeconds(30);
 
         assertThat(fixture.getJob(JOB).timeliness().cause()).contains("the log has no disk space for the job's rows");
@@ -58,6 +59,9 @@ class JobDiskSpaceTest {
         assertThat(fixture.getStatus().warnings())
                 .anyMatch(warning -> warning.contains("no space for the rows of job " + JOB))
                 .noneMatch(warning -> warning.contains("excluded"));
+        assertThat(fixture.getStatus().nodes())
+                .filteredOn(node -> node.role() == NodeStatus.NodeRole.LOG)
+                .allMatch(node -> node.freeDiskBytes() >= node.totalDiskBytes() / 20);
         fixture.produceRecords("small", 1);
 
         disks.forEach(disk -> disk.setTotalBytes(1L << 30));

@@ -9,6 +9,7 @@ import dev.gangway.runtime.Environment;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulatedruntime.SimulatedNetwork;
 import dev.gangway.simulation.cluster.SimulatedCluster;
+import dev.gangway.testsupport.KnownIssue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -128,15 +129,29 @@ class KafkaEndpointFaultTest {
     @ParameterizedTest(name = "nodeIndex={0}")
     @ValueSource(ints = {0, 2})
     void deletionThatArrivesAfterItsRepetitionSparesTheRecreatedTopic(int nodeIndex) {
+        delayDeletionPastItsRepetition(nodeIndex, 300);
+
+        assertThat(fixture.listTopicNames()).containsExactly(TOPIC);
+    }
+
+    /** The node waits 750 ms for the close, and then takes the request for that of another client. */
+    @Test
+    void deletionWhoseCloseIsDelayedBeyondTheWaitSparesTheRecreatedTopic() throws Exception {
+        delayDeletionPastItsRepetition(0, 2_000);
+
+        KnownIssue.expectFailure(
+                "F1",
+                "could not find",
+                () -> assertThat(fixture.listTopicNames()).contains(TOPIC));
+    }
+
+    private void delayDeletionPastItsRepetition(int nodeIndex, int closeDelayMs) {
         Client delayed = new Client(2);
         var deletion = new DeleteTopicsRequestData().setTopicNames(List.of(TOPIC));
         new Client(nodeIndex).callNode(deletion, DeleteTopicsResponseData.class);
         fixture.createTopic(TOPIC);
-
-        delayed.abandonRequest(deletion, 300);
+        delayed.abandonRequest(deletion, closeDelayMs);
         fixture.runForSeconds(2);
-
-        assertThat(fixture.listTopicNames()).containsExactly(TOPIC);
     }
 
     @Test

@@ -295,13 +295,23 @@ class MetadataRollbackTest {
 
     @Test
     void consentIsRefusedUntilTheLogNodesWithNewerCopiesHaveRegistered() {
+        JobSpec.Window cards = createWindow(1, "card_id");
+        JobSpec updated = RecoveryFixture.createSpec(JOB, List.of(cards, createWindow(2, "merchant_id")));
+        fixture.callAdmin((service, id) ->
+                service.createTopic(new AdminRequest.CreateTopic(id, "archive", 2, 1_000L, null, null)));
+        fixture.submitJob(RecoveryFixture.createSpec(JOB, List.of(cards)));
         ConsensusGroup.Backup backup = cluster.getConsensus().takeBackup();
         fixture.callAdmin((service, id) -> service.undrainNode(new AdminRequest.ChangeNode(id, "log-0")));
-        fixture.runForSeconds(2);
+        fixture.produceRecords(TOPIC, 2);
         fixture.getLogNode(3).killProcess();
         fixture.runForSeconds(2);
         fixture.createTopic(NEW_TOPIC);
-        fixture.produceRecords(NEW_TOPIC, 1);
+        fixture.callAdmin((service, id) ->
+                service.alterTopic(new AdminRequest.AlterTopic(id, "archive", 86_400_000L, null, null)));
+        fixture.callAdmin((service, id) -> service.updateJob(new AdminRequest.UpdateJob(id, updated)));
+        long updateMs = fixture.simulator.getCurrentTimeMs();
+        List.of(NEW_TOPIC, "archive", TOPIC).forEach(topic -> fixture.produceRecords(topic, 2));
+        fixture.awaitJobProgress();
         cluster.getLogNodes().forEach(SimulatedHost::killProcess);
         restoreCoordinators(backup);
         fixture.getLogNode(3).restartProcess();
@@ -318,8 +328,18 @@ class MetadataRollbackTest {
         fixture.runForSeconds(3);
         fixture.acceptDataLoss();
         fixture.awaitReplication();
-        assertThat(fixture.listTopicNames()).contains(NEW_TOPIC);
+        // The former retention of "archive" would delete its records within this time.
+        fixture.produceRecords(TOPIC, 15);
+        fixture.runForSeconds(1);
+        fixture.awaitJobProgress();
+        assertThat(fixture.listTopicNames()).contains(NEW_TOPIC, "merchant_id-counts");
+        History retained = new History();
+        fixture.readTopics(retained);
         fixture.verifyRecords();
+        for (String topic : List.of(NEW_TOPIC, "archive", TOPIC)) {
+            assertThat(retained.listRecords(topic)).isNotEmpty().hasSameSizeAs(fixture.history.listRecords(topic));
+        }
+        new OutputCheck(updated, fixture.history).checkRecountAfter("merchant_id-counts", updateMs);
     }
 
     @Test

@@ -20,6 +20,7 @@ import dev.gangway.simulation.fault.OperatorActions;
 import dev.gangway.simulation.scenario.ClusterShape;
 import dev.gangway.simulation.scenario.Experiments;
 import dev.gangway.simulation.scenario.Scenario;
+import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -120,7 +121,7 @@ class RecoveryStallTest {
     }
 
     @Test
-    void pausedDrainedAndSlowWorkersEachCauseOneShortRestart() {
+    void pausedDrainedAndSlowWorkersEachCauseOneShortRestart() throws Exception {
         listWorkers(0).get(0).pauseProcess();
         assertOneRestart("a paused worker", 1_000);
 
@@ -132,11 +133,13 @@ class RecoveryStallTest {
         assertOneRestart("a drained worker", 200);
 
         SimulatedHost slow = listWorkers(2).get(2);
-        for (int cycle = 0; cycle < 50; cycle++) {
-            simulator.scheduleAction(Duration.ofMillis(280L * cycle), slow::pauseProcess);
-            simulator.scheduleAction(Duration.ofMillis(280L * cycle + 250), slow::resumeProcess);
-        }
-        simulator.runFor(Duration.ofSeconds(9));
+        schedulePauses(slow, 250, 50);
+        simulator.runFor(Duration.ofSeconds(5));
+        List<String> workerIds =
+                monitor.takeStatus().orElseThrow().jobs().get(0).workers();
+        KnownIssue.expectFailure(
+                "K42", "not to contain", () -> assertThat(workerIds).doesNotContain(slow.getName()));
+        simulator.runFor(Duration.ofSeconds(4));
         assertThat(assertOneRestart("a slow worker", 500).workers()).doesNotContain(slow.getName());
     }
 
@@ -151,6 +154,25 @@ class RecoveryStallTest {
                 .noneMatch(shard -> shard.leader().equals(slow.getName()));
         assertThat(monitor.takeStatus().orElseThrow().jobs().get(0).restartCount())
                 .isZero();
+    }
+
+    /** Each pause exceeds the timeout after which the nodes register again. */
+    @Test
+    void coordinatorsThatKeepPausingRestartNoJob() {
+        cluster.getCoordinators().forEach(coordinator -> schedulePauses(coordinator, 1_300, 10));
+        simulator.runFor(Duration.ofSeconds(16));
+
+        JobStatus job = monitor.takeStatus().orElseThrow().jobs().get(0);
+        assertThat(job.restartCount()).isZero();
+        assertThat(simulator.getCurrentTimeMs() - job.committedWatermark()).isLessThan(1_000);
+    }
+
+    /** The process runs for 30 ms after each pause. */
+    private void schedulePauses(SimulatedHost host, long pauseMs, int pauseCount) {
+        for (int index = 0; index < pauseCount; index++) {
+            simulator.scheduleAction(Duration.ofMillis((pauseMs + 30) * index), host::pauseProcess);
+            simulator.scheduleAction(Duration.ofMillis((pauseMs + 30) * index + pauseMs), host::resumeProcess);
+        }
     }
 
     private List<SimulatedHost> listWorkers(int hostIndex) {

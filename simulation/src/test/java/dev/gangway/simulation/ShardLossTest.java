@@ -250,7 +250,7 @@ class ShardLossTest {
         appendEvents(fixture.simulator.getCurrentTimeMs(), 1);
         fixture.simulator.runFor(Duration.ofMillis(120));
 
-        loseEntriesOnAllReplicas(oldDisks);
+        restartFromSnapshots(oldDisks);
 
         assertThat(fixture.getStatus().shards().get(0).waitsFor()).isEqualTo(Wait.RECORDED_POSITION);
     }
@@ -261,11 +261,9 @@ class ShardLossTest {
         fixture.produceRecords(TOPIC, 1);
         fixture.runForSeconds(1);
         List<SimulatedDisk.Snapshot> oldDisks = takeSnapshots();
-        SimulatedNetwork network = fixture.simulator.getNetwork();
-        cluster.getLogNodes().forEach(log -> cluster.getCoordinators().forEach(peer -> network.cutOneWay(log, peer)));
-        appendEvents(fixture.simulator.getCurrentTimeMs(), 1);
+        appendUnreportedEvents();
 
-        loseEntriesOnAllReplicas(oldDisks);
+        restartFromSnapshots(oldDisks);
 
         KnownIssue.expectFailure(
                 "F11",
@@ -273,10 +271,47 @@ class ShardLossTest {
                 () -> assertThat(fixture.getStatus().shards().get(0).waitsFor()).isEqualTo(Wait.RECORDED_POSITION));
     }
 
-    private void loseEntriesOnAllReplicas(List<SimulatedDisk.Snapshot> oldDisks) {
+    @Test
+    void twoRestartedReplicasWithCurrentDisksServeWithoutTheThird() throws Exception {
+        fixture.produceRecords(TOPIC, 1);
+        fixture.runForSeconds(1);
+
+        restartFromSnapshots(takeSnapshots().subList(0, 2));
+
+        KnownIssue.expectFailure(
+                "K33",
+                "but was: REPLICAS",
+                () -> assertThat(fixture.getStatus().shards().get(0).waitsFor()).isEqualTo(Wait.NONE));
+    }
+
+    /** The two replicas and the coordinators have the same state as with current disks, so both cases must wait. */
+    @Test
+    void twoRestartedReplicasWithOldDisksWaitForTheRecordsOfTheThird() {
+        fixture.produceRecords(TOPIC, 1);
+        fixture.runForSeconds(1);
+        List<SimulatedDisk.Snapshot> oldDisks = takeSnapshots();
+        appendUnreportedEvents();
+        long endOffset = fixture.findEndOffset(TOPIC, 0);
+
+        restartFromSnapshots(oldDisks.subList(0, 2));
+
+        assertThat(fixture.getStatus().shards().get(0).waitsFor()).isEqualTo(Wait.REPLICAS);
+        fixture.getLogNode(2).restartProcess();
+        fixture.awaitReplication();
+        assertThat(fixture.findEndOffset(TOPIC, 0)).isEqualTo(endOffset);
+    }
+
+    private void appendUnreportedEvents() {
+        SimulatedNetwork network = fixture.simulator.getNetwork();
+        cluster.getLogNodes().forEach(log -> cluster.getCoordinators().forEach(peer -> network.cutOneWay(log, peer)));
+        appendEvents(fixture.simulator.getCurrentTimeMs(), 1);
+    }
+
+    /** The log nodes without a snapshot stay down. */
+    private void restartFromSnapshots(List<SimulatedDisk.Snapshot> oldDisks) {
         cluster.getLogNodes().forEach(SimulatedHost::cutPower);
         fixture.simulator.getNetwork().healAllLinks();
-        for (int index = 0; index < 3; index++) {
+        for (int index = 0; index < oldDisks.size(); index++) {
             fixture.getLogNode(index).getDisk().restoreSnapshot(oldDisks.get(index));
             fixture.getLogNode(index).restartProcess();
         }

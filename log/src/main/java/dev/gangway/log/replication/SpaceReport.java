@@ -8,8 +8,18 @@ import java.util.List;
  * @param refusedTopicIds the input topics for which the node has no more space
  * @param refusedJobIds the jobs for whose rows and state it has none
  * @param topicSizes from the shards that the node leads, for the topics with a limit for the whole topic
+ * @param availableBytes the free space above the reserve
+ * @param refusedAppends of each job, the last one that the node's leaders have lately refused for its size
  */
-public record SpaceReport(List<Integer> refusedTopicIds, List<Long> refusedJobIds, List<TopicSize> topicSizes) {
+public record SpaceReport(
+        List<Integer> refusedTopicIds,
+        List<Long> refusedJobIds,
+        List<TopicSize> topicSizes,
+        long availableBytes,
+        List<RefusedAppend> refusedAppends) {
+    /** An append that waits until most replicas of its shard have {@code requiredBytes} available. */
+    public record RefusedAppend(long jobId, long requiredBytes) {}
+
     /** The bytes of one topic in one shard. */
     public record TopicSize(int topicId, int shardId, List<Step> steps) {
         /** At least {@code sizeBytes} were appended at or after {@code sinceMs}. */

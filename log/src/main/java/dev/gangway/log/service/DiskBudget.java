@@ -12,7 +12,9 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Decides which input topics and jobs the node's disk has space for. It deletes nothing.
@@ -41,11 +43,10 @@ final class DiskBudget {
     /** The most space that was ever available, so that the reserve does not shrink as another program fills the disk. */
     private long diskBytes;
 
-    private final Map<Long, Long> tickBytesByJobId = new HashMap<>();
-    private long maxTickBytes = Long.MAX_VALUE;
+    private final AppendLimiter appendLimiter = new AppendLimiter();
     private List<TopicInfo> inputTopics = List.of();
     private Map<Long, Integer> inputTopicIdByJobId = Map.of();
-    private SpaceReport report = new SpaceReport(List.of(), List.of(), List.of());
+    private SpaceReport report = new SpaceReport(List.of(), List.of(), List.of(), Long.MAX_VALUE, List.of());
     private DiskForecast forecast = DiskForecast.NONE;
 
     DiskBudget(Disk disk, long limitBytes) {
@@ -60,7 +61,7 @@ final class DiskBudget {
         inputTopicIdByJobId = JobInputs.findInputTopicIds(topology, pins);
     }
 
-    void updateUsage(Collection<Shard> shards, long nowNs) {
+    void updateUsage(Collection<Shard> shards, List<SpaceReport> nodeReports, long nowNs) {
         Map<Integer, Long> bytesByTopicId = new HashMap<>();
         Map<Integer, Long> promisedBytesByTopicId = new HashMap<>();
         Map<Long, Long> bytesByJobId = new TreeMap<>();
@@ -85,8 +86,7 @@ final class DiskBudget {
         diskBytes = Math.max(diskBytes, usedBytes + disk.getFreeBytes());
         long reserveBytes = Math.min(MAX_RESERVE_BYTES, (long) (RESERVE_SHARE * getCapacityBytes()));
         long availableBytes = getFreeBytes(usedBytes) - reserveBytes;
-        maxTickBytes = Math.max(availableBytes, reserveBytes) / MIN_TICKS_TO_FILL;
-        tickBytesByJobId.clear();
+        appendLimiter.handleTick(Math.max(availableBytes, reserveBytes) / MIN_TICKS_TO_FILL);
 
         Map<Integer, Long> storedBytesByTopicId = new HashMap<>(bytesByTopicId);
         List<Long> refusedJobIds = new ArrayList<>();
@@ -118,12 +118,19 @@ final class DiskBudget {
                 refusedJobIds,
                 shards.stream()
                         .flatMap(shard -> shard.getRetention().getTopicSizes().stream())
-                        .toList());
+                        .toList(),
+                availableBytes,
+                appendLimiter.listRefusedAppends());
+        Set<Long> waitingJobIds = new TreeSet<>(refusedJobIds);
+        nodeReports.stream()
+                .flatMap(nodeReport -> nodeReport.refusedAppends().stream())
+                .filter(append -> append.requiredBytes() > availableBytes)
+                .forEach(append -> waitingJobIds.add(append.jobId()));
         growth.addSizes(nowNs, replicaSizes);
         forecast = new DiskForecast(
                 refusedTopicIds.isEmpty() ? growth.estimateDurationMs(minRemainingBytes) : Long.valueOf(0),
                 refusedTopicIds,
-                refusedJobIds);
+                List.copyOf(waitingJobIds));
     }
 
     /**
@@ -136,14 +143,8 @@ final class DiskBudget {
                 / (CLAIM_PER_FREE_BYTE + 1);
     }
 
-    /** Counts an append of a job, unless its appends since the last {@link #updateUsage} have exceeded their limit. */
-    boolean admitAppend(long jobId, int byteCount) {
-        long tickBytes = tickBytesByJobId.getOrDefault(jobId, 0L);
-        if (tickBytes > maxTickBytes) {
-            return false;
-        }
-        tickBytesByJobId.put(jobId, tickBytes + byteCount);
-        return true;
+    AppendLimiter getAppendLimiter() {
+        return appendLimiter;
     }
 
     SpaceReport getReport() {

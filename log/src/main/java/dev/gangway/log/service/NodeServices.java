@@ -61,11 +61,17 @@ record NodeServices(
         return refusingCount == 0 || acceptingCount >= shard.countMajority();
     }
 
-    /** The sizes of a topic in its other shards, as far as their leaders answer. */
-    List<SpaceReport.TopicSize> findOtherShardSizes(int topicId, int shardId) {
+    /** Of this node, and of the peers that answer. */
+    List<SpaceReport> listSpaceReports() {
         return node.getTopology().nodes().stream()
                 .map(info -> info.id().equals(node.getId()) ? budget.getReport() : peers.findSpace(info.id()))
                 .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** The sizes of a topic in its other shards, as far as their leaders answer. */
+    List<SpaceReport.TopicSize> findOtherShardSizes(int topicId, int shardId) {
+        return listSpaceReports().stream()
                 .flatMap(report -> report.topicSizes().stream())
                 .filter(size -> size.topicId() == topicId && size.shardId() != shardId)
                 .collect(Collectors.toMap(SpaceReport.TopicSize::shardId, size -> size, (first, second) -> first))

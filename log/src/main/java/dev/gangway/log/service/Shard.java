@@ -213,7 +213,15 @@ final class Shard {
 
     /** Whether the job may append {@code byteCount} bytes now. If so, they count as appended. */
     boolean admitAppend(int byteCount) {
-        return hasSpace && services.budget().admitAppend(getInfo().jobId(), byteCount);
+        return hasSpace
+                && services.budget()
+                        .getAppendLimiter()
+                        .admitAppend(
+                                getInfo().jobId(),
+                                byteCount,
+                                services.node().getTopology().nodes().size(),
+                                requiredBytes -> services.hasSpace(
+                                        getInfo(), report -> report.availableBytes() < requiredBytes));
     }
 
     @Nullable

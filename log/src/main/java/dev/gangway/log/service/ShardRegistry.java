@@ -174,7 +174,7 @@ final class ShardRegistry implements PeerHandler.Node {
     }
 
     void handleTick() {
-        services.budget().updateUsage(shards.values(), node.getNanoTime());
+        services.budget().updateUsage(shards.values(), services.listSpaceReports(), node.getNanoTime());
         services.faults().handleTick(findAvailableShardIds());
         shards.values().forEach(Shard::handleTick);
         divideCache();

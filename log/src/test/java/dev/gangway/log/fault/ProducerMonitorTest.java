@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.log.RecordBatches;
+import dev.gangway.testsupport.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,15 @@ class ProducerMonitorTest {
     @Test
     void flagsProducerThatStaysOnOnePartition() {
         assertThat(countFlaggedBatches(3_000_000, 1).get(0)).isGreaterThan(9_000);
+    }
+
+    /** Up to 2 MiB, a sticky producer with a large {@code batch.size} sends the same. */
+    @Test
+    void flagsProducerThatStaysOnOnePartitionWithinItsFirst200Kilobytes() throws Exception {
+        int flaggedCount = countFlaggedBatches(200_000, 1).get(0);
+
+        KnownIssue.expectFailure(
+                "F108", "to be greater than", () -> assertThat(flaggedCount).isGreaterThan(1_300));
     }
 
     @Test

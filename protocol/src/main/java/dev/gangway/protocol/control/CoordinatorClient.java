@@ -28,7 +28,9 @@ public final class CoordinatorClient implements CoordinatorSession {
     private static final Logger LOG = LoggerFactory.getLogger(CoordinatorClient.class);
     private static final long TICK_MS = 200;
     private static final int SILENT_TICK_LIMIT = 4;
-    private static final int IDLE_SILENT_TICK_LIMIT = 2;
+    /** An idle node leaves 2 s after the last message, which is within the next leader's wait for it. */
+    private static final int IDLE_SILENT_TICK_LIMIT = 1;
+
     private static final int MAX_REGISTRATION_TICK_LIMIT = 4 * SILENT_TICK_LIMIT;
     private static final long RECONNECT_DELAY_MS = 20;
     private static final long SLOW_RECONNECT_DELAY_MS = 250;
@@ -127,7 +129,8 @@ public final class CoordinatorClient implements CoordinatorSession {
     }
 
     private void setIdle(boolean newIdle) {
-        if (idle != newIdle) {
+        // Each heartbeat restarts an idle session's tick, so that the tick's phase does not add to the timeout.
+        if (idle || newIdle) {
             idle = newIdle;
             scheduleTick();
         }

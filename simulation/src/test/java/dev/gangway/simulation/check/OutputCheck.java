@@ -28,9 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks the complete output of one job against its input. */
 public final class OutputCheck {
-    /** Above the distance between two barriers. */
-    private static final long MAX_RANGE_MS = 1_000;
-
     private final JobRun run;
     private final JobSpec spec;
     private final Job job;
@@ -51,7 +48,7 @@ public final class OutputCheck {
         checkOutput(status, visibility, null);
     }
 
-    /** {@code gapEndMs} is null unless a stage was removed, or its fill restarted, and its input may have been deleted by then. */
+    /** {@code gapEndMs} is null unless a stage was removed, and its input may have been deleted by then. */
     public void checkOutput(JobStatus status, VisibilityCheck visibility, @Nullable Long gapEndMs) {
         checkRecount();
         if (run.submitted().source().mode() != JobSpec.Mode.BACKFILL) {
@@ -87,16 +84,21 @@ public final class OutputCheck {
             return;
         }
         long switchMs = run.updates().rowsAfterMs().get(topic);
-        long lastFormerRowMs = history.listRecords(topic).stream()
-                .filter(row -> !run.hasNewSizes(row))
-                .mapToLong(LogRecord::timestampMs)
-                .reduce(switchMs, Math::max);
-        // A job that has failed switches at its commit, and each partition at its own position.
-        long newRowsAfterMs = lastFormerRowMs > switchMs ? lastFormerRowMs + MAX_RANGE_MS : switchMs;
+        require(
+                history.listRecords(topic).stream()
+                        .allMatch(row -> run.hasNewSizes(row) == (row.timestampMs() > switchMs)),
+                "the rows of topic=%s do not change their sizes at switchMs=%d",
+                topic,
+                switchMs);
         JobSpec former = spec.replaceStages(
                 spec.name(), spec.deduplicate(), run.submitted().windows());
         checkRecount(run.convertJob(former, Map.of(topic, new RowRange(Long.MIN_VALUE, switchMs))));
-        checkRecount(run.convertJob(spec, Map.of(topic, new RowRange(newRowsAfterMs, Long.MAX_VALUE))));
+        checkRecountAfter(topic, switchMs);
+    }
+
+    /** Compares the rows of {@code topic} after {@code rowsAfterMs}, and all rows of the other topics. */
+    public void checkRecountAfter(String topic, long rowsAfterMs) {
+        checkRecount(run.convertJob(spec, Map.of(topic, new RowRange(rowsAfterMs, Long.MAX_VALUE))));
     }
 
     /** Reads no count of a stage whose rows have had several sizes. */
