@@ -4,7 +4,7 @@
 
 **Cause.** One agreeing peer confirmed the log's clock, whatever the number of nodes. The two published their time, and each correct node that started afterwards took it over.
 
-**Fix.** `MedianClock` confirms a time only when most log nodes of the topology agree with it, or [most of those that answer](bug-slow-clock-outvotes-majority.md) once all that are alive or have data do. Only a confirmed clock is published, and only once a shard exists.
+**Fix.** `MedianClock` confirms a time only when most log nodes of the topology agree with it. Only a confirmed clock is published, and only once a shard exists.
 Until then no shard serves. A node with a confirmed clock ignores the votes of peers that have none, since they are about to take over its own.
 
 A majority of the topology alone was rejected: dead nodes stay in it until they are removed, and could keep a cluster from starting.
@@ -13,5 +13,26 @@ A majority of the topology alone was rejected: dead nodes stay in it until they 
 
 **Test.** `ClockStepTest.minorityThatStartsFirstWithAWrongClockChangesNothing`.
 
-**Open.** A later model tester started two wrong nodes and one correct node, and 15 s later two correct nodes without any replica. All 10,000 records were deleted, in one run.
-Left to try: without a majority of the topology, let the clock serve but not delete. The expected failure is `minorityWithAWrongClockDeletesNothingBeforeNodesWithoutDataStart`.
+## Nodes without replicas are down
+
+**Found by** a later model tester, who started two wrong nodes and one correct node, and 15 s later two correct nodes without any replica. All 10,000 records were deleted.
+
+**Cause.** Once all nodes with data had answered, [most of those that answered](bug-slow-clock-outvotes-majority.md) counted as a majority.
+
+**Fix.** They no longer do. `LogClock` separates the two things that cannot be undone:
+
+| action | needs |
+|---|---|
+| delete by time | clocks of most log nodes of the topology within 30 s of the log's. Otherwise only the time since the start counts |
+| store a time in an input shard, which moves watermarks | that majority, or a producer's timestamp that agrees with it |
+
+The earliest clock stands in meanwhile. Producers confirm the time of most nodes that answer: at once if the earliest clock agrees, or is before the shard's stored time; otherwise by the rule for a step.
+
+**Rejected.** Serving by the nodes that answer, and only stopping retention: an idle shard stores the wrong time, and records are `expired` for two days.
+Recording the downtime as a step: an idle shard's last time is arbitrarily old, and the step would outlast the majority's return.
+
+**Cost.** After a start with half or more of the topology down, watermarks wait for a batch with a current timestamp, and records stay for up to one more retention period. `node remove` ends both.
+
+**Limit.** Producers that share the wrong time confirm it. Nothing is deleted then, and the rest is [K2](bug-K2-reversed-shared-clock-step.md).
+
+**Tests.** `ClockStepTest.minorityWithAWrongClockDeletesNothingBeforeNodesWithoutDataStart`, and the four tests after it.

@@ -122,12 +122,13 @@ class ClockStepTest {
     }
 
     /** Leaves log0, log1 and log2 with all shards. */
-    private static void loseLastTwoNodes(LogCluster cluster) {
-        List.of("log3", "log4").forEach(nodeId -> cluster.getHost(nodeId).killProcess());
+    private static void loseAllButThreeNodes(LogCluster cluster) {
+        List<String> lostIds = cluster.getNodeIds().stream().skip(3).toList();
+        lostIds.forEach(nodeId -> cluster.getHost(nodeId).killProcess());
         cluster.runForMs(2_000);
         for (int shardId = 1; shardId <= FakeCoordinator.CHANGELOG_SHARD; shardId++) {
             cluster.getCoordinator()
-                    .updateShard(shardId, "log0", cluster.getNodeIds().subList(0, 3), List.of("log3", "log4"));
+                    .updateShard(shardId, "log0", cluster.getNodeIds().subList(0, 3), lostIds);
         }
         cluster.runForMs(15_000);
     }
@@ -139,7 +140,7 @@ class ClockStepTest {
         cluster.getNodeIds()
                 .forEach(nodeId -> restartNode(cluster, nodeId, nodeId.compareTo("log2") < 0 ? STEP : Duration.ZERO));
         cluster.awaitHealthy();
-        loseLastTwoNodes(cluster);
+        loseAllButThreeNodes(cluster);
 
         assertAppendTimes(cluster, Duration.ZERO, 2);
         assertThat(cluster.readValues(INPUT_TOPIC, 0)).hasSize(100);
@@ -190,10 +191,7 @@ class ClockStepTest {
         assertThat(produceBatch(cluster, Duration.ZERO).status()).isEqualTo(Status.NOT_LEADER);
 
         cluster.getHost("log0").setClockOffset(Duration.ZERO);
-        for (int retryCount = 0; produceBatch(cluster, Duration.ZERO).status() != Status.OK; retryCount++) {
-            assertThat(retryCount).isLessThan(150);
-            cluster.runForMs(100);
-        }
+        retryUntilAppended(cluster, Duration.ZERO);
 
         assertAppendTimes(cluster, Duration.ZERO, 2);
     }
@@ -229,20 +227,85 @@ class ClockStepTest {
         assertAppendTimes(cluster, Duration.ZERO, 2);
     }
 
-    @Test
-    void minorityWithAWrongClockDeletesNothingBeforeNodesWithoutDataStart() throws Exception {
-        LogCluster cluster = createCluster(5);
-        loseLastTwoNodes(cluster);
+    /** Restarts only the three nodes that have replicas. The first {@code wrongCount} of them are {@code STEP} ahead. */
+    private static LogCluster restartNodesWithData(int nodeCount, int wrongCount) {
+        LogCluster cluster = createCluster(nodeCount);
+        loseAllButThreeNodes(cluster);
         List<String> survivorIds = cluster.getNodeIds().subList(0, 3);
         survivorIds.forEach(nodeId -> cluster.getHost(nodeId).killProcess());
-        survivorIds.forEach(nodeId -> restartNode(cluster, nodeId, nodeId.equals("log2") ? Duration.ZERO : STEP));
+        for (int index = 0; index < survivorIds.size(); index++) {
+            restartNode(cluster, survivorIds.get(index), index < wrongCount ? STEP : Duration.ZERO);
+        }
+        cluster.runForMs(15_000);
+        return cluster;
+    }
+
+    private static void startNodesWithoutData(LogCluster cluster) {
+        cluster.getNodeIds().stream().skip(3).forEach(nodeId -> restartNode(cluster, nodeId, Duration.ZERO));
+        cluster.runForMs(5_000);
+    }
+
+    private static void retryUntilAppended(LogCluster cluster, Duration producerOffset) {
+        for (int retryCount = 0; produceBatch(cluster, producerOffset).status() != Status.OK; retryCount++) {
+            assertThat(retryCount).isLessThan(150);
+            cluster.runForMs(100);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 2", "7, 3"})
+    void minorityWithAWrongClockDeletesNothingBeforeNodesWithoutDataStart(int nodeCount, int wrongCount) {
+        LogCluster cluster = restartNodesWithData(nodeCount, wrongCount);
+        assertThat(cluster.readValues(INPUT_TOPIC, 0)).hasSize(100);
+
+        startNodesWithoutData(cluster);
+
+        assertAppendTimes(cluster, Duration.ZERO, 2);
+        assertThat(cluster.readValues(INPUT_TOPIC, 0)).hasSize(100);
+    }
+
+    @Test
+    void producersOfTheEarliestClockKeepItAgainstThoseOfMostNodesThatAnswer() {
+        LogCluster cluster = restartNodesWithData(5, 2);
+        for (int second = 0; second < 20; second++) {
+            assertThat(produceBatch(cluster, STEP).status()).isEqualTo(Status.NOT_LEADER);
+            assertAppendTimes(cluster, Duration.ZERO, 1);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 2", "7, 3"})
+    void clockThatOnlyProducersConfirmServesAndDeletesNothing(int nodeCount, int wrongCount) {
+        LogCluster cluster = restartNodesWithData(nodeCount, wrongCount);
+        retryUntilAppended(cluster, STEP);
+        assertAppendTimes(cluster, STEP, 5);
+        startNodesWithoutData(cluster);
         cluster.runForMs(15_000);
 
-        int recordCount = cluster.readValues(INPUT_TOPIC, 0).size();
-        KnownIssue.expectFailure(
-                "F3",
-                "record count",
-                () -> assertThat(recordCount).as("record count").isEqualTo(100));
+        assertThat(cluster.readValues(INPUT_TOPIC, 0)).hasSize(100);
+    }
+
+    @Test
+    void retentionWithoutAMajorityCountsTheTimeSinceTheStart() {
+        LogCluster cluster = restartNodesWithData(7, 0);
+        cluster.getCoordinator().setRetention(Duration.ofSeconds(30), TopicInfo.UNLIMITED);
+        assertAppendTimes(cluster, Duration.ZERO, 5);
+        assertThat(cluster.readValues(INPUT_TOPIC, 0)).hasSize(100);
+
+        cluster.runForMs(20_000);
+
+        assertThat(cluster.readValues(INPUT_TOPIC, 0)).isEmpty();
+    }
+
+    @Test
+    void retentionCountsTheDowntimeOnceAMajorityAgrees() {
+        LogCluster cluster = restartNodesWithData(7, 3);
+        retryUntilAppended(cluster, STEP);
+
+        restartNode(cluster, "log3", STEP);
+        cluster.runForMs(10_000);
+
+        assertThat(cluster.readValues(INPUT_TOPIC, 0)).isEmpty();
     }
 
     @Test

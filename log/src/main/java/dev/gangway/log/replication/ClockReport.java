@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param logClockMs the log's clock, if a starting node should prefer it to its own wall clock
  * @param stepShared whether a producer's recent timestamp agreed with the stepped wall clocks
  * @param stepContradicted whether one agreed with the log's clock instead
+ * @param producerAgreed whether a producer's timestamp has agreed with the clock that stands in
+ * @param majorityAgreed whether the clocks of most log nodes have agreed with the log's clock
  */
 public record ClockReport(
         long voteMs,
@@ -18,6 +20,8 @@ public record ClockReport(
         @Nullable Long logClockMs,
         boolean stepShared,
         boolean stepContradicted,
+        boolean producerAgreed,
+        boolean majorityAgreed,
         List<Step> adoptedSteps) {
     /** A forward jump of the log's clock. */
     public record Step(long fromMs, long toMs) {}

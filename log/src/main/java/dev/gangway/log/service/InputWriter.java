@@ -197,7 +197,7 @@ final class InputWriter {
     private long advanceClock() {
         long previousMs = state.getClockMs();
         long timeMs = clock.getTimeMs();
-        if (timeMs <= previousMs) {
+        if (timeMs <= previousMs || !clock.isStorable()) {
             return previousMs;
         }
         FaultReport report = faults.pollReport();
@@ -242,7 +242,7 @@ final class InputWriter {
             }
         }
         if (state.getClockMs() < minClockMs) {
-            return Math.max(1, minClockMs - clock.getTimeMs());
+            return Math.max(clock.isStorable() ? 1 : LogService.TICK_MS, minClockMs - clock.getTimeMs());
         }
         readClock.requestAdvance();
         return 0;

@@ -128,7 +128,7 @@ final class LocalPartitionService implements PartitionService {
                 || leader == null
                 || writer == null
                 || !leader.hasCapacity()
-                || !shard.admitTimestamp(batches.get(0).data())
+                || !shard.admitTimestamp(leader, batches.get(0).data())
                 || (isIdempotent(batches) && services.faults().claimMetadataRefresh(topicId, connectionId))) {
             refuseBatches(topicId, batches, Status.NOT_LEADER);
         } else if (!shard.hasSpace()) {

@@ -20,6 +20,9 @@ import org.slf4j.LoggerFactory;
  * <p>A step is pending while the median of the wall clocks differs from the log's clock. A node adopts it once it has
  * lasted {@link #MIN_STEP_DURATION_MS}, if the producers' timestamps share it and none contradicts it. Adoption cannot be
  * undone, because append times never decrease.
+ *
+ * <p>After a start, a time that neither most log nodes nor a producer agree with enters no input shard. Until most log
+ * nodes agree, retention counts only the time since the start.
  */
 final class LogClock {
     private static final Logger LOGGER = LoggerFactory.getLogger(LogClock.class);
@@ -42,6 +45,10 @@ final class LogClock {
     /** The latest time that the earliest clock gave, while it stands in. */
     private @Nullable Long unconfirmedTimeMs;
 
+    private @Nullable Long readySinceNs;
+    private boolean producerAgreed;
+    private boolean majorityAgreed;
+    private boolean minorityReported;
     private boolean aligned;
     private long pendingStepMs;
     private long pendingSinceNs;
@@ -77,9 +84,20 @@ final class LogClock {
         return medianClock.getTimeMs();
     }
 
-    /** The log's time as it was {@code durationMs} ago, not counting adopted steps. */
+    /** Whether an input shard may store the time. That cannot be undone, and watermarks follow it. */
+    boolean isStorable() {
+        return medianClock.isConfirmed() || majorityAgreed || producerAgreed;
+    }
+
+    /** The log's time as it was {@code durationMs} ago, not counting adopted steps; 0 if no majority vouches for it. */
     long subtractElapsedMs(long durationMs) {
-        return adoptedSteps.subtractElapsedMs(getTimeMs(), durationMs);
+        return majorityAgreed || hasBeenReadyFor(durationMs)
+                ? adoptedSteps.subtractElapsedMs(getTimeMs(), durationMs)
+                : 0;
+    }
+
+    private boolean hasBeenReadyFor(long durationMs) {
+        return readySinceNs != null && node.getElapsedMs(readySinceNs) >= durationMs;
     }
 
     /** This node's wall clock minus the log's clock; 0 if they agree. */
@@ -96,6 +114,8 @@ final class LogClock {
                 medianClock.isFinal() ? Long.valueOf(getTimeMs()) : null,
                 isRecent(sharedNs),
                 isRecent(contradictedNs),
+                producerAgreed,
+                majorityAgreed,
                 adoptedSteps.getSteps());
     }
 
@@ -156,11 +176,8 @@ final class LogClock {
             steadyClock.setIgnoredMs(0);
         }
         updatePendingStep();
-        if (pendingStepMs != 0
-                && steadyClock.getIgnoredMs() != 0
-                && !SteadyClock.isStep(errorMs - pendingStepMs)
-                && node.getElapsedMs(pendingSinceNs) >= MIN_STEP_DURATION_MS
-                && isStepShared()) {
+        updateAgreement();
+        if (isStepAdoptable() && steadyClock.getIgnoredMs() != 0 && !SteadyClock.isStep(errorMs - pendingStepMs)) {
             LOGGER.warn("Adopting a step of the wall clock by stepMs={}, which the producers share", errorMs);
             long timeMs = getTimeMs();
             adoptedSteps.addSteps(
@@ -169,13 +186,65 @@ final class LogClock {
         }
     }
 
+    private boolean isStepAdoptable() {
+        return pendingStepMs != 0 && node.getElapsedMs(pendingSinceNs) >= MIN_STEP_DURATION_MS && isStepShared();
+    }
+
+    /** Before the first shard, nodes that join may still change the clock, so no agreement is recorded. */
+    private void updateAgreement() {
+        if (majorityAgreed || node.getTopology().shards().isEmpty()) {
+            return;
+        }
+        readySinceNs = readySinceNs == null ? Long.valueOf(node.getNanoTime()) : readySinceNs;
+        long timeMs = getTimeMs();
+        long agreeingCount = streamWallClocksMs()
+                .filter(wallClockMs -> isWithin(wallClockMs, timeMs, TOLERANCE_MS))
+                .count();
+        int nodeCount = node.getTopology().nodes().size();
+        majorityAgreed = 2 * agreeingCount > nodeCount
+                || peerClocks.values().stream().anyMatch(peer -> peer.report.majorityAgreed());
+        producerAgreed |= peerClocks.values().stream().anyMatch(peer -> peer.report.producerAgreed());
+        if (!majorityAgreed && !minorityReported && hasBeenReadyFor(MIN_STEP_DURATION_MS)) {
+            minorityReported = true;
+            LOGGER.warn(
+                    "Only agreeingCount={} of nodeCount={} log nodes agree on the time, so retention does not count the"
+                            + " time before this start; correct their clocks, and start or remove those that are down",
+                    agreeingCount,
+                    nodeCount);
+        }
+    }
+
     /**
      * Takes the timestamp of a producer's batch as evidence. Returns false if the batch must wait for the adoption of a
      * step, or for the confirmation of the clock. Until then, only a timestamp that agrees with the clock vouches for it.
+     *
+     * @param storedClockMs the time of the last entry of the batch's shard
      */
-    boolean admitTimestamp(long timestampMs) {
-        return admitDuringStep(timestampMs)
+    boolean admitTimestamp(long timestampMs, long storedClockMs) {
+        if (!medianClock.isConfirmed()) {
+            confirmByTimestamp(timestampMs, storedClockMs);
+        }
+        boolean admitted = admitDuringStep(timestampMs)
                 && (medianClock.isConfirmed() || isWithin(timestampMs, getTimeMs(), TOLERANCE_MS));
+        producerAgreed |= admitted && !medianClock.isConfirmed();
+        return admitted;
+    }
+
+    /**
+     * A producer confirms the time of most nodes that answer. If the earliest clock has another time, the difference is
+     * a step like any other, unless the shard proves that clock wrong.
+     */
+    private void confirmByTimestamp(long timestampMs, long storedClockMs) {
+        Long agreedMs = medianClock.findAgreedTimeMs();
+        long earliestMs = getTimeMs();
+        if (agreedMs != null
+                && isWithin(timestampMs, agreedMs, TOLERANCE_MS)
+                && (isWithin(earliestMs, agreedMs, TOLERANCE_MS)
+                        || earliestMs < storedClockMs - TOLERANCE_MS
+                        || isStepAdoptable())) {
+            medianClock.confirmAgreedTime();
+            recordUnconfirmedStep();
+        }
     }
 
     private boolean admitDuringStep(long timestampMs) {
@@ -207,10 +276,7 @@ final class LogClock {
 
     private void updatePendingStep() {
         long timeMs = getTimeMs();
-        long[] errorsMs = LongStream.concat(
-                        LongStream.of(node.getLoop().getCurrentTimeMs()),
-                        peerClocks.values().stream()
-                                .mapToLong(peer -> peer.report.wallClockMs() + node.getElapsedMs(peer.receivedNs)))
+        long[] errorsMs = streamWallClocksMs()
                 .map(wallClockMs -> wallClockMs - timeMs)
                 .sorted()
                 .toArray();
@@ -224,6 +290,13 @@ final class LogClock {
             contradictedNs = null;
         }
         pendingStepMs = stepMs;
+    }
+
+    private LongStream streamWallClocksMs() {
+        return LongStream.concat(
+                LongStream.of(node.getLoop().getCurrentTimeMs()),
+                peerClocks.values().stream()
+                        .mapToLong(peer -> peer.report.wallClockMs() + node.getElapsedMs(peer.receivedNs)));
     }
 
     private boolean isStepShared() {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects the node's shards to the coordinator, the network and the tick that drives all timeouts. */
 public final class LogService implements CoordinatorSession.Listener {
-    private static final long TICK_MS = 50;
+    static final long TICK_MS = 50;
 
     private final LogNodeConfig config;
     private final Disk disk;

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * that no fault turns a minority into a majority. It also breaks a tie.
  *
  * <p>After a start, the median is <b>confirmed</b> once most log nodes agree with it, or a peer passes on a confirmed one.
- * Once all required nodes have answered, most of those that answer suffice. Without such a majority, the earliest clock
- * stands in: it deletes no stored record early, and leaves no append time in the future.
+ * If all required nodes have answered and there is no such majority, the earliest clock stands in. Producers may then
+ * confirm the median of the nodes that answer.
  */
 final class MedianClock {
     private static final long NS_PER_MS = 1_000_000;
@@ -120,7 +120,7 @@ final class MedianClock {
             sampleByPeer.values().removeIf(sample -> nowNs - sample.receivedNs > SAMPLE_EXPIRY_NS);
         }
         if (singleNode || !sampleByPeer.isEmpty()) {
-            confirmed = isFinal() || hasAgreement(nowNs);
+            confirmed = isFinal() || hasAgreement(nowNs, nodeCount);
             ready |= confirmed || sampleByPeer.keySet().containsAll(requiredPeerIds);
             long timeMs = getTimeMs();
             // Storing the same vote again would lose the fraction of a millisecond on every tick.
@@ -130,7 +130,22 @@ final class MedianClock {
         }
     }
 
-    private boolean hasAgreement(long nowNs) {
+    /** The median, if most of the nodes that have answered agree with it. They may be a minority of the topology. */
+    @Nullable
+    Long findAgreedTimeMs() {
+        long nowNs = loop.getNanoTime();
+        return hasAgreement(nowNs, sampleByPeer.size() + 1)
+                ? Long.valueOf(findMedianMs(nowNs, localClock.getTimeMs(nowNs)))
+                : null;
+    }
+
+    /** Confirms the result of {@link #findAgreedTimeMs}. */
+    void confirmAgreedTime() {
+        confirmed = true;
+        updateOffset();
+    }
+
+    private boolean hasAgreement(long nowNs, int voterCount) {
         long localMs = localClock.getTimeMs(nowNs);
         long medianMs = findMedianMs(nowNs, localMs);
         Set<String> agreeingIds = new HashSet<>(sampleByPeer.keySet());
@@ -140,8 +155,6 @@ final class MedianClock {
             }
         });
         boolean agreesLocally = !SteadyClock.isStep(localMs - medianMs);
-        // Dead nodes stay in the topology, so they count only while a required one has not answered.
-        int voterCount = sampleByPeer.keySet().containsAll(requiredPeerIds) ? sampleByPeer.size() + 1 : nodeCount;
         return 2 * (agreeingIds.size() + (agreesLocally ? 1 : 0)) > voterCount;
     }
 

@@ -154,8 +154,11 @@ final class Shard {
     }
 
     /** See {@link LogClock#admitTimestamp}. */
-    boolean admitTimestamp(ByteBuf batch) {
-        return services.clock().admitTimestamp(batch.getLong(batch.readerIndex() + RecordBatches.MAX_TIMESTAMP_OFFSET));
+    boolean admitTimestamp(Leader leader, ByteBuf batch) {
+        return services.clock()
+                .admitTimestamp(
+                        batch.getLong(batch.readerIndex() + RecordBatches.MAX_TIMESTAMP_OFFSET),
+                        leader.getStore().getState().getClockMs());
     }
 
     ShardRetention getRetention() {
