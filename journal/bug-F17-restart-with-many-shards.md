@@ -8,3 +8,4 @@
 Reading the last write again instead would still have needed a read buffer for every shard. No file changes, so directories of 0.4.0 start with the same memory.
 
 **Test.** `LogRestartMemoryTest.restartsWithManyShards`.
+`system-tests/check-large-log CHECKOUT many-shards` showed it on directories that 74d4d0f8 wrote and could not load: all 775,000 records were read.

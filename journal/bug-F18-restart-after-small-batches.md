@@ -10,3 +10,4 @@ Sealing, deleting and erasing now wait for that commit too.
 Storing a commit position in `tail` was rejected: it needs a new format and more writes, and existing directories would have needed one start with more heap.
 
 **Test.** `LargePositionTest.loadedEntriesEnterTheIndexAtOnceButSealNothingBeforeTheirCommit`. A first test on a real node passed without the fix too: its requests had 200 batches each, and the cost is per entry.
+`system-tests/check-large-log CHECKOUT small-batches` showed the fix on directories that 74d4d0f8 wrote and could not load: all 3,300,000 records were read.
