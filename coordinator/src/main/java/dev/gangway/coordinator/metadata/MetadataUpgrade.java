@@ -77,6 +77,8 @@ final class MetadataUpgrade {
             record.findParents("lastStageId")
                     .forEach(job -> ((ObjectNode) job).put("readBack", JobDefinition.ReadBack.UNCHECKED.name()));
             record.findParents("legacyRules").forEach(MetadataUpgrade::convertDecoding);
+            record.findParents("missingThroughMs")
+                    .forEach(schema -> ((ObjectNode) schema).put("rejectedThroughMs", Long.MIN_VALUE));
         }
     }
 
@@ -89,9 +91,6 @@ final class MetadataUpgrade {
     private static void convertDecoding(JsonNode decoding) {
         ((ObjectNode) decoding).set("rules", FORMER_RULES);
         decoding.path("formerSchemas").forEach(former -> ((ObjectNode) former).put("untilAppendMs", Watermarks.MIN));
-        decoding.path("registry")
-                .path("writerSchemas")
-                .forEach(entry -> ((ObjectNode) entry).put("rejectedThroughMs", Long.MIN_VALUE));
     }
 
     /** A member had only the subscription for the group's protocol. */
