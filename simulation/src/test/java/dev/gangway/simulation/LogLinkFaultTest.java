@@ -3,6 +3,9 @@ package dev.gangway.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.protocol.admin.Timeliness;
+import dev.gangway.simulatedruntime.SimulatedHost;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Cuts between log nodes, all of which still reach the coordinators, the workers and the clients. */
@@ -26,5 +29,24 @@ class LogLinkFaultTest {
         fixture.runForSeconds(25);
 
         assertThat(fixture.getJob(JOB).timeliness().state()).isEqualTo(Timeliness.State.ON_TIME);
+    }
+
+    @Test
+    void restartedNodeThatIsFarBehindLeadsIfItAloneReachesBothOthers() {
+        LogWorkload log = new LogWorkload(3, 1, 128 << 20, Duration.ofDays(1));
+        List<String> followerIds = log.listFollowers();
+        SimulatedHost restarted = log.getHost(followerIds.get(0));
+        restarted.killProcess();
+        log.produceHistory(64);
+        log.simulator.getNetwork().cutLink(log.getHost(log.getShard().leader()), log.getHost(followerIds.get(1)));
+        log.simulator.getNetwork().setLatency(Duration.ofMillis(30), Duration.ofMillis(40));
+        log.runForMs(5_000);
+        long previousEpoch = log.getShard().leaderEpoch();
+
+        restarted.restartProcess();
+        log.assertAcknowledgedRecordsReadable();
+
+        assertThat(log.getShard().leaderEpoch()).isEqualTo(previousEpoch + 1);
+        assertThat(log.getShard().leader()).isEqualTo(restarted.getName());
     }
 }

@@ -121,10 +121,10 @@ public final class ShardLeaderSupervisor {
                 || hasState(shard, leader, State.FAILED)) {
             return listLiveReplicas(shard, replica -> !hasState(shard, replica, State.FAILED));
         }
-        Predicate<LogSession> healthyFollower = replica -> !replica.getNodeId().equals(shard.leader())
-                && health.isHealthy(shard, replica.getNodeId())
-                && !isFarBehind(shard, replica)
-                && (reachesMajority(shard, replica) || !reachesMajority(shard, leader));
+        Predicate<LogSession> quickSuccessor = replica ->
+                !isFarBehind(shard, replica) && (reachesMajority(shard, replica) || !reachesMajority(shard, leader));
+        Predicate<LogSession> healthyFollower = quickSuccessor.and(
+                replica -> !replica.getNodeId().equals(shard.leader()) && health.isHealthy(shard, replica.getNodeId()));
         long idleMs = clock.getTimeMs() - times.lastWorkingMs;
         if (idleMs >= ELECTION_TIMEOUT_MS && !reachesMajority(shard, leader)) {
             List<LogSession> connected = listLiveReplicas(
@@ -135,8 +135,7 @@ public final class ShardLeaderSupervisor {
         }
         boolean serving = health.isServing(shard);
         if (!serving && idleMs >= STALLED_OPERATION_MS && isFarBehind(shard, leader)) {
-            return listLiveReplicas(
-                    shard, replica -> !isFarBehind(shard, replica) && !hasState(shard, replica, State.FAILED));
+            return listLiveReplicas(shard, quickSuccessor.and(replica -> !hasState(shard, replica, State.FAILED)));
         } else if (hasState(shard, leader, State.RECOVERING)) {
             return idleMs >= STALLED_OPERATION_MS ? listLiveReplicas(shard, healthyFollower) : List.of();
         }
