@@ -6,6 +6,7 @@ Model testers found it. It counted 1 instead of 101, with no exception and no `C
 
 **Fix.** The former schema still decides whether a record is malformed. If it lacks a field that the job reads, the current schema then supplies the
 event (`AddedFieldsDecoder`): the writer's value with a registry, and the default with raw Avro. If that schema cannot read the record, the fields stay absent.
+That changed the values of existing stages; see [the correction](bug-added-field-changes-other-fields.md).
 
 **Rejected.** Starting the stage after the former schema's end gives it no row for a whole window, although all input is retained.
 

@@ -9,6 +9,8 @@ import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.TopicSchema;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.simulatedruntime.SimulatedHost;
+import dev.gangway.simulation.cluster.ConsensusGroup;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -175,5 +177,89 @@ class SchemaChangeTest {
         JobSpec live = createJob(SCHEMA);
         fixture.submitJob(live.replaceSource(live.source().replaceTiming(300, JobSpec.Mode.BACKFILL)));
         fixture.waitForJob("job", status -> status.state() == JobState.FINISHED);
+    }
+
+    private static String appendField(String name, long defaultValue) {
+        return createFields("card", "merchant")
+                .name(name)
+                .type()
+                .longType()
+                .longDefault(defaultValue)
+                .endRecord()
+                .toString();
+    }
+
+    private static JobSpec createOtherJob(String name, String schema) {
+        return CountingFixture.createJob(name, schema, JobSpec.Mode.LIVE, JobSpec.Source.EARLIEST);
+    }
+
+    private String readSchema() {
+        return base.callAdmin((service, requestId) -> service.getTopicSchema(RecoveryFixture.TOPIC))
+                .schema();
+    }
+
+    @Test
+    void refusesADefaultThatTheJobWouldIgnore() {
+        fixture.submitJob(createJob(appendField("terminal", 0)));
+        String required = createFields("card", "merchant")
+                .requiredLong("terminal")
+                .endRecord()
+                .toString();
+        for (String schema : List.of(appendField("terminal", 9), required)) {
+            assertThat(base.readRefusal((service, requestId) ->
+                            service.updateJob(new AdminRequest.UpdateJob(requestId, createJob(schema)))))
+                    .contains("the default of field terminal");
+            assertThat(base.readRefusal(
+                            (service, requestId) -> service.alterTopic(createAlteration(requestId, schema))))
+                    .contains("the default of field terminal");
+        }
+    }
+
+    @Test
+    void jobAndTopicKeepTheirOwnDefaultsWhileFieldsAreAppended() {
+        declareSchema(appendField("terminal", 0));
+        fixture.submitJob(createJob(appendField("terminal", 9)));
+        String suffix = ",{\"name\":\"store\",\"type\":\"long\",\"default\":1}]}";
+
+        fixture.updateJob(createJob(appendField("terminal", 9).replace("]}", suffix)));
+        String extended = appendField("terminal", 0).replace("]}", suffix);
+        assertThat(readSchema()).isEqualTo(extended);
+        declareSchema(extended.replace("]}", suffix.replace("store", "region")));
+        assertThat(readSchema()).contains("region");
+    }
+
+    @Test
+    void refusesASubmissionThatAppendsAnotherFieldAtTheSamePosition() {
+        declareSchema(SCHEMA);
+        fixture.submitJob(createJob(appendField("terminal", 0)));
+        JobSpec other = createOtherJob("other", appendField("store", 0));
+
+        assertThat(base.readRefusal(
+                        (service, requestId) -> service.submitJob(new AdminRequest.SubmitJob(requestId, other))))
+                .contains("job job reads the fields", "terminal");
+        base.callAdmin((service, requestId) -> service.cancelJob(new AdminRequest.ChangeJob(requestId, "job")));
+        declareSchema(appendField("store", 0));
+        assertThat(fixture.submitJob(other).name()).isEqualTo("other");
+    }
+
+    /** The backup has no schema for the topic, or the mistaken one of the canceled job. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void topicGetsTheSchemaOfItsRunningReaderAfterARollback(boolean backupHasSchema) {
+        ConsensusGroup.Backup backup = base.cluster.getConsensus().takeBackup();
+        fixture.submitJob(createOtherJob("mistaken", SWAPPED));
+        backup = backupHasSchema ? base.cluster.getConsensus().takeBackup() : backup;
+        base.callAdmin((service, requestId) -> service.cancelJob(new AdminRequest.ChangeJob(requestId, "mistaken")));
+        declareSchema(SCHEMA);
+        fixture.submitJob(createJob(SCHEMA));
+        base.runForSeconds(2);
+
+        base.cluster.getConsensus().restoreBackup(backup);
+        base.cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
+        base.waitUntil(status -> status.waitingFor() != null);
+        base.runForSeconds(3);
+        base.acceptDataLoss();
+
+        assertThat(readSchema()).isEqualTo(SCHEMA);
     }
 }

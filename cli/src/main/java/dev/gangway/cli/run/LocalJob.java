@@ -100,7 +100,7 @@ final class LocalJob {
         for (Schema.Field field : schema.getFields()) {
             boolean isWindowKey = job.windows().stream()
                     .anyMatch(window -> window.listKeyFields().contains(field.name()));
-            fields.add(new Schema.Field(
+            fields.add(AvroSchemas.copyField(
                     field,
                     isWindowKey && !field.schema().isUnion()
                             ? Schema.createUnion(field.schema(), Schema.create(Schema.Type.NULL))

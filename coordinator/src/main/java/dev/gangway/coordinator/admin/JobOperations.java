@@ -73,6 +73,9 @@ final class JobOperations {
         long jobId = metadata.getNextJobId();
         Topic input = metadata.findTopic(file.source().topic());
         JobSpec spec = RowTimes.adoptRowTimes(metadata, input, JobSchemas.resolveSchema(input, file));
+        if (input != null) {
+            JobSchemas.requireSameAppendedFields(metadata, input, spec);
+        }
         JobDefinition definition;
         try {
             definition = JobDefinitions.defineJob(transaction, jobId, spec, clock.getWallClockMs());
@@ -134,14 +137,34 @@ final class JobOperations {
                 && AvroSchemas.isExtension(AvroSchemas.parseSchema(topicSchema), AvroSchemas.parseSchema(jobSchema))) {
             // 'topic produce' and 'topic consume' need the appended fields too.
             TopicSchema extended = OutputSchemas.getInputSchema(spec);
+            if (extended.registryUrl() == null) {
+                // The topic keeps its own defaults.
+                extended = new TopicSchema(
+                        extended.format(),
+                        AvroSchemas.appendFields(
+                                        AvroSchemas.parseSchema(topicSchema), AvroSchemas.parseSchema(jobSchema))
+                                .toString());
+            }
             transaction.addChange(
                     new Change.PutTopic(metadata.getTopic(input.info().id()).replaceSchema(extended)));
             adoptTopicSchema(transaction, input.info().name(), extended);
         }
     }
 
+    /** Changes the topic, and the schema of the jobs that read it. */
+    void alterTopic(Transaction transaction, AdminRequest.AlterTopic request) {
+        Topic former = transaction.getMetadata().findTopic(request.name());
+        TopicOperations.alterTopic(transaction, request);
+        TopicSchema schema = request.schema();
+        if (former != null && schema != null) {
+            listReaders(transaction.getMetadata(), request.name())
+                    .forEach(job -> JobSchemas.requireUnchangedDefaults(job, former.schema(), schema));
+            adoptTopicSchema(transaction, request.name(), schema);
+        }
+    }
+
     /** Makes the jobs that read the topic read the fields that {@code schema} appends, and refuses any other change. */
-    void adoptTopicSchema(Transaction transaction, String topic, TopicSchema schema) {
+    private void adoptTopicSchema(Transaction transaction, String topic, TopicSchema schema) {
         for (Job reader : listReaders(transaction.getMetadata(), topic)) {
             Job job = transaction.getMetadata().getJob(reader.id());
             applyUpdate(transaction, job, job.spec().replaceSource(JobSchemas.adoptTopicSchema(job, schema)));

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.coordinator.scheduling.JobSwitches;
@@ -16,6 +17,7 @@ import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.registry.SchemaRegistry;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -118,8 +120,15 @@ final class JobSchemas {
         if (job.spec().source().decoding().registry() != null) {
             return replaceReaderSchema(job, requested, timeMs);
         }
-        if (!hasEqualPrefix(old, requested)
-                && (input.schemaDeclared() || input.info().kind() == TopicKind.OUTPUT)) {
+        if (hasEqualPrefix(old, requested)) {
+            List<String> changedFields = listChangedDefaults(old, requested);
+            if (!changedFields.isEmpty()) {
+                throw new AdminException(
+                        Kind.INVALID,
+                        "source.schema: the default of field " + changedFields.get(0)
+                                + " cannot be updated without a schema registry");
+            }
+        } else if (input.schemaDeclared() || input.info().kind() == TopicKind.OUTPUT) {
             requested = AvroSchemas.parseSchema(
                     requireNonNull(resolveSchema(input, update).source().schema()));
         }
@@ -200,6 +209,74 @@ final class JobSchemas {
                                 .equals(second.getFields().get(field.pos()).schema()));
     }
 
+    /** The common fields that differ in whether a datum may end before them, or in the value that they then have. */
+    private static List<String> listChangedDefaults(Schema first, Schema second) {
+        int firstCount = AvroSchemas.countRequiredFields(first);
+        int secondCount = AvroSchemas.countRequiredFields(second);
+        return first.getFields().stream()
+                .limit(second.getFields().size())
+                .skip(Math.min(firstCount, secondCount))
+                .filter(field -> field.pos() < Math.max(firstCount, secondCount)
+                        || !Arrays.equals(
+                                AvroSchemas.encodeDefault(field),
+                                AvroSchemas.encodeDefault(second.getFields().get(field.pos()))))
+                .map(Schema.Field::name)
+                .toList();
+    }
+
+    /** Refuses to change a default of the topic's {@code former} schema to one that {@code job} would not apply. */
+    static void requireUnchangedDefaults(Job job, @Nullable TopicSchema former, TopicSchema update) {
+        String jobText = job.spec().source().schema();
+        if (former == null
+                || former.schema() == null
+                || update.schema() == null
+                || update.registryUrl() != null
+                || jobText == null) {
+            return;
+        }
+        Schema old = AvroSchemas.parseSchema(former.schema());
+        Schema requested = AvroSchemas.parseSchema(update.schema());
+        Schema read = AvroSchemas.parseSchema(jobText);
+        if (areCompatible(old, requested) && areCompatible(read, requested)) {
+            for (String name : listChangedDefaults(old, requested)) {
+                if (listChangedDefaults(read, requested).contains(name)) {
+                    throw new AdminException(
+                            Kind.INVALID,
+                            "the default of field " + name + " cannot change while job "
+                                    + job.spec().name() + " reads topic "
+                                    + job.spec().source().topic());
+                }
+            }
+        }
+    }
+
+    /**
+     * A submission may append fields that the topic's schema lacks. Refuses {@code spec} if an earlier job has appended
+     * others at their positions, since one of the two would misread them.
+     */
+    static void requireSameAppendedFields(Metadata metadata, Topic input, JobSpec spec) {
+        String topicText = input.schema() == null ? null : input.schema().schema();
+        Schema schema = parseRawSchema(spec);
+        if (input.info().kind() != TopicKind.INPUT || topicText == null || schema == null) {
+            return;
+        }
+        Schema topicSchema = AvroSchemas.parseSchema(topicText);
+        for (Job job : metadata.getJobs()) {
+            Schema other = job.definition().inputTopicId() == input.info().id() ? parseRawSchema(job.spec()) : null;
+            if (other != null && AvroSchemas.isExtension(topicSchema, other) && !areCompatible(schema, other)) {
+                throw refuseMismatch(
+                        input,
+                        "source.schema: job " + job.spec().name() + " reads the fields " + describeFields(other));
+            }
+        }
+    }
+
+    /** Null unless {@code spec} reads Avro without a registry. */
+    private static @Nullable Schema parseRawSchema(JobSpec spec) {
+        String text = spec.source().schema();
+        return text == null || spec.source().decoding().registry() != null ? null : AvroSchemas.parseSchema(text);
+    }
+
     static boolean areCompatible(Schema first, Schema second) {
         return AvroSchemas.isExtension(first, second) || AvroSchemas.isExtension(second, first);
     }
@@ -207,22 +284,27 @@ final class JobSchemas {
     /** The source of {@code job} after its topic has got {@code schema}. */
     static JobSpec.Source adoptTopicSchema(Job job, TopicSchema schema) {
         JobSpec.Source source = job.spec().source();
-        boolean prefixed = source.decoding().registry() != null;
-        if ((source.schema() == null && schema.schema() == null) || (prefixed && schema.registryUrl() != null)) {
-            return source;
-        }
-        if (prefixed
-                || schema.registryUrl() != null
-                || source.schema() == null
-                || schema.schema() == null
-                || !areCompatible(AvroSchemas.parseSchema(source.schema()), AvroSchemas.parseSchema(schema.schema()))) {
+        if (!canReadSchema(job.spec(), schema)) {
             throw new AdminException(
                     Kind.INVALID,
                     "job " + job.spec().name() + " cannot read topic " + source.topic()
                             + " with that schema or format; while"
                             + " it exists, a schema may only append fields that have a default");
         }
-        return hasFixedInput(job) ? source : extendSchema(job, AvroSchemas.parseSchema(schema.schema()));
+        return schema.schema() == null || schema.registryUrl() != null || hasFixedInput(job)
+                ? source
+                : extendSchema(job, AvroSchemas.parseSchema(schema.schema()));
+    }
+
+    static boolean canReadSchema(JobSpec spec, TopicSchema schema) {
+        Schema raw = parseRawSchema(spec);
+        if (raw == null) {
+            return spec.source().format() == schema.format()
+                    && (spec.source().decoding().registry() == null) == (schema.registryUrl() == null);
+        }
+        return schema.schema() != null
+                && schema.registryUrl() == null
+                && areCompatible(raw, AvroSchemas.parseSchema(schema.schema()));
     }
 
     private static boolean hasFixedInput(Job job) {

@@ -188,12 +188,7 @@ public final class LeaderAdminService implements AdminService {
         return requests.executeRequest(
                 AdminEndpoint.ALTER_TOPIC,
                 request,
-                transaction -> {
-                    TopicOperations.alterTopic(transaction, request);
-                    if (request.schema() != null) {
-                        jobOperations.adoptTopicSchema(transaction, request.name(), request.schema());
-                    }
-                },
+                transaction -> jobOperations.alterTopic(transaction, request),
                 () -> Optional.of(readTopic(request.name()))
                         .filter(topic -> request.schema() == null || !hasSwitchingReader(topic.name())));
     }

@@ -229,9 +229,8 @@ final class RollbackRecovery {
         }
         long jobId = metadata.getShard(info.shardIds().get(0)).jobId();
         Topic topic = known == null ? new Topic(info, jobId, null) : known.replaceInfo(info);
-        TopicSchema schema = info.kind() == TopicKind.OUTPUT
-                ? findOutputSchema(info.id(), jobId)
-                : topic.schema() == null ? findReaderSchema(info.id()) : null;
+        TopicSchema schema =
+                info.kind() == TopicKind.OUTPUT ? findOutputSchema(info.id(), jobId) : findReaderSchema(topic);
         transaction.addChange(new Change.PutTopic(schema == null ? topic : topic.replaceSchema(schema)));
     }
 
@@ -259,11 +258,17 @@ final class RollbackRecovery {
                 .orElse(null);
     }
 
-    /** The schema that an input topic gets from the first job that reads it. */
-    private @Nullable TopicSchema findReaderSchema(int topicId) {
+    /**
+     * The schema of the topic's newest reader, preferably of one that has not ended: it passed the checks against the
+     * lost schema last. Null if the topic keeps its schema, which only a reader that has not ended can contradict.
+     */
+    private @Nullable TopicSchema findReaderSchema(Topic topic) {
+        TopicSchema known = topic.schema();
         return metadata.getJobs().stream()
-                .filter(job -> job.definition().inputTopicId() == topicId)
-                .findFirst()
+                .filter(job -> job.definition().inputTopicId() == topic.info().id())
+                .max(Comparator.comparing((Job job) -> !job.state().hasEnded()).thenComparingLong(Job::id))
+                .filter(job ->
+                        known == null || !(job.state().hasEnded() || JobSchemas.canReadSchema(job.spec(), known)))
                 .map(job -> OutputSchemas.getInputSchema(job.spec()))
                 .orElse(null);
     }

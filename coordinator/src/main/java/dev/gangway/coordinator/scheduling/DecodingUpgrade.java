@@ -1,5 +1,7 @@
 package dev.gangway.coordinator.scheduling;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Job;
@@ -7,17 +9,19 @@ import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.DecodingRules;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.registry.SchemaRegistry;
+import org.jspecify.annotations.Nullable;
 
 /** Stores the point from which a job of an earlier release has the current {@link DecodingRules}. */
 final class DecodingUpgrade {
     /** The earlier release has read no record after the point, even if the log's clock was this far ahead. */
     private static final long CLOCK_MARGIN_MS = 1_000;
 
-    /** Such a job appears with a term, a restore, or the continuation of a backfill. */
+    /** Such a job appears with a term or a restore. */
     private static final long CHECK_INTERVAL_MS = 100;
 
     private DecodingUpgrade() {}
@@ -26,8 +30,7 @@ final class DecodingUpgrade {
         JobSteps steps = new JobSteps(store);
         clock.schedulePeriodicTask(CHECK_INTERVAL_MS, () -> {
             for (Job job : store.getProposed().getJobs()) {
-                if (!job.state().hasEnded()
-                        && job.spec().source().decoding().rules().awaitsUpgrade()) {
+                if (awaitsUpgrade(job) && !awaitsWriter(store.getProposed(), job)) {
                     steps.proposeStep(
                             job.id(),
                             "upgrade",
@@ -38,9 +41,32 @@ final class DecodingUpgrade {
         });
     }
 
+    private static boolean awaitsUpgrade(Job job) {
+        return job.spec().source().decoding().rules().awaitsUpgrade();
+    }
+
+    private static @Nullable Job findWriter(Metadata metadata, Job job) {
+        Topic input = metadata.findTopic(job.definition().inputTopicId());
+        return input == null ? null : metadata.findJob(input.jobId());
+    }
+
+    /** Whether the log has yet to report the fence with which {@link #upgradeJob} finds the end of the input's rows. */
+    private static boolean awaitsWriter(Metadata metadata, Job job) {
+        Job writer = findWriter(metadata, job);
+        return writer != null && (awaitsUpgrade(writer) || writer.fence().endWatermark() == null);
+    }
+
+    /** The timestamps of rows trail the clock if their writer lags, and those of a backfill may be ahead of it. */
+    private static long findInputEndMs(Metadata metadata, Job job, long timeMs) {
+        Job writer = findWriter(metadata, job);
+        return writer == null || writer.fence().defersSwitch()
+                ? Math.max(timeMs, job.progress().commitTimeMs()) + CLOCK_MARGIN_MS
+                : Math.min(requireNonNull(writer.fence().endWatermark()) + 1, DecodingRules.PENDING - 1);
+    }
+
     private static void upgradeJob(Transaction transaction, Job job, long timeMs) {
         Metadata metadata = transaction.getMetadata();
-        long fromMs = Math.max(timeMs, job.progress().commitTimeMs()) + CLOCK_MARGIN_MS;
+        long fromMs = findInputEndMs(metadata, job, timeMs);
         Topic input = metadata.findTopic(job.definition().inputTopicId());
         Decoding decoding = job.spec().source().decoding();
         SchemaRegistry registry = decoding.registry();
@@ -53,6 +79,15 @@ final class DecodingUpgrade {
                 job.id(),
                 decoding.replaceRules(rules)
                         .replaceRegistry(registry == null ? null : registry.expireRejections(fromMs))));
-        RowSchemas.renewRowSchemas(transaction, job.id());
+        if (job.state() != JobState.CANCELED) {
+            RowSchemas.renewRowSchemas(transaction, job.id());
+        }
+        if (metadata.getJobs().stream()
+                .filter(DecodingUpgrade::awaitsUpgrade)
+                .map(reader -> findWriter(metadata, reader))
+                .anyMatch(writer -> writer != null && writer.id() == job.id())) {
+            JobSwitches.fenceJob(
+                    transaction, metadata.findNewestCopy(job), job.fence().pendingSwitch(), "fencing earlier writers");
+        }
     }
 }

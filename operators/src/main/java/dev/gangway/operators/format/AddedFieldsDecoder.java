@@ -1,28 +1,35 @@
 package dev.gangway.operators.format;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decodes the records of a former schema that lacks a field of a stage that was added later. The former schema decides
- * whether a record is malformed, as it did in the first reading. The current schema supplies the fields, if it can.
+ * Decodes the records of a former schema that lacks fields of stages that were added later. The former schema decides
+ * whether a record is malformed and supplies the fields that it has, as it did in the first reading.
  */
 final class AddedFieldsDecoder implements EventDecoder {
-    private final EventDecoder formerDecoder;
-    private final EventDecoder currentDecoder;
+    /** {@code decoder} sets only {@code field}, in the event of the former schema's decoder. */
+    record AddedField(EventField field, EventDecoder decoder) {}
 
-    AddedFieldsDecoder(EventDecoder formerDecoder, EventDecoder currentDecoder) {
+    private final EventDecoder formerDecoder;
+    private final AddedField[] addedFields;
+
+    AddedFieldsDecoder(EventDecoder formerDecoder, List<AddedField> addedFields) {
         this.formerDecoder = formerDecoder;
-        this.currentDecoder = currentDecoder;
+        this.addedFields = addedFields.toArray(AddedField[]::new);
     }
 
     @Override
     public DecodedEvent decodeValue(byte[] value, int offset, int length) {
         DecodedEvent event = formerDecoder.decodeValue(value, offset, length);
-        try {
-            return currentDecoder.decodeValue(value, offset, length);
-        } catch (MalformedDataException e) {
-            return event;
+        for (AddedField added : addedFields) {
+            try {
+                added.decoder.decodeValue(value, offset, length);
+            } catch (MalformedDataException e) {
+                added.field.markKeysMissing(MissingKeyCause.ABSENT);
+            }
         }
+        return event;
     }
 
     @Override

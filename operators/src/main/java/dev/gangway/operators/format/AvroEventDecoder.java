@@ -49,13 +49,12 @@ final class AvroEventDecoder implements EventDecoder {
     /** The first field of the current value that is required and null. */
     private @Nullable String nullField;
 
-    /** {@code schemaText} is the job's schema or a former one, which may lack a window's key. */
-    AvroEventDecoder(JobSpec job, String schemaText) {
-        event = new DecodedEvent(job);
+    /** {@code schemaText} is the job's schema or a former one, which may lack some of {@code usages}. They are bound to {@code event}. */
+    AvroEventDecoder(JobSpec job, String schemaText, DecodedEvent event, List<EventField> usages) {
+        this.event = event;
         legacyRules = job.source().decoding().legacyRules();
         boolean legacyValidation = job.source().decoding().usesLegacyValidation();
         timeParser = new TimeParser(legacyValidation);
-        List<EventField> usages = EventField.bindFields(job, event);
         Schema schema = AvroSchemas.parseSchema(schemaText);
         // A legacy job may omit only the fields that an update has appended.
         int requiredFieldCount = legacyValidation

@@ -8,8 +8,11 @@ import org.jspecify.annotations.Nullable;
 public interface EventDecoder {
     static EventDecoder createDecoder(JobSpec job) {
         return switch (job.source().format()) {
-            case AVRO ->
-                new AvroEventDecoder(job, Objects.requireNonNull(job.source().schema()));
+            case AVRO -> {
+                DecodedEvent event = new DecodedEvent(job);
+                yield new AvroEventDecoder(
+                        job, Objects.requireNonNull(job.source().schema()), event, EventField.bindFields(job, event));
+            }
             case JSON -> new JsonEventDecoder(job);
         };
     }

@@ -1,12 +1,15 @@
 package dev.gangway.operators.format;
 
-import static java.util.Objects.requireNonNull;
-
+import dev.gangway.protocol.job.AvroSchemas;
 import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.DecodingRules;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** The decoders of a job's former and current schemas, under its former and current {@link DecodingRules}. */
@@ -31,20 +34,72 @@ public final class EventDecoders {
     }
 
     private static EventDecoder[] createDecoders(JobSpec job, @Nullable WriterSchemas schemas) {
-        EventDecoder currentDecoder = schemas == null
-                ? EventDecoder.createDecoder(job)
-                : new PrefixedEventDecoder(job, requireNonNull(job.source().schema()), schemas);
-        Stream<EventDecoder> formerDecoders = job.source().decoding().formerSchemas().stream()
-                .map(former -> {
-                    EventDecoder decoder = schemas == null
-                            ? new AvroEventDecoder(job, former.schema())
-                            : new PrefixedEventDecoder(job, former.schema(), schemas);
-                    return former.lacksField(job)
-                                    && !job.source().decoding().rules().awaitsUpgrade()
-                            ? new AddedFieldsDecoder(decoder, currentDecoder)
-                            : decoder;
-                });
-        return Stream.concat(formerDecoders, Stream.of(currentDecoder)).toArray(EventDecoder[]::new);
+        String currentText = job.source().schema();
+        if (currentText == null) {
+            return new EventDecoder[] {EventDecoder.createDecoder(job)};
+        }
+        List<String> texts = Stream.concat(
+                        job.source().decoding().formerSchemas().stream().map(Decoding.FormerSchema::schema),
+                        Stream.of(currentText))
+                .toList();
+        List<Schema> parsed = texts.stream().map(AvroSchemas::parseSchema).toList();
+        return IntStream.range(0, texts.size())
+                .mapToObj(index ->
+                        createVersionDecoder(job, texts.get(index), parsed.subList(index, parsed.size()), schemas))
+                .toArray(EventDecoder[]::new);
+    }
+
+    /**
+     * Reads each field with the first of {@code versions} that has it, so no later update changes its value in a replay.
+     *
+     * @param versions the schema {@code schemaText}, and the job's later ones
+     */
+    private static EventDecoder createVersionDecoder(
+            JobSpec job, String schemaText, List<Schema> versions, @Nullable WriterSchemas schemas) {
+        DecodedEvent event = new DecodedEvent(job);
+        List<EventField> fields = EventField.bindFields(job, event);
+        EventDecoder decoder = createAvroDecoder(job, schemaText, event, fields, schemas);
+        if (job.source().decoding().rules().awaitsUpgrade()) {
+            return decoder;
+        }
+        List<AddedFieldsDecoder.AddedField> addedFields = new ArrayList<>();
+        for (EventField field : fields) {
+            if (AvroSchemas.findFieldType(versions.get(0), field.name()) == null) {
+                versions.stream()
+                        .filter(version -> AvroSchemas.findFieldType(version, field.name()) != null)
+                        .findFirst()
+                        .map(version -> schemas == null ? version : projectSchema(version, field.name()))
+                        .map(version -> createAvroDecoder(job, version.toString(), event, List.of(field), schemas))
+                        .ifPresent(added -> addedFields.add(new AddedFieldsDecoder.AddedField(field, added)));
+            }
+        }
+        return addedFields.isEmpty() ? decoder : new AddedFieldsDecoder(decoder, addedFields);
+    }
+
+    /** {@code record} with only the field that contains {@code path}, since a writer may lack its other required fields. */
+    private static Schema projectSchema(Schema record, String path) {
+        Schema.Field field = record.getField(path.split("\\.", 2)[0]);
+        // The field may refer to the whole record, so the projection has its own name.
+        Schema projection = Schema.createRecord(
+                record.getName() + "_projection",
+                null,
+                record.getNamespace(),
+                false,
+                List.of(AvroSchemas.copyField(field, field.schema())));
+        projection.addAlias(record.getName());
+        record.getAliases().forEach(projection::addAlias);
+        return projection;
+    }
+
+    private static EventDecoder createAvroDecoder(
+            JobSpec job,
+            String schemaText,
+            DecodedEvent event,
+            List<EventField> fields,
+            @Nullable WriterSchemas schemas) {
+        return schemas == null
+                ? new AvroEventDecoder(job, schemaText, event, fields)
+                : new PrefixedEventDecoder(job, schemaText, event, fields, schemas);
     }
 
     /** {@code watermark} is that of the record's partition at the record. */

@@ -8,7 +8,6 @@ import dev.gangway.protocol.registry.SchemaPrefix;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.Schema;
@@ -26,14 +25,16 @@ final class PrefixedEventDecoder implements EventDecoder {
     private @Nullable AvroTranscoder lastTranscoder;
     private int lastId = SchemaPrefix.NO_ID;
 
-    PrefixedEventDecoder(JobSpec job, String schemaText, WriterSchemas schemas) {
+    PrefixedEventDecoder(
+            JobSpec job, String schemaText, DecodedEvent event, List<EventField> usages, WriterSchemas schemas) {
         this.schemas = schemas;
         usesFormerRules = job.source().decoding().rules().awaitsUpgrade();
-        datumDecoder = new AvroEventDecoder(job, schemaText);
+        datumDecoder = new AvroEventDecoder(job, schemaText, event, usages);
         reader = AvroSchemas.parseSchema(schemaText);
-        JobSpec.Deduplicate deduplicate = job.deduplicate();
-        requiredFields = Stream.of(job.source().eventTimeField(), deduplicate == null ? null : deduplicate.keyField())
-                .filter(Objects::nonNull)
+        requiredFields = Stream.concat(
+                        usages.stream().filter(EventField::eventTime),
+                        usages.stream().filter(EventField::id))
+                .map(EventField::name)
                 .toList();
     }
 

@@ -148,8 +148,20 @@ public final class AvroSchemas {
                                 record.getFields().stream(),
                                 longer.getFields().stream()
                                         .skip(record.getFields().size()))
-                        .map(field -> new Schema.Field(field, field.schema()))
+                        .map(field -> copyField(field, field.schema()))
                         .toList());
+    }
+
+    /** A copy with {@code type}, for another record. Like {@link #parseSchema}, it accepts an invalid default. */
+    public static Schema.Field copyField(Schema.Field field, Schema type) {
+        // The setting is thread-local.
+        boolean validatesDefaults = Schema.getValidateDefaults();
+        Schema.setValidateDefaults(false);
+        try {
+            return new Schema.Field(field, type);
+        } finally {
+            Schema.setValidateDefaults(validatesDefaults);
+        }
     }
 
     /** {@code fields} must not belong to another record. */

@@ -84,4 +84,11 @@ class AvroSchemasTest {
         assertThat(parseJob(TIMES, "key: id, where: us - ms * 1000 > 5").windows())
                 .hasSize(1);
     }
+
+    @Test
+    void appendsFieldsToARecordWithAnInvalidDefault() {
+        String fields = "{'name':'id','type':'long'},{'name':'card','type':'string','default':null}";
+        Schema longer = parseRecord(fields + ",{'name':'terminal','type':'long','default':0}");
+        assertThat(AvroSchemas.appendFields(parseRecord(fields), longer)).hasToString(longer.toString());
+    }
 }
