@@ -93,7 +93,8 @@ final class JobCoverage {
                 updates.retentions(),
                 updates.liveFromMs(),
                 decoding.readsOutput(),
-                rowsAfterMs);
+                rowsAfterMs,
+                job.spec().source().schema());
     }
 
     private static String formatTime(long timeMs) {

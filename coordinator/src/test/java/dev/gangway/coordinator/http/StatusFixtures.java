@@ -171,7 +171,7 @@ final class StatusFixtures {
                 0,
                 null,
                 List.of(),
-                new JobStatus.History(List.of(), List.of(), null, false, Map.of()),
+                new JobStatus.History(List.of(), List.of(), null, false, Map.of(), null),
                 name + "-input",
                 stages,
                 List.of("worker-0"),

@@ -78,13 +78,15 @@ public record JobStatus(
      * @param liveFromMs where the rows of the backfill end that the job continues
      * @param readsOutput whether another job writes the input
      * @param rowsAfterMs by output topic: its current stage writes the rows after this {@code window_end}
+     * @param schema the Avro schema that the job reads, which may be its topic's; null for JSON
      */
     public record History(
             List<FormerValue> maxOutOfOrderness,
             List<FormerValue> retention,
             @Nullable Long liveFromMs,
             boolean readsOutput,
-            Map<String, Long> rowsAfterMs) {}
+            Map<String, Long> rowsAfterMs,
+            @Nullable String schema) {}
 
     /**
      * A limit of the rows of a job, or of one of its stages.

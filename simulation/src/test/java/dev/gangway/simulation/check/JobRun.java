@@ -39,7 +39,8 @@ public record JobRun(
         @Nullable SimulatedSchemaRegistry registry,
         boolean bridged) {
     static JobRun createUnchanged(JobSpec spec) {
-        return new JobRun(spec, spec, new JobStatus.History(List.of(), List.of(), null, false, Map.of()), null, false);
+        return new JobRun(
+                spec, spec, new JobStatus.History(List.of(), List.of(), null, false, Map.of(), null), null, false);
     }
 
     /** The topic of the stage that has got new sizes, if one has. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -12,7 +13,15 @@ import java.util.Set;
 
 /** Reads one JSON object per value with Jackson's streaming parser. */
 final class JsonDecoder extends RecordDecoder {
-    private final JsonFactory factory = new JsonFactory();
+    private static final int MAX_NESTING_DEPTH = 200;
+
+    private final JsonFactory factory = JsonFactory.builder()
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNestingDepth(MAX_NESTING_DEPTH)
+                    .maxNumberLength(MAX_VALUE_BYTES)
+                    .maxNameLength(MAX_VALUE_BYTES)
+                    .build())
+            .build();
 
     private final List<String> nestedFields;
 
@@ -26,6 +35,10 @@ final class JsonDecoder extends RecordDecoder {
 
     @Override
     boolean readFields(byte[] value) throws IOException {
+        // Jackson would read a value with a zero byte at its start as UTF-16 or UTF-32.
+        if (value.length < 2 || value[0] == 0 || value[1] == 0) {
+            return false;
+        }
         validateUtf8(value, value.length);
         try (JsonParser parser = factory.createParser(value)) {
             if (parser.nextToken() != JsonToken.START_OBJECT) {
@@ -70,7 +83,11 @@ final class JsonDecoder extends RecordDecoder {
         return hasChildren;
     }
 
-    private void readMember(JsonParser parser, JsonToken token, String path) throws IOException {
+    private void readMember(JsonParser parser, JsonToken actualToken, String path) throws IOException {
+        boolean isRead = keyFields.contains(path) || valueFields.contains(path);
+        JsonToken token = isRead && actualToken == JsonToken.VALUE_STRING && hasUnpairedSurrogate(parser.getText())
+                ? JsonToken.NOT_AVAILABLE
+                : actualToken;
         if (token == JsonToken.VALUE_NUMBER_INT || token == JsonToken.VALUE_STRING) {
             readScalar(parser, keyFields.indexOf(path), numberFields.indexOf(path));
         } else if (token == JsonToken.VALUE_NUMBER_FLOAT) {
@@ -85,6 +102,10 @@ final class JsonDecoder extends RecordDecoder {
                 default -> new Scalars.Opaque(null);
             };
         }
+    }
+
+    private static boolean hasUnpairedSurrogate(String text) {
+        return !UTF_8.newEncoder().canEncode(text);
     }
 
     private void readScalar(JsonParser parser, int keyIndex, int numberIndex) throws IOException {

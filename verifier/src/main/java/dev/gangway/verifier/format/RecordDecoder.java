@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * separate nested fields. One instance per thread. */
 public abstract sealed class RecordDecoder permits AvroDecoder, JsonDecoder {
     static final int MAX_KEY_BYTES = 256;
+    static final int MAX_VALUE_BYTES = 1 << 20;
 
     final List<String> keyFields;
     final List<String> numberFields;
@@ -53,7 +54,9 @@ public abstract sealed class RecordDecoder permits AvroDecoder, JsonDecoder {
         Arrays.fill(hasNumber, false);
         Arrays.fill(values, null);
         try {
-            isWellFormed = value != null && readFields(resolver == null ? value : resolver.resolveValue(value));
+            isWellFormed = value != null
+                    && value.length <= MAX_VALUE_BYTES
+                    && readFields(resolver == null ? value : resolver.resolveValue(value));
         } catch (IOException | AvroRuntimeException | IndexOutOfBoundsException | UnsupportedOperationException e) {
             isWellFormed = false;
         }

@@ -84,7 +84,7 @@ public final class RegistrySchemas {
     public static Schema parseSchema(Schema.Parser parser, String text) throws IOException {
         JsonNode schema = new ObjectMapper()
                 .enable(JsonReadFeature.ALLOW_JAVA_COMMENTS.mappedFeature())
-                .readTree(text);
+                .readTree(text.getBytes(UTF_8));
         return parser.parse(replaceReferences(schema).toString());
     }
 

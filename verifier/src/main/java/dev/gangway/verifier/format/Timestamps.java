@@ -8,9 +8,9 @@ import java.util.regex.Pattern;
 
 /** Times written as text. */
 public final class Timestamps {
-    private static final Pattern TIME =
-            Pattern.compile("(\\d{4})-?(\\d\\d)-?(\\d\\d)[T ](\\d\\d):?(\\d\\d)(?::?(\\d\\d(?:[.,]\\d+)?))?"
-                    + " ?(?:Z|UTC|GMT|(?:UTC|GMT)?([+-]\\d\\d(?::?\\d\\d)?)(?: [A-Z]{3,5})?)(?:\\[[^]]+])?");
+    private static final Pattern TIME = Pattern.compile(
+            "(\\d{4})-?(\\d\\d)-?(\\d\\d)[T ](\\d\\d):?(\\d\\d)(?::?(\\d\\d(?:[.,]\\d*)?))?"
+                    + " ?(?:Z|UTC|GMT|(?:UTC|GMT)?([+-]\\d\\d(?::?\\d\\d)?)(?: [A-Z]{3,5})?|[+-]00:00Z)(?:\\[[^]]+])?$");
 
     private static final Pattern NUMBER = Pattern.compile("[+-]?\\d+(\\.\\d+)?([eE][+-]?\\d+)?");
 

@@ -2,6 +2,7 @@ package dev.gangway.verifier.job;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.gangway.verifier.format.RegistrySchemas;
 import dev.gangway.verifier.format.Timestamps;
 import java.io.IOException;
@@ -21,8 +22,21 @@ public final class JobReader {
 
     /** With a non-null {@code startFrom}, that value replaces {@code source.start_from}. */
     public static Job readJob(Path file, @Nullable String startFrom) throws IOException {
+        return readJob(file, startFrom, MissingNode.getInstance());
+    }
+
+    /** {@code statusFile} has the output of {@code job status --json}. */
+    public static Job readJob(Path file, @Nullable String startFrom, Path statusFile) throws IOException {
+        JsonNode history = new ObjectMapper().readTree(statusFile.toFile()).path("history");
+        if (!history.isObject()) {
+            throw new IllegalArgumentException(statusFile + " is not the output of 'job status --json'");
+        }
+        return addHistory(readJob(file, startFrom, history.path("schema")), history);
+    }
+
+    private static Job readJob(Path file, @Nullable String startFrom, JsonNode currentSchema) throws IOException {
         JsonNode root = JobYaml.readTree(file);
-        Job.Source source = readSource(root.path("source"), file, startFrom);
+        Job.Source source = readSource(root.path("source"), file, startFrom, currentSchema);
         List<Job.Window> windows = new ArrayList<>();
         root.path("windows").forEach(window -> windows.add(readWindow(window, source.schema())));
         JsonNode deduplicate = root.path("deduplicate");
@@ -33,12 +47,8 @@ public final class JobReader {
                 root.path("exceptions").path("output").asText(root.path("name").asText() + "-exceptions"));
     }
 
-    /** {@code statusFile} has the output of {@code job status --json}. */
-    public static Job readHistory(Job job, Path statusFile) throws IOException {
-        JsonNode history = new ObjectMapper().readTree(statusFile.toFile()).path("history");
-        if (!history.isObject()) {
-            throw new IllegalArgumentException(statusFile + " is not the output of 'job status --json'");
-        }
+    /** {@code history} is that member of the job's status. */
+    public static Job addHistory(Job job, JsonNode history) {
         Map<String, JobHistory.RowRange> ranges = new TreeMap<>();
         history.path("rows_after_ms").forEachEntry((topic, afterMs) -> {
             if (afterMs.asLong() > job.source().startFromMs()) {
@@ -61,12 +71,14 @@ public final class JobReader {
                 .toList();
     }
 
-    private static Job.Source readSource(JsonNode source, Path file, @Nullable String startFrom) throws IOException {
+    private static Job.Source readSource(JsonNode source, Path file, @Nullable String startFrom, JsonNode currentSchema)
+            throws IOException {
         Schema schema = null;
         if (!readChoice(source, "format", "avro", "json")) {
             Path schemaFile = file.resolveSibling(requireText(source, "source", "schema"));
             schema = RegistrySchemas.parseSchema(
-                    new Schema.Parser().setValidateDefaults(false), Files.readString(schemaFile));
+                    new Schema.Parser().setValidateDefaults(false),
+                    currentSchema.isTextual() ? currentSchema.asText() : Files.readString(schemaFile));
         }
         return new Job.Source(
                 requireText(source, "source", "topic"),
@@ -92,7 +104,7 @@ public final class JobReader {
         return switch (text.toLowerCase(Locale.ROOT)) {
             case "earliest" -> Job.Source.EARLIEST;
             case "latest" -> Job.Source.LATEST;
-            default -> Timestamps.parseMs(text.replace(' ', 'T'));
+            default -> Timestamps.parseMs(text);
         };
     }
 

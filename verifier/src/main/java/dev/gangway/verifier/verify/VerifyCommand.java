@@ -77,7 +77,8 @@ public final class VerifyCommand implements Callable<Integer> {
             names = "--job-status",
             paramLabel = "FILE",
             description =
-                    "The output of 'job status --json', for a job that was updated or reads another job's output.")
+                    "The output of 'job status --json', for a job that was updated, reads another job's output, or"
+                            + " reads a longer schema than its file has.")
     private @Nullable Path statusFile;
 
     @Option(
@@ -150,8 +151,9 @@ public final class VerifyCommand implements Callable<Integer> {
     }
 
     private Job readJob() throws IOException {
-        Job file = JobReader.readJob(jobFile, startFrom);
-        Job job = statusFile == null ? file : JobReader.readHistory(file, statusFile);
+        Job job = statusFile == null
+                ? JobReader.readJob(jobFile, startFrom)
+                : JobReader.readJob(jobFile, startFrom, statusFile);
         job.history()
                 .rowRangesByTopic()
                 .forEach((topic, range) -> command.commandLine()

@@ -3,6 +3,7 @@ package dev.gangway.verifier.format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.Charset;
 import java.util.HexFormat;
 import java.util.List;
 import org.apache.avro.LogicalTypes;
@@ -35,6 +36,8 @@ class RecordDecoderTest {
             {"id":42,"time":"1970-01-01T00:00:01"}                    | false
             {"id":42,"time":"1970-01-01 00:00:01 UTC"}                | true
             {"id":42,"time":"1970-01-01 01:00:01,0 +0100 CET"}        | true
+            {"id":42,"time":"1970-01-01T00:00:01.Z"}                  | true
+            {"id":42,"time":"1970-01-01T00:00:01+00:00Z"}             | true
             {"id":null,"time":1000}                                   | false
             {"id":42,"time":1000}{"id":42,"time":1000}                | false
             {"id":42,"time":1000                                      | false
@@ -83,6 +86,37 @@ class RecordDecoderTest {
         integer.setInteger(value);
 
         assertThat(integer.isSameKey(hashText(text, false))).isEqualTo(isSame);
+    }
+
+    @Test
+    void appliesTheDocumentedLimitsOfJsonValues() {
+        assertThat(decodeWithMember("\"" + "x".repeat((1 << 20) - 24) + "\"")).isTrue();
+        assertThat(decodeWithMember("\"" + "x".repeat((1 << 20) - 23) + "\"")).isFalse();
+        assertThat(decodeWithMember("[".repeat(199) + "]".repeat(199))).isTrue();
+        assertThat(decodeWithMember("[".repeat(200) + "]".repeat(200))).isFalse();
+        assertThat(decodeWithMember("1".repeat(2000))).isTrue();
+        assertThat(decodeWithMember("{\"" + "n".repeat(60_000) + "\":1}")).isTrue();
+    }
+
+    /** The value has 22 bytes more than {@code member}. */
+    private boolean decodeWithMember(String member) {
+        return json.decodeValue(("{\"id\":1,\"time\":1,\"x\":" + member + "}").getBytes(UTF_8));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"UTF-8, true", "UTF-16LE, false", "UTF-16BE, false", "UTF-32LE, false", "UTF-32BE, false"})
+    void readsJsonOnlyAsUtf8(Charset charset, boolean isValid) {
+        assertThat(json.decodeValue("{\"id\":1,\"time\":1}".getBytes(charset))).isEqualTo(isValid);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a\\ud83d\\ude00, true", "a\\ud83d, false", "\\ude00a, false"})
+    void textWithUnpairedSurrogateIsNoKeyOrValue(String text, boolean isValid) {
+        RecordDecoder decoder = Decoders.createDecoder(null, List.of("id"), List.of(), List.of("id"));
+
+        assertThat(decoder.decodeValue(("{\"id\":\"" + text + "\"}").getBytes(UTF_8)))
+                .isEqualTo(isValid);
+        assertThat(Scalars.canInclude(decoder.getValue("id"))).isEqualTo(isValid);
     }
 
     @Test

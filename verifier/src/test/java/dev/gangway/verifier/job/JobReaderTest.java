@@ -3,16 +3,49 @@ package dev.gangway.verifier.job;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.avro.SchemaBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class JobReaderTest {
+    @Test
+    void takesTheSchemaThatTheJobReadsFromItsStatus(@TempDir Path directory) throws IOException {
+        Files.writeString(directory.resolve("event.avsc"), formatSchema("card"));
+        Path file = Files.writeString(directory.resolve("job.yaml"), "source: {topic: in, schema: event.avsc}");
+        Path status = directory.resolve("status.json");
+        new ObjectMapper().writeValue(status.toFile(), Map.of("history", Map.of("schema", formatSchema("id", "card"))));
+
+        assertThat(JobReader.readJob(file, null, status).source().schema()).hasToString(formatSchema("id", "card"));
+    }
+
+    @Test
+    void readsSchemaWithByteOrderMarkAndStartWithSpaces(@TempDir Path directory) throws IOException {
+        Files.writeString(directory.resolve("event.avsc"), "\uFEFF" + formatSchema("card"));
+        Path file = Files.writeString(
+                directory.resolve("job.yaml"),
+                "source: {topic: in, schema: event.avsc, start_from: '1970-01-01 00:00:01 UTC'}");
+
+        Job.Source source = JobReader.readJob(file, null).source();
+
+        assertThat(source.schema()).hasToString(formatSchema("card"));
+        assertThat(source.startFromMs()).isEqualTo(1000);
+    }
+
+    private static String formatSchema(String... fieldNames) {
+        var fields = SchemaBuilder.record("Event").fields();
+        Stream.of(fieldNames).forEach(fields::requiredLong);
+        return fields.endRecord().toString();
+    }
+
     @Test
     void readsExampleJob() throws IOException {
         Job job = JobReader.readJob(Path.of("../examples/card-velocity.yaml"), null);

@@ -3,6 +3,7 @@ package dev.gangway.verifier.recount;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.gangway.verifier.format.RegistrySchemas;
 import dev.gangway.verifier.job.Job;
 import dev.gangway.verifier.job.JobReader;
@@ -137,7 +138,8 @@ class JobOptionsRecountTest {
         Path status = Files.writeString(directory.resolve("status.json"), """
                 {"history": {"max_out_of_orderness": [], "retention": [{"duration_ms": 500, "until_ms": 1500}],
                  "live_from_ms": null, "reads_output": false, "rows_after_ms": {"counts": 1500}}}""");
-        Job job = JobReader.readHistory(file, status);
+        Job job = JobReader.addHistory(
+                file, new ObjectMapper().readTree(status.toFile()).path("history"));
         assertThat(listViolations(job)).containsExactly(Violation.MISSING_ROW);
 
         addRecord("counts", 1601, "7", "{'card':7,'window_end':1601,'count':1}");
