@@ -1,10 +1,18 @@
 # K13: lost output rows are not computed again, and their offsets are reused
 
-**Found by** earlier recovery tests; it was a documented limit. It needs the loss of every synced copy, and then `--accept-data-loss`. **Partly fixed.**
+**Found by** earlier recovery tests; it was a documented limit. It needs the loss of every synced copy, and then `--accept-data-loss`. **The reuse of offsets is fixed; the rows stay lost.**
 
 **Cause.** The job continues from its commit, which lies after the lost rows. The shard continues at its remaining end, so a consumer that had read further skips new rows.
 
-**Fix.** The command that accepts the loss moves each group's committed offsets back to the new end, in input and output shards. Consumers that keep running, or store their own offsets, must still be moved.
+**Fix.** The consent stores an offset floor with the shard's recorded position, for input and output shards. A leader gives a batch the greater of the partition's end and the floor,
+and a fetch between the two waits for that batch. The floor is a multiple of 10^11, and lies at least 10^11 above the remaining offsets, the former floor and the lost bytes.
+It needs no log entry, so no crash can separate it from the election, and a second loss cannot take it. Replay and readers still refuse every other gap. The metadata's version is 5.
+
+Two other designs were rejected. Kafka's leader epochs protect only clients that keep the epoch with their offset, and every stored batch has epoch -1. Empty batches that span the gap
+could be lost again, and the import, lookups by time and `verify` expect a record before the end offset.
+
+**Limits.** Only the coordinators store the floor. If their metadata is then rolled back too, a partition without a record above the floor continues at its end.
+A job that reads across a gap reports only the records after it as its lag.
 
 **What failed.** Rows are a function of the input, and each partition accepts them only at its position. So the attempt rebuilt the job's state from its submission on, with `StateRebuild`.
 In a simulation, all replicas lost the last 8 of 11 s of rows. One seed for each case:
@@ -18,6 +26,7 @@ In a simulation, all replicas lost the last 8 of 11 s of rows. One seed for each
 The last two cases could be detected and left out. The first remains: the set of rows is a function of the input, but their order within a pass is not. A consumer that read the lost rows then has no right position.
 If it stays, it can skip some rows and repeat others. If it moves back, it gets all of them twice, and so does a chained job. That turns a reported loss into double counts, so the attempt was dropped.
 
-**Not tried.** A canonical order of rows would let the same rows return at the same offsets, but costs a sort of every range, and does not cover stored rows. A jump in the offsets would protect running consumers, but needs gaps in a partition's offsets, which the log never has today.
+**Not tried.** A canonical order of rows would let the same rows return at the same offsets, but costs a sort of every range, and does not cover stored rows.
 
-**Tests.** `OutputLossTest.consumerGroupBeyondTheEndOfAPartitionIsMovedBack`, and `lostRowsAreComputedAgain` as an expected failure.
+**Tests.** `OutputLossTest.consumerThatKeepsItsOffsetReadsTheFirstNewRecordAfterEachLoss` fails without the floor. `AcceptedLossTest` has a running Java consumer on real processes.
+`OutputLossTest.lostRowsAreComputedAgain` is the expected failure.

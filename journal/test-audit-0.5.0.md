@@ -22,7 +22,7 @@ A model that had written none of these changes read each one, and asked: is the 
 | `verify` with `start_from` | stricter. It copied the engine's read-back, and so agreed with F45. It now recounts all input | |
 | `LogRestartMemoryTest`, small batches | removed because it passed without the fix. `LargePositionTest` checks the mechanism, but no test limits a real heap | |
 | `RunCommandTest`, `a = b` over `12.5` and `12.50` | as strict: the ambiguous case asserts a refusal, and `a - b = 0` keeps the numeric one | |
-| `DiskSpaceTest`, output that another job reads | **changed by this audit, so not judged here.** Its setup repeats an append after `RETRY`, as a worker does, since `AppendLimiter` paces it. The assertion is unchanged | |
+| `DiskSpaceTest`, output that another job reads | as strict, judged by another model. Its setup repeats an append after `RETRY`, as a worker does, since `AppendLimiter` paces it. It writes the same bytes, each append must still succeed, within 10 retries, and the assertion is unchanged. Other users of `OutputAppender` get no retry | |
 | `JobLifecycleTest`, `InMemoryConsensus`, `AvroTranscoderTest`, `FaultHoldTest`, `RandomCommandsTest` and the other fixtures | as strict or stricter | |
 
 ## Tests made less strict in 0.3.0 and 0.4.0

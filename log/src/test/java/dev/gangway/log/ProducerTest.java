@@ -13,6 +13,7 @@ import dev.gangway.log.service.PartitionService.Status;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
+import dev.gangway.protocol.log.OffsetGaps;
 import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
@@ -221,6 +222,25 @@ class ProducerTest {
                 cluster.sendRequest(1, request, Unpooled.EMPTY_BUFFER).response();
         assertThat(offsets.offsets()).containsExactly(49, 0);
         assertThat(offsets.endOffsets()).containsExactly(150, 0);
+    }
+
+    @Test
+    void findsTheLastRecordBeforeAnOffsetGapInSealedSegments() {
+        long offsetFloor = OffsetGaps.computeFloor(50);
+        cluster.produceBatches(0, 50);
+        cluster.getCoordinator().acceptDataLoss(1, offsetFloor);
+        cluster.runForMs(1_000);
+        long timeMs = cluster.getSimulator().getCurrentTimeMs();
+        for (int index = 0; index <= 100; index++) {
+            cluster.produceBatch(1, index / 100, TestBatches.createBatch(-1, -1, -1, 1, 0, 0, 200));
+        }
+        cluster.runForMs(200);
+
+        LogRequest request = new LogRequest.ResolveOffsets(1, 1, INPUT_TOPIC, 0, new int[] {0, 1}, timeMs);
+        LogResponse.Offsets offsets = (LogResponse.Offsets)
+                cluster.sendRequest(1, request, Unpooled.EMPTY_BUFFER).response();
+        assertThat(offsets.offsets()).containsExactly(49, 0);
+        assertThat(offsets.endOffsets()).containsExactly(offsetFloor + 100, offsetFloor + 1);
     }
 
     @Test

@@ -97,7 +97,7 @@ class ChainedJobsTest {
                 .contains("while job reader reads that topic");
     }
 
-    /** The rows that the reader has read are gone from all replicas, and later rows take their offsets. */
+    /** The rows that the reader has read are gone from all replicas. */
     @Test
     void readerContinuesAfterAConsentToLostRows() {
         fixture.submitJob(createWriter(JobSpec.Mode.LIVE, CARDS));

@@ -4,12 +4,15 @@ import static dev.gangway.simulation.RecoveryFixture.JOB;
 import static dev.gangway.simulation.RecoveryFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.log.service.PartitionService;
+import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.control.ConsumerOffset;
 import dev.gangway.protocol.control.CoordinatorMessage.Reply;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.simulation.client.History;
 import dev.gangway.testsupport.KnownIssue;
+import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +20,8 @@ import java.util.Optional;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The newest rows are gone from every replica of an output shard. The job's input and state are intact. */
 class OutputLossTest {
@@ -54,6 +59,31 @@ class OutputLossTest {
         assertThat(fetchOffsets().offsets()).containsExactly(new ConsumerOffset(topicId, 0, endOffset, "note"), behind);
     }
 
+    /** The second loss also takes the first gap, and the records after it. */
+    @ParameterizedTest
+    @EnumSource(names = {"INPUT", "OUTPUT"})
+    void consumerThatKeepsItsOffsetReadsTheFirstNewRecordAfterEachLoss(TopicKind kind) {
+        String topic = kind == TopicKind.INPUT ? TOPIC : OUTPUT;
+        Runnable restoreOldShards = fixture.saveShards(kind);
+        fixture.produceRecords(TOPIC, 2);
+        for (int lossIndex = 0; lossIndex < 2; lossIndex++) {
+            fixture.runForSeconds(1);
+            fixture.awaitJobProgress();
+            long consumerOffset = fixture.findEndOffset(topic, 0);
+
+            acceptLoss(restoreOldShards);
+
+            long remainingEndOffset = fixture.findEndOffset(topic, 0);
+            assertThat(remainingEndOffset).isLessThan(consumerOffset);
+            assertThat(readBaseOffset(topic, consumerOffset)).isEmpty();
+            fixture.produceRecords(TOPIC, 4, new History());
+            fixture.awaitJobProgress();
+            assertThat(readBaseOffset(topic, consumerOffset))
+                    .isPresent()
+                    .isEqualTo(readBaseOffset(topic, remainingEndOffset));
+        }
+    }
+
     @Test
     void lostRowsAreComputedAgain() throws Exception {
         int rowCount = countRows();
@@ -65,7 +95,31 @@ class OutputLossTest {
     }
 
     private void acceptLossOfRows() {
-        restoreOldOutput.run();
+        acceptLoss(restoreOldOutput);
+    }
+
+    /** Of the first batch that a fetch from partition 0 returns. */
+    private Optional<Long> readBaseOffset(String topicName, long offset) {
+        TopicInfo topic = fixture.cluster.getTopic(topicName);
+        List<PartitionService.ReadResult> results = new ArrayList<>();
+        fixture.cluster
+                .getLogEndpoint(fixture.cluster.getShard(topic, 0).leader())
+                .<PartitionService.ReadResult>sendRequest(
+                        1_000,
+                        (service, reply) -> service.readPartition(topic.id(), 0, offset, 1, reply),
+                        result -> results.add(result.orElseThrow()));
+        fixture.simulator.runUntil(() -> !results.isEmpty(), Duration.ofSeconds(2));
+        ByteBuf batches = results.get(0).batches();
+        try {
+            assertThat(results.get(0).status()).isEqualTo(PartitionService.Status.OK);
+            return batches.isReadable() ? Optional.of(batches.readLong()) : Optional.empty();
+        } finally {
+            batches.release();
+        }
+    }
+
+    private void acceptLoss(Runnable restoreOldShards) {
+        restoreOldShards.run();
         fixture.runForSeconds(5);
         fixture.acceptDataLoss();
         fixture.awaitJobProgress();

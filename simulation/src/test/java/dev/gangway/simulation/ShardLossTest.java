@@ -119,7 +119,7 @@ class ShardLossTest {
         assertEveryRecordIsProcessed(refill);
     }
 
-    /** The records that take the lost offsets may be older than the backfill's rows. */
+    /** The records after the gap may be older than the backfill's rows. */
     @Test
     void backfillEndsBeforeTheLostOffsetsAndItsLiveContinuationReadsThem() {
         long startMs = fixture.simulator.getCurrentTimeMs();

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -46,7 +47,7 @@ final class ConditionalAppender implements AutoCloseable {
                 .add(new PartitionProduceData().setIndex(partition).setRecords(encodeBatch(partition, records))));
         Map<Node, AbstractRequest.Builder<?>> requests = new HashMap<>();
         batchesByLeader.forEach((leader, leaderBatches) -> requests.put(leader, createRequest(leaderBatches)));
-        client.sendRequests(requests, ProduceResponse.class).forEach(this::checkResponse);
+        client.sendRequests(requests, ProduceResponse.class).forEach(response -> applyResponse(response, batches));
     }
 
     /** A lower bound of the log's clock at {@code monotonicTimeMs}, whatever this host's wall clock. Requires an append. */
@@ -55,10 +56,9 @@ final class ConditionalAppender implements AutoCloseable {
     }
 
     private MemoryRecords encodeBatch(int partition, List<SimpleRecord> records) {
-        long endOffset =
-                endOffsets.merge(new TopicPartition(topic.name(), partition), (long) records.size(), Long::sum);
-        MemoryRecords encoded = MemoryRecords.withRecords(
-                endOffset - records.size(), Compression.NONE, records.toArray(SimpleRecord[]::new));
+        long endOffset = endOffsets.getOrDefault(new TopicPartition(topic.name(), partition), 0L);
+        MemoryRecords encoded =
+                MemoryRecords.withRecords(endOffset, Compression.NONE, records.toArray(SimpleRecord[]::new));
         ByteBuf batch = Unpooled.wrappedBuffer(encoded.buffer());
         batch.setShort(RecordBatches.ATTRIBUTES_OFFSET, RecordBatches.EXPECTED_OFFSET_FLAG);
         batch.setInt(RecordBatches.CRC_OFFSET, RecordBatches.computeCrc(batch, 0));
@@ -76,7 +76,7 @@ final class ConditionalAppender implements AutoCloseable {
         return ProduceRequest.builder(request);
     }
 
-    private void checkResponse(ProduceResponse produced) {
+    private void applyResponse(ProduceResponse produced, Map<Integer, List<SimpleRecord>> batches) {
         for (PartitionProduceResponse result :
                 produced.data().responses().iterator().next().partitionResponses()) {
             Errors error = Errors.forCode(result.errorCode());
@@ -85,6 +85,10 @@ final class ConditionalAppender implements AutoCloseable {
             } else if (error != Errors.NONE) {
                 throw error.exception(result.errorMessage());
             }
+            // After an accepted loss, the base offset is above the former end.
+            int recordCount =
+                    Objects.requireNonNull(batches.get(result.index())).size();
+            endOffsets.put(new TopicPartition(topic.name(), result.index()), result.baseOffset() + recordCount);
             clockOffsetMs = result.logAppendTimeMs() - SourceMonitor.getMonotonicTimeMs();
         }
     }

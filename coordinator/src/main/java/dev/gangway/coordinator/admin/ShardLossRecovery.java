@@ -29,6 +29,7 @@ import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.control.ConsumerOffset;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.log.OffsetGaps;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -40,8 +41,8 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
- * Builds the command with which shards continue from what their replicas still hold. An input shard then assigns its
- * lost offsets again, so the same command moves the jobs and consumer groups that had read them back to the shard's end.
+ * Builds the command with which shards continue from what their replicas still hold. A shard that has lost its end
+ * continues after a {@linkplain OffsetGaps gap}, and the jobs and consumer groups that had read further move back to that end.
  */
 final class ShardLossRecovery {
     private final Transaction transaction;
@@ -150,11 +151,13 @@ final class ShardLossRecovery {
         losses.add(amount + " of shard " + shard.id() + " ("
                 + topics.stream().map(TopicInfo::name).collect(Collectors.joining(", ")) + ")");
         long leaderEpoch = shard.leaderEpoch() + 1;
-        LogPosition recorded =
-                metadata.getLossRecords().getShardPosition(shard.id()).position();
+        RecordedPosition recorded = metadata.getLossRecords().getShardPosition(shard.id());
+        long offsetFloor = sealed || shard.kind() == TopicKind.CHANGELOG
+                ? recorded.offsetFloor()
+                : computeOffsetFloor(shard, recorded);
         transaction.addChange(new Change.PutShard(shard.withLeaderEpoch(leaderEpoch)));
-        transaction.addChange(
-                new Change.PutShardPositions(List.of(new RecordedPosition(shard.id(), recorded, leaderEpoch))));
+        transaction.addChange(new Change.PutShardPositions(
+                List.of(new RecordedPosition(shard.id(), recorded.position(), leaderEpoch, offsetFloor))));
         if (!sealed) {
             rewindConsumerGroups(shard, topics);
         }
@@ -163,7 +166,7 @@ final class ShardLossRecovery {
                     .anyMatch(topic -> topic.id() == job.definition().inputTopicId());
             if (job.state().hasEnded()) {
                 if (reads && !sealed && job.state() == JobState.FINISHED) {
-                    // If it continues as a live job, the records at the lost offsets are new.
+                    // If it continues as a live job, the records after the gap are new.
                     InputLosses.rewindInput(transaction, job, findEndOffsets(job, shard));
                 }
             } else if (reads && sealed) {
@@ -188,7 +191,20 @@ final class ShardLossRecovery {
         }
     }
 
-    /** A group that stayed beyond the shard's end would skip the records that take the lost offsets. */
+    /** A record takes at least one byte of the log. The former floor counts too, since the records above it may be lost. */
+    private long computeOffsetFloor(ShardInfo shard, RecordedPosition recorded) {
+        InputEnd end = listRemainingReplicas(shard).stream()
+                .flatMap(nodeId -> findReplicaEnd(shard, nodeId).stream())
+                .max(Comparator.comparing(InputEnd::position))
+                .orElse(new InputEnd(shard.id(), LogPosition.NONE, Map.of()));
+        long endOffset = end.endOffsets().values().stream()
+                .flatMap(offsets -> offsets.values().stream())
+                .reduce(recorded.offsetFloor(), Math::max);
+        long lostBytes = recorded.position().position() - end.position().position();
+        return OffsetGaps.computeFloor(endOffset + Math.max(0, lostBytes));
+    }
+
+    /** A group that stayed beyond the shard's end would have a negative lag, and never reach the end. */
     private void rewindConsumerGroups(ShardInfo shard, List<TopicInfo> topics) {
         Set<Integer> topicIds = topics.stream().map(TopicInfo::id).collect(Collectors.toSet());
         for (GroupOffsets group : List.copyOf(metadata.getConsumerGroups())) {
@@ -226,8 +242,8 @@ final class ShardLossRecovery {
                 (lostCount == 0 ? "may have read" : "has read at least " + lostCount) + " lost records of shard "
                         + shard.id() + ": their rows stay, and it "
                         + (job.spec().source().mode() == JobSpec.Mode.BACKFILL
-                                ? "ends before their offsets"
-                                : "reads the new records at their offsets"));
+                                ? "ends before them"
+                                : "continues with the new records"));
     }
 
     /** Of the partitions of the job's input. */

@@ -1,7 +1,6 @@
 package dev.gangway.coordinator.metadata;
 
 import dev.gangway.protocol.admin.DataLossReport;
-import dev.gangway.protocol.cluster.LogPosition;
 import dev.gangway.protocol.cluster.MetadataPosition;
 import dev.gangway.protocol.cluster.RecordedPosition;
 import dev.gangway.protocol.cluster.ShardDeletions;
@@ -58,7 +57,7 @@ public final class LossRecords {
     }
 
     public RecordedPosition getShardPosition(int shardId) {
-        return positionsByShardId.getOrDefault(shardId, new RecordedPosition(shardId, LogPosition.NONE, 0));
+        return positionsByShardId.getOrDefault(shardId, RecordedPosition.createInitial(shardId));
     }
 
     public List<RecordedPosition> listShardPositions() {

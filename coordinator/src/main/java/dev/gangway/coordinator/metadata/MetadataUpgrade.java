@@ -80,6 +80,9 @@ final class MetadataUpgrade {
             record.findParents("missingThroughMs")
                     .forEach(schema -> ((ObjectNode) schema).put("rejectedThroughMs", Long.MIN_VALUE));
         }
+        if (version < 5) {
+            record.findParents("lossAcceptedEpoch").forEach(position -> ((ObjectNode) position).put("offsetFloor", 0));
+        }
     }
 
     private static void convertOrigin(JsonNode stored) {

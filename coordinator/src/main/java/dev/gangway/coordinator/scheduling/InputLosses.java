@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Builds the changes by which a job reads the records that take the offsets of lost ones. The job's rows may be any
+ * Builds the changes by which a job reads the records that follow lost ones. The job's rows may be any
  * distance ahead of its commit, and its partitions refuse earlier rows. So these records are late up to the end of the
  * rows, which only the next fence shows.
  */

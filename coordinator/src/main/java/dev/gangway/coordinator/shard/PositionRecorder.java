@@ -59,7 +59,7 @@ public final class PositionRecorder {
             RecordedPosition recorded = metadata.getLossRecords().getShardPosition(shard.id());
             LogPosition reported = reportedPositions.getOrDefault(shard.id(), LogPosition.NONE);
             if (reported.compareTo(recorded.position()) > 0) {
-                advanced.add(new RecordedPosition(shard.id(), reported, recorded.lossAcceptedEpoch()));
+                advanced.add(recorded.withPosition(reported));
             }
         }
         reportedPositions.clear();

@@ -1,6 +1,7 @@
 package dev.gangway.log.partition;
 
 import dev.gangway.log.storage.Buffers;
+import dev.gangway.protocol.log.OffsetGaps;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -34,7 +35,7 @@ public final class PartitionBounds {
 
     void addBatch(StoredBatch batch) {
         int ordinal = batch.ordinal();
-        if (batch.baseOffset() != getEndOffset(ordinal)) {
+        if (!OffsetGaps.canFollow(getEndOffset(ordinal), batch.baseOffset())) {
             throw new IllegalStateException("baseOffset=" + batch.baseOffset()
                     + " must equal the partition's endOffset=" + getEndOffset(ordinal));
         }

@@ -1,6 +1,7 @@
 package dev.gangway.log.partition;
 
 import dev.gangway.log.storage.Buffers;
+import dev.gangway.protocol.log.OffsetGaps;
 import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.LongObjectHashMap;
@@ -53,7 +54,7 @@ public final class PartitionTable {
         return keys.length;
     }
 
-    /** The offset that the partition's next batch gets. */
+    /** The offset that the partition's next batch gets, unless the shard's offset floor is above it. */
     public long getNextOffset(int ordinal) {
         return ordinal < nextOffsets.length ? nextOffsets[ordinal] : 0;
     }
@@ -74,7 +75,7 @@ public final class PartitionTable {
         int size = RecordBatches.getSize(body, index);
         body.skipBytes(size);
         long baseOffset = body.getLong(index + RecordBatches.BASE_OFFSET_OFFSET);
-        if (baseOffset != nextOffsets[ordinal]) {
+        if (!OffsetGaps.canFollow(nextOffsets[ordinal], baseOffset)) {
             throw new IllegalStateException(
                     "baseOffset=" + baseOffset + " must equal nextOffset=" + nextOffsets[ordinal]);
         }

@@ -4,6 +4,7 @@ import dev.gangway.log.storage.ResultCollector;
 import dev.gangway.log.storage.ShardFiles;
 import dev.gangway.log.storage.ShardLog;
 import dev.gangway.protocol.log.LogEvent;
+import dev.gangway.protocol.log.OffsetGaps;
 import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -95,6 +96,41 @@ public final class StoredBatchReader {
                 new BatchQuery(ordinal, index.getStartOffset(ordinal), afterTimestampMs, Long.MAX_VALUE, 0), callback);
     }
 
+    /** Yields the end offset of the batch before {@code batch}, or the partition's start offset if that is greater. */
+    public void findPreviousEndOffset(StoredBatch batch, Consumer<@Nullable Long> callback) {
+        int ordinal = batch.ordinal();
+        long startOffset = index.getStartOffset(ordinal);
+        if (!OffsetGaps.isPossibleFloor(batch.baseOffset()) || batch.baseOffset() <= startOffset) {
+            callback.accept(Math.max(startOffset, batch.baseOffset()));
+            return;
+        }
+        BatchQuery query = BatchQuery.fromOffset(ordinal, batch.baseOffset(), 0);
+        int segmentIndex = findFirstSegmentIndex(query);
+        SegmentIndex segment = index.getSegments().get(segmentIndex);
+        long segmentStartOffset =
+                Math.max(startOffset, index.getStartBounds(segmentIndex).getEndOffset(ordinal));
+        segment.readRun(files, ordinal, run -> {
+            if (run == null) {
+                log.reportDamage(segment.getBasePosition());
+                callback.accept(null);
+                return;
+            }
+            int batchIndex = run.findFirstIndex(query);
+            callback.accept(
+                    batchIndex == 0
+                            ? segmentStartOffset
+                            : run.getBatch(batchIndex - 1).endOffset());
+        });
+    }
+
+    private int findFirstSegmentIndex(BatchQuery query) {
+        List<SegmentIndex> segments = index.getSegments();
+        return BinarySearch.findFirstIndex(
+                0,
+                segments.size(),
+                segmentIndex -> query.isReached(segments.get(segmentIndex).getEndBounds()));
+    }
+
     private void findBatches(BatchQuery query, Consumer<@Nullable List<StoredBatch>> callback) {
         List<SegmentIndex> segments = selectSegments(query);
         if (segments.isEmpty()) {
@@ -134,10 +170,7 @@ public final class StoredBatchReader {
     private List<SegmentIndex> selectSegments(BatchQuery query) {
         List<SegmentIndex> segments = index.getSegments();
         int ordinal = query.ordinal();
-        int firstIndex = BinarySearch.findFirstIndex(
-                0,
-                segments.size(),
-                segmentIndex -> query.isReached(segments.get(segmentIndex).getEndBounds()));
+        int firstIndex = findFirstSegmentIndex(query);
         List<SegmentIndex> selected = new ArrayList<>();
         long byteCount = 0;
         for (int segmentIndex = firstIndex; segmentIndex < segments.size(); segmentIndex++) {

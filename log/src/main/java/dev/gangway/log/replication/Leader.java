@@ -401,6 +401,11 @@ public final class Leader {
         return store;
     }
 
+    /** The least offset of a new record. A reader may still be at any offset below it. */
+    public long getOffsetFloor() {
+        return replica.getRecordedPosition().offsetFloor();
+    }
+
     ShardInfo getShard() {
         return replica.getShard();
     }

@@ -18,7 +18,7 @@ final class LossAcceptance {
     private LossAcceptance() {}
 
     /**
-     * Takes one step towards a log start after the lost entry, because offsets have no gaps. The consent covers only
+     * Takes one step towards a log start after the lost entry, because readers would otherwise skip it unawares. The consent covers only
      * entries from before the leader's term.
      */
     static void trimLostEntries(Leader leader, SegmentRepair.Failure failure) {

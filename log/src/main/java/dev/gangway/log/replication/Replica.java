@@ -70,7 +70,7 @@ public final class Replica implements ShardLog.Listener {
         this.files = files;
         tailRepair = new TailRepair(node, this::getShard);
         handover = new Handover(node.getLoop(), this::setShard);
-        recordedPosition = new RecordedPosition(shard.id(), LogPosition.NONE, 0);
+        recordedPosition = RecordedPosition.createInitial(shard.id());
         this.segmentBytes = segmentBytes;
         this.healthy = healthy;
         this.changeListener = changeListener;

@@ -218,33 +218,32 @@ final class InputRequests {
 
     private static void findOffsets(ShardStore store, LogRequest.ResolveOffsets request, Responder responder) {
         long[] endOffsets = new long[request.partitions().length];
-        ResultCollector<List<StoredBatch>> collector =
-                new ResultCollector<>(endOffsets.length, batches -> {}, results -> {
-                    if (results == null) {
-                        responder.sendReadFailure(request.shardId());
-                        return;
-                    }
-                    long[] offsets = new long[endOffsets.length];
-                    Arrays.setAll(offsets, index -> {
-                        List<StoredBatch> batches = results.get(index);
-                        long offset = batches.isEmpty()
-                                ? endOffsets[index]
-                                : batches.get(0).baseOffset();
-                        int ordinal = store.getState()
-                                .getPartitions()
-                                .findOrdinal(request.topicId(), request.partitions()[index]);
-                        return Math.max(store.getIndex().getStartOffset(ordinal), offset - 1);
-                    });
-                    responder.sendResponse(new LogResponse.Offsets(
-                            request.requestId(), offsets, endOffsets, findDeletedThroughMs(store, request)));
-                });
+        ResultCollector<Long> collector = new ResultCollector<>(endOffsets.length, offset -> {}, results -> {
+            if (results == null) {
+                responder.sendReadFailure(request.shardId());
+                return;
+            }
+            long[] offsets = new long[endOffsets.length];
+            Arrays.setAll(offsets, index -> {
+                int ordinal =
+                        store.getState().getPartitions().findOrdinal(request.topicId(), request.partitions()[index]);
+                return Math.max(store.getIndex().getStartOffset(ordinal), results.get(index) - 1);
+            });
+            responder.sendResponse(new LogResponse.Offsets(
+                    request.requestId(), offsets, endOffsets, findDeletedThroughMs(store, request)));
+        });
         for (int index = 0; index < endOffsets.length; index++) {
             int resultIndex = index;
             int ordinal = store.getState().getPartitions().findOrdinal(request.topicId(), request.partitions()[index]);
             endOffsets[index] = store.getIndex().getEndOffset(ordinal);
-            store.getReader()
-                    .findFirstBatch(
-                            ordinal, request.timestampMs(), batches -> collector.setResult(resultIndex, batches));
+            store.getReader().findFirstBatch(ordinal, request.timestampMs(), batches -> {
+                if (batches == null || batches.isEmpty()) {
+                    collector.setResult(resultIndex, batches == null ? null : endOffsets[resultIndex]);
+                } else {
+                    store.getReader()
+                            .findPreviousEndOffset(batches.get(0), offset -> collector.setResult(resultIndex, offset));
+                }
+            });
         }
     }
 

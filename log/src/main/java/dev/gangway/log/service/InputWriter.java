@@ -134,8 +134,9 @@ final class InputWriter {
                     answers.add(new Answer(
                             batch.callback(), new ProduceResult(Status.OK, check.baseOffset(), check.appendTimeMs())));
                 case NEXT -> {
-                    long baseOffset = state.getPartitions().getNextOffset(ordinal);
-                    if (expectsOtherOffset(batch.data(), baseOffset)) {
+                    long endOffset = state.getPartitions().getNextOffset(ordinal);
+                    long baseOffset = Math.max(endOffset, leader.getOffsetFloor());
+                    if (expectsOtherOffset(batch.data(), endOffset)) {
                         answers.add(new Answer(batch.callback(), createRefusal(Status.OFFSET_OUT_OF_RANGE)));
                     } else {
                         writeBatch(entry, connectionId, batch, baseOffset, timeMs);
@@ -151,10 +152,10 @@ final class InputWriter {
                 answer -> answer.callback.accept(committed ? answer.result : createRefusal(Status.NOT_LEADER))));
     }
 
-    private static boolean expectsOtherOffset(ByteBuf batch, long baseOffset) {
+    private static boolean expectsOtherOffset(ByteBuf batch, long endOffset) {
         int index = batch.readerIndex();
         return (batch.getShort(index + RecordBatches.ATTRIBUTES_OFFSET) & RecordBatches.EXPECTED_OFFSET_FLAG) != 0
-                && batch.getLong(index + RecordBatches.BASE_OFFSET_OFFSET) != baseOffset;
+                && batch.getLong(index + RecordBatches.BASE_OFFSET_OFFSET) != endOffset;
     }
 
     private void writeBatch(ByteBuf entry, long connectionId, ProducedBatch batch, long baseOffset, long timeMs) {

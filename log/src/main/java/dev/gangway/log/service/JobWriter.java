@@ -62,7 +62,8 @@ final class JobWriter {
             int ordinal = partitions.findOrdinal(range.topicId(), range.partition());
             OutputPosition position = state.getJob().getPosition(ordinal);
             if (range.continuesAt(position)) {
-                accepted.add(new AcceptedRange(range, batches, partitions.getNextOffset(ordinal)));
+                long firstOffset = Math.max(partitions.getNextOffset(ordinal), leader.getOffsetFloor());
+                accepted.add(new AcceptedRange(range, batches, firstOffset));
             } else {
                 refusals.add(new LogResponse.Refusal(rangeIndex, position));
             }

@@ -194,7 +194,7 @@ final class LocalPartitionService implements PartitionService {
         Leader leader = findLeader(topicId, partition);
         if (leader == null) {
             callback.accept(new ReadResult(explainMissingLeader(topicId, partition), Unpooled.EMPTY_BUFFER));
-        } else if (offset <= leader.getStore().getIndex().getEndOffset(findOrdinal(leader, topicId, partition))) {
+        } else if (offset <= findMaxValidOffset(leader, findOrdinal(leader, topicId, partition))) {
             readBatches(leader, findOrdinal(leader, topicId, partition), offset, maxBytes, callback);
         } else {
             // The consumer may have seen this offset on a later leader.
@@ -208,10 +208,15 @@ final class LocalPartitionService implements PartitionService {
         }
     }
 
+    /** A consumer that has read lost records waits at its offset for the records after the gap. */
+    private static long findMaxValidOffset(Leader leader, int ordinal) {
+        return Math.max(leader.getStore().getIndex().getEndOffset(ordinal), leader.getOffsetFloor());
+    }
+
     private static void readBatches(
             Leader leader, int ordinal, long offset, int maxBytes, Consumer<ReadResult> callback) {
         ShardIndex index = leader.getStore().getIndex();
-        if (offset < index.getStartOffset(ordinal) || offset > index.getEndOffset(ordinal)) {
+        if (offset < index.getStartOffset(ordinal) || offset > findMaxValidOffset(leader, ordinal)) {
             callback.accept(new ReadResult(Status.OFFSET_OUT_OF_RANGE, Unpooled.EMPTY_BUFFER));
             return;
         }

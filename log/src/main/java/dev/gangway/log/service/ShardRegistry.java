@@ -102,8 +102,7 @@ final class ShardRegistry implements PeerHandler.Node {
                         info,
                         topicsByShardId.getOrDefault(info.id(), List.of()),
                         assignment.pins(),
-                        positionsByShardId.getOrDefault(
-                                info.id(), new RecordedPosition(info.id(), LogPosition.NONE, 0)));
+                        positionsByShardId.getOrDefault(info.id(), RecordedPosition.createInitial(info.id())));
             }
         }
         for (int shardId : List.copyOf(filesByShardId.keySet())) {

@@ -111,7 +111,7 @@ final class BatchReader {
                     endOffset,
                     state.readsOutput ? batches.getLong(index + RecordBatches.BASE_TIMESTAMP_OFFSET) : appendTimeMs);
         } else {
-            for (long offset = state.nextOffset; offset < endOffset; offset++) {
+            for (long offset = Math.max(baseOffset, state.nextOffset); offset < endOffset; offset++) {
                 classifier.reportMalformed(state, offset, batchFailure);
             }
         }

@@ -3,7 +3,7 @@ package dev.gangway.protocol.cluster;
 import java.util.Map;
 
 /**
- * Where one replica of an input or output shard ends. Offsets from there on are assigned again if the shard continues from it.
+ * Where one replica of an input or output shard ends. Later records are lost if the shard continues from it.
  *
  * @param endOffsets by topic id and partition
  */

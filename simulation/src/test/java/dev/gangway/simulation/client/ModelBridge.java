@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.gangway.log.service.PartitionService;
 import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.log.OffsetGaps;
 import dev.gangway.protocol.log.ProgressHeader;
 import dev.gangway.protocol.log.RecordBatches;
 import dev.gangway.simulatedruntime.Simulator;
@@ -22,7 +23,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
@@ -89,9 +92,9 @@ public final class ModelBridge implements SimulatedProducer {
     /** Requires each event once, in its order and at its offset. The topic has been read to its end. */
     public void checkCopy() {
         for (Partition partition : partitions) {
-            for (int offset = 0; offset < partition.copied.size(); offset++) {
+            for (long offset : partition.copied.keySet()) {
                 LogRecord record =
-                        history.getPartition(topic.name(), partition.index).get((long) offset);
+                        history.getPartition(topic.name(), partition.index).get(offset);
                 require(
                         Arrays.equals(partition.copied.get(offset).bytes(), record == null ? null : record.value()),
                         "partition=%d offset=%d is not the record that the bridge copied",
@@ -121,10 +124,11 @@ public final class ModelBridge implements SimulatedProducer {
         final ArrayDeque<EventSource.Value> pending = new ArrayDeque<>();
 
         /** By offset. */
-        final List<EventSource.Value> copied = new ArrayList<>();
+        final Map<Long, EventSource.Value> copied = new TreeMap<>();
 
         final List<EventSource.Value> batch = new ArrayList<>();
         int uncopiedCount;
+        long endOffset;
         long progressMs;
 
         Partition(int index) {
@@ -148,8 +152,7 @@ public final class ModelBridge implements SimulatedProducer {
         }
 
         private void sendBatch() {
-            long offset = copied.size();
-            byte[] encoded = encodeBatch(offset);
+            byte[] encoded = encodeBatch(endOffset);
             findLeader()
                     .<PartitionService.ProduceResult>sendRequest(
                             REQUEST_TIMEOUT_MS,
@@ -172,7 +175,7 @@ public final class ModelBridge implements SimulatedProducer {
                                     REQUEST_TIMEOUT_MS,
                                     (service, reply) -> reply.accept(service.getOffsetRange(topic.id(), index)),
                                     response -> response.filter(range -> range.status() == PartitionService.Status.OK
-                                                    && range.endOffset() > copied.size())
+                                                    && range.endOffset() > endOffset)
                                             .ifPresentOrElse(
                                                     range -> finishBatch(range.endOffset() - batch.size()),
                                                     this::sendBatch)));
@@ -180,17 +183,18 @@ public final class ModelBridge implements SimulatedProducer {
 
         private void finishBatch(long baseOffset) {
             require(
-                    baseOffset == copied.size(),
+                    OffsetGaps.canFollow(endOffset, baseOffset),
                     "partition=%d has the bridge's batch at offset=%d instead of %d",
                     index,
                     baseOffset,
-                    copied.size());
+                    endOffset);
+            endOffset = baseOffset;
             for (EventSource.Value value : batch) {
                 if (value.onTime()) {
-                    history.markOnTime(new LogRecord(topic.name(), index, copied.size(), 0, null, null));
+                    history.markOnTime(new LogRecord(topic.name(), index, endOffset, 0, null, null));
                 }
                 uncopiedCount -= value.bytes() == null ? 0 : 1;
-                copied.add(value);
+                copied.put(endOffset++, value);
             }
             batch.clear();
         }

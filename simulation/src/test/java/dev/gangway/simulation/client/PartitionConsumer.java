@@ -5,6 +5,7 @@ import static dev.gangway.simulation.Invariants.require;
 import dev.gangway.log.service.PartitionService;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.log.OffsetGaps;
 import dev.gangway.simulatedruntime.Simulator;
 import dev.gangway.simulation.cluster.SimulatedCluster;
 import dev.gangway.simulation.scenario.Choices;
@@ -135,8 +136,8 @@ final class PartitionConsumer {
                 MemoryRecords.readableRecords(ByteBuffer.wrap(batches)).batches()) {
             batch.ensureValid();
             require(
-                    (batch.baseOffset() == nextOffset || nextOffset == offset)
-                            && batch.baseOffset() <= nextOffset
+                    (OffsetGaps.canFollow(nextOffset, batch.baseOffset())
+                                    || (nextOffset == offset && batch.baseOffset() < offset))
                             && batch.lastOffset() >= nextOffset,
                     "topic=%s partition=%d returned baseOffset=%d for offset=%d",
                     topic.name(),

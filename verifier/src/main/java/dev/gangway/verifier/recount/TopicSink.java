@@ -8,6 +8,9 @@ public final class TopicSink {
     /** The input may start at any offset; an output topic starts at 0. */
     static final long ANY_OFFSET = -1;
 
+    /** After an accepted loss, a partition continues at a multiple of this. The recount reports the rows that are missing. */
+    private static final long OFFSET_FLOOR_UNIT = 100_000_000_000L;
+
     private final Int2LongOpenHashMap nextOffsets = new Int2LongOpenHashMap();
     private final String topic;
     private final ToLongFunction<LogRecord> handler;
@@ -24,7 +27,8 @@ public final class TopicSink {
     /** Returns the record's time on the scale of {@link Recount#advanceHorizon}, for aligning the readers. */
     public long addRecord(LogRecord record) {
         long expectedOffset = nextOffsets.put(record.partition(), record.offset() + 1);
-        if (expectedOffset != ANY_OFFSET && expectedOffset != record.offset()) {
+        boolean followsAcceptedLoss = record.offset() > expectedOffset && record.offset() % OFFSET_FLOOR_UNIT == 0;
+        if (expectedOffset != ANY_OFFSET && expectedOffset != record.offset() && !followsAcceptedLoss) {
             violations.addViolation(
                     Violation.OFFSET_GAP, topic, () -> record.describeLocation() + ", expected " + expectedOffset);
         }

@@ -1,6 +1,7 @@
 package dev.gangway.worker.task;
 
 import dev.gangway.operators.source.PartitionReader;
+import dev.gangway.protocol.log.OffsetGaps;
 
 /** One input partition of a source task: its reader, and how far the log is ahead of it. */
 final class InputPartition {
@@ -26,7 +27,7 @@ final class InputPartition {
 
     /** The records that the log had beyond the scan at the last fetch. */
     long getUnscannedCount() {
-        return reader.isAtEnd() ? 0 : Math.max(0, logEndOffset - reader.getNextOffset());
+        return reader.isAtEnd() ? 0 : OffsetGaps.countRecords(reader.getNextOffset(), logEndOffset);
     }
 
     /** The records that wait in the log. */
