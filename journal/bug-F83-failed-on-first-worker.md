@@ -7,7 +7,7 @@
 **Fix.** Workers mark a failure as one of memory. `LostWorkers` remembers how many workers the job had before a failure. On fewer, the job stays `RECOVERING`,
 and is placed anew every 10 s, evenly over the usable workers.
 
-**Limit.** The count is in the active coordinator's memory. After a failover during those retries, the next failure is final, and needs `job resume`.
+**Limit.** The count is in the active coordinator's memory, so [a new leader assumes all registered workers](bug-failed-after-staggered-restart.md).
 
 **Rejected.** Retrying every fatal failure on fewer workers: a job whose changelog is lost would never be `FAILED` while a worker is missing.
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.coordinator.fixtures.SimulatedCluster;
 import dev.gangway.protocol.admin.JobState;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LostWorkersTest {
@@ -32,6 +33,31 @@ class LostWorkersTest {
         cluster.workers.get("worker-0").exceedMemoryLimit();
         cluster.runForMs(1_000);
         assertThat(cluster.getJob("job").state()).isEqualTo(JobState.FAILED);
+    }
+
+    /** The new leader has never seen more than one worker. */
+    @Test
+    void stateThatDoesNotFitOnTheFirstWorkerAfterARestartOfTheClusterIsRestored() {
+        assertThat(cluster.submitJob("job", 3).workers()).hasSize(3);
+        cluster.behavior.hungWorker = "worker-0";
+        cluster.behavior.restoring = true;
+        cluster.getHost("worker-1").killProcess();
+        cluster.getHost("worker-2").killProcess();
+        cluster.getHost("worker-0").restartProcess();
+        IntStream.range(0, 3)
+                .forEach(index -> cluster.getHost("coordinator-" + index).restartProcess());
+        cluster.runForMs(20_000);
+        assertThat(cluster.getJob("job").workers()).containsExactly("worker-0");
+
+        cluster.workers.get("worker-0").exceedMemoryLimit();
+        cluster.runForMs(2_000);
+        cluster.behavior.hungWorker = null;
+        cluster.getHost("worker-1").restartProcess();
+        cluster.getHost("worker-2").restartProcess();
+        cluster.runForMs(15_000);
+
+        assertThat(cluster.getJob("job").state()).isEqualTo(JobState.RUNNING);
+        assertThat(cluster.getJob("job").workers()).hasSize(3);
     }
 
     @Test

@@ -3,6 +3,8 @@ package dev.gangway.coordinator.scheduling;
 import dev.gangway.coordinator.execution.AttemptFailure;
 import dev.gangway.coordinator.execution.Execution;
 import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.coordinator.metadata.NodeMode;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -16,6 +18,14 @@ final class LostWorkers {
     private record PoolSizes(int minimum, int maximum) {}
 
     private final Map<Long, PoolSizes> sizesByCopyId = new HashMap<>();
+
+    /** A new leader does not know on how many workers the copies have run, so it assumes all that are not drained. */
+    LostWorkers(Metadata metadata) {
+        int workerCount = (int) metadata.getWorkers().stream()
+                .filter(worker -> worker.mode() == NodeMode.ACTIVE)
+                .count();
+        metadata.getCopies().forEach(copy -> sizesByCopyId.put(copy.id(), new PoolSizes(workerCount, workerCount)));
+    }
 
     /** Call it in each pass of the scheduler. */
     void recordPoolSize(Collection<Job> copies, int usableWorkerCount) {

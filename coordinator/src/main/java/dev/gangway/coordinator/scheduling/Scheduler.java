@@ -59,7 +59,7 @@ public final class Scheduler {
     private final WorkerPool pool;
     private final CopyLags copyLags;
     private final JobSteps steps;
-    private final LostWorkers lostWorkers = new LostWorkers();
+    private final LostWorkers lostWorkers;
 
     public Scheduler(LeaderClock clock, MetadataStore store, Membership membership, JobExecutor executor) {
         this.clock = clock;
@@ -69,6 +69,7 @@ public final class Scheduler {
         pool = new WorkerPool(membership);
         copyLags = new CopyLags(clock);
         steps = new JobSteps(store);
+        lostWorkers = new LostWorkers(store.getProposed());
         DecodingUpgrade.scheduleUpgrades(clock, store);
         clock.schedulePeriodicTask(CHECK_INTERVAL_MS, this::scheduleJobs);
     }
