@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Slots, placement and failures of jobs with {@code replicas: 2}. A job has four stages. */
 class CopySchedulingTest {
@@ -66,6 +68,24 @@ class CopySchedulingTest {
         assertThat(cluster.getJob("job").copies())
                 .extracting(JobStatus.Copy::restartCount, JobStatus.Copy::state)
                 .containsExactly(tuple(0L, JobState.RUNNING), tuple(1L, JobState.WAITING_FOR_SLOTS));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, worker-0", "2, worker-1", "4, worker-1"})
+    void copiesGrowBackIfTheJobsNeedAllSlots(int workerCount, String workerId) {
+        cluster = new SimulatedCluster(1, workerCount, 20 / workerCount, 1);
+        cluster.submitJob(createSpec(2));
+        cluster.submitJob(
+                workerCount == 2
+                        ? JobSpecs.createSpec("other", 1)
+                        : JobSpecs.createWindowSpec("other", 2, "input", "o"));
+        cluster.getHost(workerId).killProcess();
+        cluster.runForMs(10_000);
+        cluster.getHost(workerId).restartProcess();
+        cluster.runForMs(200_000);
+
+        assertThat(cluster.getJob("other").runningTasks()).isEqualTo(4);
+        assertThat(cluster.getJob("job").runningTasks()).isEqualTo(16);
     }
 
     @Test

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,12 +59,20 @@ public final class GroupPlanner {
      */
     public static Map<Long, TaskGroup> planGroups(
             Collection<WorkerSlots> workers, Collection<Job> jobs, Map<Long, Integer> parallelisms, Goal goal) {
-        return new GroupPlanner(workers, goal).placeJobs(jobs, parallelisms);
+        return new GroupPlanner(workers, goal).placeJobs(jobs, parallelisms, job -> false);
+    }
+
+    /** As {@link #planGroups} for {@link Goal#BALANCE}, but a job with one copy keeps only the slots that the others leave. */
+    public static Map<Long, TaskGroup> planCopiesFirst(
+            Collection<WorkerSlots> workers, Collection<Job> jobs, Map<Long, Integer> parallelisms) {
+        return new GroupPlanner(workers, Goal.BALANCE)
+                .placeJobs(jobs, parallelisms, job -> job.spec().replicas() == 1);
     }
 
     private record Draft(Job job, int parallelism, TaskLayout layout) {}
 
-    private Map<Long, TaskGroup> placeJobs(Collection<Job> jobs, Map<Long, Integer> parallelisms) {
+    private Map<Long, TaskGroup> placeJobs(
+            Collection<Job> jobs, Map<Long, Integer> parallelisms, Predicate<Job> retainsLast) {
         List<Draft> drafts = new ArrayList<>();
         for (Job job : jobs) {
             Integer parallelism = parallelisms.get(job.id());
@@ -77,14 +86,19 @@ public final class GroupPlanner {
             }
         }
         // A job that waited has no claim to its former slots, so the jobs that hold slots come first.
-        drafts.stream().filter(draft -> draft.job().state().occupiesSlots()).forEach(this::retainTasks);
-        drafts.stream().filter(draft -> !draft.job().state().occupiesSlots()).forEach(this::retainTasks);
+        drafts.stream()
+                .filter(draft -> !retainsLast.test(draft.job()))
+                .sorted(Comparator.comparing(draft -> !draft.job().state().occupiesSlots()))
+                .forEach(this::retainTasks);
         Map<Long, Draft> draftsById = new HashMap<>();
         drafts.forEach(draft -> draftsById.put(draft.job().id(), draft));
         // The other jobs can use any slots that the copies leave.
         drafts.sort(Comparator.comparingInt(draft -> -draft.job().spec().replicas()));
         List<Draft> completeDrafts = new ArrayList<>();
         for (Draft draft : drafts) {
+            if (retainsLast.test(draft.job())) {
+                retainTasks(draft);
+            }
             jobs.stream()
                     .filter(other -> other.firstCopyId() == draft.job().firstCopyId()
                             && other.id() != draft.job().id())

@@ -218,11 +218,35 @@ public final class MovePlanner {
             // The targets may use its slots.
             return Map.of();
         }
+        if (!hasParallelisms(targets, movable)) {
+            targets.putAll(planWithOtherJobs(metadata, input, movable));
+        }
         targets.entrySet()
                 .removeIf(entry -> entry.getValue()
                         .hasSamePlacement(
                                 requireNonNull(metadata.getJob(entry.getKey()).findActiveGroup())));
         return targets;
+    }
+
+    /** Moves jobs with one copy off the workers that a copy needs. Empty unless every group then has its allocation. */
+    private static Map<Long, TaskGroup> planWithOtherJobs(
+            Metadata metadata, PlanInput input, Map<Long, Integer> movable) {
+        Map<Long, Integer> parallelisms = new TreeMap<>(input.allocation());
+        parallelisms.keySet().removeIf(jobId -> {
+            Job job = metadata.getJob(jobId);
+            return !movable.containsKey(jobId)
+                    && (job.spec().replicas() > 1 || !job.state().occupiesSlots());
+        });
+        Map<Long, TaskGroup> targets =
+                GroupPlanner.planCopiesFirst(input.workers(), metadata.getCopies(), parallelisms);
+        return hasParallelisms(targets, parallelisms) ? targets : Map.of();
+    }
+
+    private static boolean hasParallelisms(Map<Long, TaskGroup> groups, Map<Long, Integer> parallelisms) {
+        return groups.entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, entry -> entry.getValue().parallelism()))
+                .equals(parallelisms);
     }
 
     private static boolean mustMove(Job job, List<WorkerSlots> workers) {
