@@ -36,7 +36,6 @@ public record JobDefinition(
         List<RemovedStage> removedStages,
         boolean rebuilt,
         ReadBack readBack) {
-    private static final long PRODUCER_HISTORY_MS = 60_000;
 
     /** How much input before {@code startMs} the job reads. */
     public enum ReadBack {
@@ -115,7 +114,7 @@ public record JobDefinition(
     public long findWatermarkHistoryMs() {
         return readBack == ReadBack.UNCHECKED && parentId == 0 && !rebuilt
                 ? 0
-                : spec.source().failoverTimeoutMs() + PRODUCER_HISTORY_MS;
+                : spec.source().computeWatermarkHistoryMs();
     }
 
     /** As in {@link Deployment.Bounds}. */

@@ -117,7 +117,7 @@ final class BatchReader {
         }
         if (startCheck.appliesTo(appendTimeMs)
                 && state.hasLiveWatermark(baseOffset)
-                && state.backlogDetector.observeBatch(summary, state.watermark.getWatermark())) {
+                && state.backlogDetector.observeBatch(summary)) {
             startCheck.markAmbiguous();
         }
         state.nextOffset = endOffset;

@@ -25,7 +25,7 @@ final class PartitionState {
     final long committedWatermark;
     final PartitionWatermark watermark;
     final List<InputLoss> losses = new ArrayList<>();
-    final BacklogDetector backlogDetector = new BacklogDetector();
+    final BacklogDetector backlogDetector;
     /** In a live job that continues a backfill, the records below this offset may be in any order. Otherwise 0. */
     private final long backfillEndOffset;
 
@@ -52,6 +52,7 @@ final class PartitionState {
         minWatermark = liveFromMs == null ? Watermarks.MIN : liveFromMs;
         this.committedWatermark = committedWatermark;
         watermark = WatermarkFactory.createForSource(source);
+        backlogDetector = new BacklogDetector(source.computeWatermarkHistoryMs());
     }
 
     static PartitionState restoreState(JobSpec.Source source, SourceCheckpoint checkpoint, long committedWatermark) {

@@ -8,6 +8,7 @@ import dev.gangway.protocol.log.RecordBatches;
 /** What the watermark needs to know about one record batch. Mutable and reused. */
 public final class BatchSummary {
     private final EventTimeWindow latestTimes = new EventTimeWindow();
+    private final LateRecordWindow lateRecords = new LateRecordWindow();
     private long producerId;
     private long appendTimeMs;
     private int baseSequence;
@@ -34,6 +35,7 @@ public final class BatchSummary {
         this.attributes = attributes;
         recentRecordCount = 0;
         futureRecordCount = 0;
+        lateRecords.clearRecords();
         latestTimes.clearTimes();
         oldestRecentTimeMs = appendTimeMs;
         newestTimeMs = Watermarks.MIN;
@@ -42,6 +44,9 @@ public final class BatchSummary {
     }
 
     public void addEventTime(long eventTimeMs, long watermark) {
+        if (eventTimeMs <= appendTimeMs + ProducerGaps.REGULAR_GAP_MS) {
+            lateRecords.addRecord(eventTimeMs < watermark);
+        }
         if (eventTimeMs >= Math.min(watermark, appendTimeMs - ProducerGaps.LONG_GAP_MS)) {
             addRecentTime(eventTimeMs);
             oldestRecentTimeMs = Math.min(oldestRecentTimeMs, eventTimeMs);
@@ -136,6 +141,11 @@ public final class BatchSummary {
      */
     public long getDelayMs() {
         return appendTimeMs - Math.min(oldestRecentTimeMs, newestTimeMs);
+    }
+
+    /** Like {@link #getLatestTimes}, it leaves future times out. */
+    public LateRecordWindow getLateRecords() {
+        return lateRecords;
     }
 
     int getRecentRecordCount() {

@@ -9,7 +9,7 @@ final class EventTimeWindow {
     static final int MIN_QUORUM_COUNT = 4;
 
     /** A power of two. If 3% of the times are outliers, half of a full window is so once in 10^8 windows. */
-    private static final int CAPACITY = 16;
+    static final int CAPACITY = 16;
 
     private final long[] timesMs = new long[CAPACITY];
     private long addedCount;

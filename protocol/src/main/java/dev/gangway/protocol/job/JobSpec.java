@@ -210,12 +210,19 @@ public record JobSpec(
         public static final long DEFAULT_RETRY_TIMEOUT_MS = 2_500;
         public static final long DEFAULT_RECONNECT_TIMEOUT_MS = 12_000;
         public static final long DEFAULT_FAILOVER_TIMEOUT_MS = 75_000;
+
+        private static final long PRODUCER_HISTORY_MS = 60_000;
         public static final long EARLIEST = Long.MIN_VALUE;
         public static final long LATEST = Long.MAX_VALUE;
 
         public Source {
             // A request may omit the field.
             decoding = Objects.requireNonNullElse(decoding, Decoding.CURRENT);
+        }
+
+        /** For how long the watermark depends on a fault or a producer's earlier batches, unless a backlog holds it. */
+        public long computeWatermarkHistoryMs() {
+            return failoverTimeoutMs + PRODUCER_HISTORY_MS;
         }
 
         public UpdatedDuration buildOutOfOrderness() {
