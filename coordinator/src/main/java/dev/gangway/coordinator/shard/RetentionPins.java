@@ -17,14 +17,18 @@ public final class RetentionPins {
     private RetentionPins() {}
 
     /** A restore or preload of {@code job} may start from any watermark of at least {@code restoreWatermark}. An
-     * added stage pins all retained input until {@code fill} computes it, and so does a fill that may have to read further back. */
+     * added stage pins all retained input until {@code fill} computes it, and so does a job or fill that may have to read it again. */
     public static List<RetentionPin> computePins(Job job, @Nullable Job fill, long restoreWatermark) {
         if (job.state().hasEnded()) {
             return List.of();
         }
         String name = job.spec().name();
         long[] offsets = new long[job.definition().inputPartitionCount()];
-        if (!(job.definition().parentId() != 0 && job.checksStart())
+        // A job with a future start needs no input before its read-back begins.
+        boolean mayReadAgain = job.checksStart()
+                && (job.definition().parentId() != 0
+                        || job.committed().watermark() >= job.definition().findReadFromMs());
+        if (!mayReadAgain
                 && job.definition().listFillingStages().stream()
                         .allMatch(stage -> job.definition().parentId() != 0 || Job.isInFill(fill, stage))) {
             job.committed().checkpoints().forEach(checkpoint -> offsets[checkpoint.partition()] = checkpoint.offset());
