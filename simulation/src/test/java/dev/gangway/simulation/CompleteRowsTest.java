@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.SimpleRecord;
@@ -328,18 +329,63 @@ class CompleteRowsTest {
                 .anyMatch(limit -> limit.detail().contains("may differ from those of a job that ran all along"));
     }
 
-    /** After a pause of the log, the producer sends its backlog in order, at 109% of the event rate. */
+    /** The copy makes the job read its input again, of which the topic retains less than one window. */
     @Test
-    void readersThatStartInABacklogHoldTheWatermarkForIt() {
+    void jobWithAFutureStartKeepsItsReadBack() {
+        fixture.startTraffic();
+        deleteOldInput();
+        long startMs = fixture.getTimeMs() + 12_000;
+        fixture.submitJob(createJob("job", null, Mode.LIVE, startMs, CARDS));
+        base.runForSeconds(11);
+        CountingFixture.Event event = fixture.sendEvent(10, fixture.getTimeMs());
+        base.simulator.runFor(Duration.ofMillis(700));
+        fixture.sendCopy(new CountingFixture.Event(event.id(), event.card(), event.merchant(), fixture.getTimeMs()));
+        base.runForSeconds(3);
+        fixture.stopSending("job");
+
+        fixture.assertRows("cards", "card", startMs);
+    }
+
+    /** The job reads from its submission on. The added stage also counts an earlier event, whose copy follows the update. */
+    @Test
+    void longerStageThatIsAddedBeforeAFutureStartCountsNoCopy() {
+        JobSpec.Window longCards = new JobSpec.Window(
+                0, "card", List.of(100_000L), List.of("count_100s"), 1, JobSpec.Emit.ON_EVENT, "long-cards");
+        CountingFixture.Event first = fixture.sendEvent(7, fixture.getTimeMs());
+        base.simulator.runFor(Duration.ofMillis(100));
+        // A job also reads the last batch before its read-back.
+        IntStream.range(0, 2).forEach(partition -> fixture.appendValue(partition, new byte[0]));
+        base.simulator.runFor(Duration.ofMillis(100));
+        long startMs = fixture.getTimeMs() + 80_000;
+        fixture.submitJob(createJob("job", null, Mode.LIVE, startMs, CARDS));
+        fixture.updateJob(createJob("job", null, Mode.LIVE, startMs, CARDS, longCards));
+        base.simulator.runFor(Duration.ofMillis(first.timeMs() + 2_800 - fixture.getTimeMs()));
+        fixture.sendCopy(first);
+        base.runForSeconds(80);
+        long timeMs = fixture.sendEvent(7, fixture.getTimeMs()).timeMs();
+        fixture.stopSending("job");
+
+        assertThat(fixture.readRows("long-cards"))
+                .containsExactly("{\"card\":7,\"window_end\":" + (timeMs + 1) + ",\"count_100s\":2}");
+    }
+
+    /** After a pause of the log, the producer sends its backlog in order, at 109% of the event rate. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readersThatStartInABacklogHoldTheWatermarkForIt(boolean hasCurrentEvents) {
         UnaryOperator<JobSpec> extendTimeout = job -> job.replaceSource(
                 new SourceBuilder(job.source()).setFailoverTimeoutMs(15_000).buildSource());
         fixture.submitJob(extendTimeout.apply(createLiveJob(CARDS)));
         long[] nextTimeMs = {fixture.getTimeMs()};
         boolean[] paused = {false};
+        int[] sendCount = {0};
         fixture.startSending(() -> {
             if (!paused[0]) {
                 nextTimeMs[0] = Math.min(fixture.getTimeMs(), nextTimeMs[0] + 25);
                 fixture.sendEventToAllPartitions(nextTimeMs[0]);
+                if (hasCurrentEvents && sendCount[0]++ % 6 == 0) {
+                    fixture.sendEventToAllPartitions(fixture.getTimeMs());
+                }
             }
         });
         base.runForSeconds(3);

@@ -222,6 +222,106 @@ class PendingRowsTest {
         assertThat(rows).noneMatch(row -> row.contains("count_1s") && parseWindowEnd(row) > switchMs);
     }
 
+    /** The fill stays slower than its input, so it never catches up with the job. */
+    @Test
+    void removalOfAFillThatIsSlowerThanItsInputStallsNoOtherStage() {
+        throttleStage(2, 4);
+        startJob(MERCHANTS);
+        fixture.updateJob(createJob(MERCHANTS, CARDS));
+        base.runForSeconds(6);
+        long updateMs = fixture.getTimeMs();
+        fixture.updateJob(createJob(MERCHANTS));
+        long returnMs = fixture.getTimeMs();
+
+        for (int second = 0; second < 60; second++) {
+            base.runForSeconds(1);
+            assertThat(base.getJob("job").copies().get(0).emittedWatermark())
+                    .isGreaterThan(fixture.getTimeMs() - 2_000);
+        }
+        assertThat(base.getJob("job").coverage()).isEmpty();
+        fixture.stopSending("job");
+
+        fixture.assertRows("merchants", "merchant", EARLIEST);
+        assertThat(assertContiguousRows("cards")).isBetween(updateMs - 1_000, returnMs);
+    }
+
+    /** Asserts that {@code topic} has the cards' row of each event between its first and last row. Returns the last time. */
+    private long assertContiguousRows(String topic) {
+        List<String> rows = fixture.readRows(topic);
+        long lastRowMs =
+                rows.stream().mapToLong(PendingRowsTest::parseWindowEnd).max().orElseThrow();
+        assertThat(rows)
+                .as("rows of %s", topic)
+                .isEqualTo(fixture.recountRows("card", findFirstRowTime(rows)).stream()
+                        .filter(row -> parseWindowEnd(row) <= lastRowMs)
+                        .toList());
+        return lastRowMs;
+    }
+
+    @Test
+    void secondRemovalDuringAFillKeepsTheRowsUpToItsOwnTime() {
+        throttleStage(2, 4);
+        startJob(MERCHANTS);
+        fixture.updateJob(createJob(MERCHANTS, CARDS, createWindow("card", "added")));
+        base.runForSeconds(6);
+        fixture.updateJob(createJob(MERCHANTS, createWindow("card", "added")));
+        base.runForSeconds(4);
+        long updateMs = fixture.getTimeMs();
+        fixture.updateJob(createJob(MERCHANTS));
+        base.cluster.removeSlowKeyGroup();
+        base.runForSeconds(5);
+        fixture.stopSending("job");
+
+        assertThat(assertContiguousRows("added")).isGreaterThan(updateMs - 1_000);
+        assertContiguousRows("cards");
+    }
+
+    @Test
+    void stageThatSharesTheFillOfARemovedOneHasAllRows() {
+        throttleStage(2, 4);
+        startJob(MERCHANTS);
+        long updateMs = fixture.getTimeMs();
+        fixture.updateJob(createJob(MERCHANTS, CARDS, createWindow("card", "added")));
+        base.runForSeconds(6);
+        fixture.updateJob(createJob(MERCHANTS, createWindow("card", "added")));
+        base.runForSeconds(40);
+        fixture.stopSending("job");
+
+        assertThat(findFirstRowTime(fixture.readRows("added"))).isLessThan(updateMs);
+        fixture.assertRows("added", "card", findFirstRowTime(fixture.readRows("added")));
+        assertContiguousRows("cards");
+    }
+
+    @Test
+    void topicOfARemovedStageHasNoReaderUntilItsFillEnds() {
+        throttleStage(2, 4);
+        startJob(MERCHANTS);
+        fixture.updateJob(createJob(MERCHANTS, CARDS));
+        base.runForSeconds(6);
+        fixture.updateJob(createJob(MERCHANTS));
+
+        JobSpec reader = ChainedJobsTest.createReader("cards", "window_end", "card");
+        assertThat(base.readRefusal(
+                        (service, requestId) -> service.submitJob(new AdminRequest.SubmitJob(requestId, reader))))
+                .contains("still computing cards");
+    }
+
+    /** Three keys leave a partition of the reader's input idle. */
+    @Test
+    void slowFillDelaysNoReaderOfAnotherOutput() {
+        throttleStage(2, 4);
+        startJob(MERCHANTS);
+        fixture.submitJob(ChainedJobsTest.createReader("merchants", "window_end", "merchant"));
+        fixture.updateJob(createJob(MERCHANTS, CARDS));
+        base.runForSeconds(10);
+
+        assertThat(base.getJob("job").committedWatermark()).isLessThan(fixture.getTimeMs() - 5_000);
+        assertThat(base.getJob("reader").committedWatermark()).isGreaterThan(fixture.getTimeMs() - 2_000);
+        fixture.stopSending("reader");
+        assertThat(fixture.readRows("chained")).hasSameSizeAs(fixture.recountRows("merchant", EARLIEST));
+        assertThat(fixture.readRows("reader-exceptions")).isEmpty();
+    }
+
     @Test
     void backfillDoesNotContinueWhileItsInputIsBeingFilled() {
         startJob(CARDS, MERCHANTS);

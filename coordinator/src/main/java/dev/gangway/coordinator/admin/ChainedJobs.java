@@ -7,7 +7,7 @@ import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminException;
 
 /**
- * The rules for a job that reads another job's output. The reader's watermark is the writer's visible one, so the topic
+ * The rules for a job that reads another job's output. The reader's watermark is the writer's emitted one, so the topic
  * must never get a row below that. A fill and a continued backfill write such rows. A refusal is an {@link AdminException}.
  */
 final class ChainedJobs {
@@ -17,8 +17,9 @@ final class ChainedJobs {
         Job writer = metadata.findJob(input.jobId());
         if (writer != null
                 && !writer.state().hasEnded()
-                && writer.definition().listFillingStages().stream()
-                        .anyMatch(stage -> stage.outputTopicId() == input.info().id())) {
+                && writer.listAllStages().stream()
+                        .anyMatch(stage -> stage.filling()
+                                && stage.outputTopicId() == input.info().id())) {
             throw new AdminException(
                     AdminError.Kind.CONFLICT,
                     "source.topic: job " + writer.spec().name() + " is still computing "

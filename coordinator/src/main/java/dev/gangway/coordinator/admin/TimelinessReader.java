@@ -198,7 +198,7 @@ final class TimelinessReader {
     private String describeRunningJob(Job job, @Nullable AttemptMetrics metrics) {
         Job writer = findWriter(job);
         if (writer != null
-                && writer.progress().visibleWatermark()
+                && store.getCommitted().findReadableWatermark(writer)
                         < clock.getWallClockMs() + logClockOffsetMs - computeWriterLagMs(writer)) {
             return "the watermark waits for job " + writer.spec().name() + ", which writes the input";
         }

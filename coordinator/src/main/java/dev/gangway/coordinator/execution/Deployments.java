@@ -81,7 +81,9 @@ final class Deployments {
                 && !job.definition().listFillingStages().isEmpty()) {
             return Watermarks.MIN;
         }
-        return !fence.boundsAttempts() || fence.endWatermark() == null ? Watermarks.MAX : fence.endWatermark();
+        return Math.min(
+                job.findFillEndWatermark(),
+                !fence.boundsAttempts() || fence.endWatermark() == null ? Watermarks.MAX : fence.endWatermark());
     }
 
     /** A group that was planned during a switch has no tasks for a removed stage. */

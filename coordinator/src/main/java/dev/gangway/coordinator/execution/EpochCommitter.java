@@ -81,7 +81,7 @@ final class EpochCommitter {
                 committed.epoch(),
                 committed.watermark(),
                 idle,
-                writer == null ? Watermarks.MIN : writer.progress().visibleWatermark());
+                writer == null ? Watermarks.MIN : metadata.findReadableWatermark(writer));
     }
 
     /** Whether the attempt commits nothing more, because the job must read more of its input. */

@@ -171,6 +171,11 @@ public record Job(
         return fill != null && isInFill(fill, stage) ? fill.findEmittedWatermark() : Watermarks.MIN;
     }
 
+    /** Where this fill stops, or {@link Watermarks#MAX}. It writes with its parent's fence, and its own holds only this. */
+    public long findFillEndWatermark() {
+        return definition.parentId() == 0 || fence.endWatermark() == null ? Watermarks.MAX : fence.endWatermark();
+    }
+
     /** Whether the job is still checking its read-back. It has then written no row since its start. */
     public boolean checksStart() {
         return committed().watermark() < definition.findCheckUntilMs();

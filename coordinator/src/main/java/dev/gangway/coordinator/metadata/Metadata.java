@@ -245,13 +245,17 @@ public final class Metadata {
                 .registry();
     }
 
+    /** The outputs that other jobs read have every row up to this watermark. No job reads a topic during its fill. */
+    public long findReadableWatermark(Job writer) {
+        return Math.max(
+                writer.progress().visibleWatermark(), findNewestCopy(writer).findEmittedWatermark());
+    }
+
     /** The append time that the input of {@code job} has reached. That of an output topic follows its writer's watermark. */
     public long findInputTimeMs(Job job, long wallClockMs) {
         Topic input = findTopic(job.definition().inputTopicId());
         Job writer = input == null ? null : findJob(input.jobId());
-        return writer == null
-                ? wallClockMs
-                : Math.min(wallClockMs, writer.progress().visibleWatermark());
+        return writer == null ? wallClockMs : Math.min(wallClockMs, findReadableWatermark(writer));
     }
 
     /** The fence that the job's attempts write with. */

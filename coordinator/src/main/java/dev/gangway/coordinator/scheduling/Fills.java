@@ -122,6 +122,38 @@ public final class Fills {
     }
 
     /**
+     * Whether {@code parent} can continue the fill's stages at {@code watermark}. Before its start, the parent may not
+     * know the ids that the fill has read back.
+     */
+    static boolean canTakeOver(Job parent, Job fill, long watermark) {
+        return hasReached(fill, watermark)
+                && (watermark >= parent.definition().startMs()
+                        || watermark <= fill.definition().findReadFromMs());
+    }
+
+    /** Whether an update of {@code parent} removes or resizes a stage of the fill. */
+    private static boolean hasRemovedStage(Job parent, Job fill) {
+        return fill.definition().stages().stream()
+                .anyMatch(stage -> parent.definition().findStage(stage.stageId()) == null);
+    }
+
+    /**
+     * Makes a fill with a removed stage stop at {@code watermark}, unless it already has an end. The parent's switch may
+     * come later, and a fill that is slower than its input would never reach that.
+     */
+    static void setEndWatermark(Transaction transaction, Job parent, long watermark) {
+        Job fill = transaction.getMetadata().findFill(parent);
+        if (fill != null && hasRemovedStage(parent, fill) && fill.findFillEndWatermark() == Watermarks.MAX) {
+            transaction.addChange(new Change.UpdateFence(fill.id(), watermark, null));
+        }
+    }
+
+    /** Takes effect in the fill's next attempt. */
+    static void clearEndWatermark(Transaction transaction, Job fill) {
+        transaction.addChange(new Change.UpdateFence(fill.id(), null, null));
+    }
+
+    /**
      * Whether the fill still has to write rows below {@code watermark} for a stage that an update of {@code parent} removes
      * or resizes. Removing the stage is the remedy for a failed fill, so such a fill is not awaited.
      */
@@ -129,9 +161,8 @@ public final class Fills {
         Job fill = metadata.findFill(parent);
         return fill != null
                 && fill.state() != JobState.FAILED
-                && !hasReached(fill, watermark)
-                && fill.definition().stages().stream()
-                        .anyMatch(stage -> parent.definition().findStage(stage.stageId()) == null);
+                && !hasReached(fill, Math.min(watermark, fill.findFillEndWatermark()))
+                && hasRemovedStage(parent, fill);
     }
 
     /** Gives the fill its parent's settings, and removes the stages that the parent no longer has. It keeps its commit. */
@@ -156,6 +187,7 @@ public final class Fills {
                         List.of());
         if (!definition.equals(fill.definition())) {
             transaction.addChange(new Change.DefineJob(fill.id(), definition, timeMs));
+            clearEndWatermark(transaction, fill);
             restartFill(transaction, parent, transaction.getMetadata().getJob(fill.id()));
         }
     }
@@ -179,7 +211,8 @@ public final class Fills {
                         + fill.spec().computeIdReadBackMs(deletedThroughMs)
                         + fill.definition().findWatermarkHistoryMs();
         long historyStart = Math.max(completeFromMs, findAbsentFieldsEndMs(fill.definition()));
-        if (historyStart > parent.committed().watermark()) {
+        long watermark = parent.committed().watermark();
+        if (historyStart > watermark && watermark >= parent.definition().startMs()) {
             abandonFill(transaction, parent, timeMs);
             return;
         }

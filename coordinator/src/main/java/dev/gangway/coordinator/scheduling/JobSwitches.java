@@ -9,8 +9,9 @@ import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -34,12 +35,19 @@ public final class JobSwitches {
         return job.committed().epoch() > 0;
     }
 
-    /** Precedes the change of the definition, if there is one. A pending switch keeps its watermark. */
+    /**
+     * Precedes the change of the definition, if there is one. A pending switch keeps its watermark, unless the job has a
+     * fill: the change may remove another of its stages, whose rows are owed until now.
+     */
     public static void beginSwitch(
             Transaction transaction, Job job, @Nullable JobState stopState, String reason, long timeMs) {
         Fence.Switch pending = job.fence().pendingSwitch();
+        Job fill = transaction.getMetadata().findFill(job);
         if (pending == null) {
             fenceJob(transaction, job, new Fence.Switch(job.definition(), stopState, timeMs), reason);
+        } else if (stopState == null && fill != null) {
+            Fills.clearEndWatermark(transaction, fill);
+            fenceJob(transaction, job, pending, reason);
         } else if (stopState != null && pending.stopState() != JobState.CANCELED) {
             transaction.addChange(new Change.UpdateFence(
                     job.id(), job.fence().endWatermark(), new Fence.Switch(pending.definition(), stopState, timeMs)));
@@ -66,7 +74,7 @@ public final class JobSwitches {
     static void endSwitch(Transaction transaction, Job job, boolean reached, long timeMs) {
         long watermark = job.committed().watermark();
         Job fill = transaction.getMetadata().findFill(job);
-        Job completeFill = fill != null && Fills.hasReached(fill, watermark) ? fill : null;
+        Job completeFill = fill != null && Fills.canTakeOver(job, fill, watermark) ? fill : null;
         if (completeFill != null) {
             Fills.deleteFill(transaction, job);
         }
@@ -78,35 +86,34 @@ public final class JobSwitches {
                         ? new Change.UpdateFence(job.id(), job.fence().endWatermark(), null)
                         : new Change.FenceJob(job.id(), null));
 
-        // These have written every row up to the watermark, so a later stage in the same topic begins there.
-        Set<Integer> endedTopicIds = job.findRunningDefinition().stages().stream()
-                .filter(stage -> reached
-                        && job.definition().findStage(stage.stageId()) == null
-                        && (!stage.filling() || Job.isInFill(completeFill, stage)))
-                .map(JobDefinition.Stage::outputTopicId)
-                .collect(Collectors.toSet());
+        Map<Integer, Long> endsByTopicId = reached ? findRemovedStageEnds(job, fill) : Map.of();
         JobDefinition old = job.definition();
         List<JobDefinition.Stage> stages = old.stages().stream()
                 .map(stage -> {
                     if (stage.historyStart() == JobDefinition.Stage.NEXT_SWITCH) {
                         return stage.replaceHistory(watermark, false);
                     }
-                    long historyStart = endedTopicIds.contains(stage.outputTopicId())
-                            ? old.findWindow(stage.stageId()).findWindowStart(watermark)
-                            : Watermarks.MIN;
+                    Long endWatermark = endsByTopicId.get(stage.outputTopicId());
+                    long historyStart = endWatermark == null
+                            ? Watermarks.MIN
+                            : old.findWindow(stage.stageId()).findWindowStart(endWatermark);
                     return stage.replaceHistory(
                             Math.max(stage.historyStart(), historyStart),
                             stage.filling() && !Job.isInFill(completeFill, stage));
                 })
                 .toList();
         List<JobDefinition.RemovedStage> removedStages = old.removedStages().stream()
-                .map(removed -> endedTopicIds.contains(removed.outputTopicId())
-                        ? new JobDefinition.RemovedStage(
-                                removed.window(),
-                                removed.outputTopicId(),
-                                Math.max(
-                                        removed.historyStart(), removed.window().findWindowStart(watermark)))
-                        : removed)
+                .map(removed -> {
+                    Long endWatermark = endsByTopicId.get(removed.outputTopicId());
+                    return endWatermark == null
+                            ? removed
+                            : new JobDefinition.RemovedStage(
+                                    removed.window(),
+                                    removed.outputTopicId(),
+                                    Math.max(
+                                            removed.historyStart(),
+                                            removed.window().findWindowStart(endWatermark)));
+                })
                 .toList();
         transaction.addChange(
                 new Change.DefineJob(job.id(), old.replaceStageLists(old.spec(), stages, removedStages), timeMs));
@@ -114,6 +121,21 @@ public final class JobSwitches {
         if (endWatermark != null && !job.fence().defersSwitch()) {
             completeHistory(transaction, job.id(), Math.max(watermark, endWatermark), timeMs);
         }
+    }
+
+    /** By output topic, the watermark up to which a removed stage has written every row. A later stage begins there. */
+    private static Map<Integer, Long> findRemovedStageEnds(Job job, @Nullable Job fill) {
+        Map<Integer, Long> endsByTopicId = new HashMap<>();
+        long watermark = job.committed().watermark();
+        long fillEnd = fill == null ? watermark : Math.min(watermark, fill.findFillEndWatermark());
+        Job endedFill = fill != null && Fills.hasReached(fill, fillEnd) ? fill : null;
+        for (JobDefinition.Stage stage : job.findRunningDefinition().stages()) {
+            if (job.definition().findStage(stage.stageId()) == null
+                    && (!stage.filling() || Job.isInFill(endedFill, stage))) {
+                endsByTopicId.put(stage.outputTopicId(), stage.filling() ? fillEnd : watermark);
+            }
+        }
+        return endsByTopicId;
     }
 
     /** Fixes the times from which the updated settings apply. No row at or after {@code watermark} is written. */

@@ -113,6 +113,7 @@ public final class SwitchSupervisor {
         boolean deferred = shouldDefer(job, 2 * MAX_FILL_LAG_MS);
         transaction.addChange(new Change.UpdateFence(
                 job.id(), deferred ? Fence.DEFERRED : endWatermark, job.fence().pendingSwitch()));
+        Fills.setEndWatermark(transaction, job, endWatermark);
         InputLosses.completeLosses(transaction, job, endWatermark);
         if (job.fence().pendingSwitch() == null) {
             JobSwitches.completeHistory(transaction, job.id(), endWatermark, estimateLogTimeMs());
@@ -120,8 +121,8 @@ public final class SwitchSupervisor {
     }
 
     /**
-     * Whether the job keeps running while its fill writes the rows of a removed stage, up to {@code maxLagMs} before
-     * the job's commit or the time of the update. A new schema must apply when its command returns, so the job stalls for
+     * Whether the job keeps running while its fill writes the rows of a removed stage, up to the fill's end or
+     * {@code maxLagMs} before the job's commit. A new schema must apply when its command returns, so the job stalls for
      * the fill instead.
      */
     private boolean shouldDefer(Job job, long maxLagMs) {
@@ -132,7 +133,7 @@ public final class SwitchSupervisor {
                 && Objects.equals(
                         pending.definition().spec().source().schema(),
                         job.spec().source().schema())
-                && Fills.hasPendingRows(store.getProposed(), job, Math.min(watermark, pending.timeMs()));
+                && Fills.hasPendingRows(store.getProposed(), job, watermark);
     }
 
     private @Nullable Consumer<Transaction> superviseSwitch(Job job) {
@@ -201,6 +202,7 @@ public final class SwitchSupervisor {
         Job fill = store.getProposed().findFill(job);
         long watermark = job.committed().watermark();
         return fill != null
+                && fill.findFillEndWatermark() >= watermark
                 && Fills.hasReached(fill, watermark - 2 * MAX_FILL_LAG_MS)
                 && !Fills.hasReached(fill, watermark);
     }
@@ -265,7 +267,7 @@ public final class SwitchSupervisor {
             return transaction -> Fills.startStages(transaction, job, fill, nowMs);
         } else if (steady
                 && fill.state() == JobState.RUNNING
-                && Fills.hasReached(fill, job.committed().watermark() - MAX_FILL_LAG_MS)) {
+                && Fills.canTakeOver(job, fill, job.committed().watermark() - MAX_FILL_LAG_MS)) {
             return transaction ->
                     JobSwitches.beginSwitch(transaction, job, null, "taking over the added stages", nowMs);
         }
