@@ -7,8 +7,10 @@ import dev.gangway.log.service.PartitionService.ProducedBatch;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
+import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulation.client.History;
 import dev.gangway.simulation.client.ModelConsumers;
 import dev.gangway.verifier.recount.LogRecord;
@@ -175,6 +177,20 @@ final class CountingFixture {
                 status -> status.committedWatermark() > endMs + 100
                         && status.coverage().stream()
                                 .noneMatch(limit -> limit.detail().contains("being computed")));
+    }
+
+    /** Destroys the changelogs of the job that writes {@code outputTopic} on the only log node, and accepts that loss. */
+    void loseChangelogs(String outputTopic) {
+        long jobId =
+                base.cluster.getShard(base.cluster.getTopic(outputTopic), 0).jobId();
+        SimulatedHost host = base.getLogNode(0);
+        host.killProcess();
+        base.cluster.refreshTopology().shards().stream()
+                .filter(shard -> shard.kind() == TopicKind.CHANGELOG && shard.jobId() == jobId)
+                .forEach(shard -> host.getDisk().deletePath("shards/" + shard.id()));
+        host.restartProcess();
+        base.runForSeconds(5);
+        base.acceptDataLoss();
     }
 
     void waitForJob(String name, Predicate<JobStatus> condition) {

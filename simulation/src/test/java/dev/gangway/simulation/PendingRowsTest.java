@@ -322,6 +322,26 @@ class PendingRowsTest {
         assertThat(fixture.readRows("reader-exceptions")).isEmpty();
     }
 
+    /** The stage is absent for longer than the read-back of the rebuild. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stageThatIsAddedAgainAroundARebuildHasNoGap(boolean isAddedFirst) {
+        startJob(CARDS, MERCHANTS);
+        fixture.updateJob(createJob(MERCHANTS));
+        base.runForSeconds(80);
+        suspendJob();
+        if (isAddedFirst) {
+            fixture.updateJob(createJob(CARDS, MERCHANTS));
+        }
+        fixture.loseChangelogs("merchants");
+        fixture.updateJob(createJob(CARDS, MERCHANTS));
+        resumeJob();
+        fixture.stopSending("job");
+
+        fixture.assertRows("cards", "card", EARLIEST);
+        fixture.assertRows("merchants", "merchant", EARLIEST);
+    }
+
     @Test
     void backfillDoesNotContinueWhileItsInputIsBeingFilled() {
         startJob(CARDS, MERCHANTS);

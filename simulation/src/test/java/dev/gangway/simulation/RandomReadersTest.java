@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.TopicSchema;
-import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.JobSpec.Emit;
 import dev.gangway.protocol.job.JobSpec.Mode;
@@ -227,16 +226,7 @@ class RandomReadersTest {
 
         private void rebuildState() {
             recordAction("rebuild");
-            long jobId =
-                    base.cluster.getShard(base.cluster.getTopic("cards"), 0).jobId();
-            SimulatedHost host = base.getLogNode(0);
-            host.killProcess();
-            base.cluster.refreshTopology().shards().stream()
-                    .filter(shard -> shard.kind() == TopicKind.CHANGELOG && shard.jobId() == jobId)
-                    .forEach(shard -> host.getDisk().deletePath("shards/" + shard.id()));
-            host.restartProcess();
-            base.runForSeconds(5);
-            base.acceptDataLoss();
+            fixture.loseChangelogs("cards");
             fixture.waitForJob(JOB, status -> status.state() != JobState.WAITING_FOR_SLOTS);
         }
 

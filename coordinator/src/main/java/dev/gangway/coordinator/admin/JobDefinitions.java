@@ -180,7 +180,9 @@ final class JobDefinitions {
             transaction.addChange(
                     new Change.PutTopic(topic.replaceSchema(OutputSchemas.buildCountSchema(spec, window))));
         }
-        if (!JobSwitches.hasStarted(job)) {
+        // A rebuilt job reads back only for the rows after its new start, which a removed stage's gap may precede.
+        if (!JobSwitches.hasStarted(job)
+                && !(removed != null && job.definition().rebuilt())) {
             return stage;
         }
         return spec.source().mode() != JobSpec.Mode.BACKFILL

@@ -167,14 +167,17 @@ public record JobDefinition(
                 readBack);
     }
 
-    /** Starts again with the rows from {@code timeMs} on, and with the changelogs in {@code changelogIdsByStageId}. */
+    /**
+     * Starts again with the rows from {@code timeMs} on, and with the changelogs in {@code changelogIdsByStageId}. A stage
+     * that is being filled may still lack earlier rows, so it keeps its own start.
+     */
     public JobDefinition restartAt(long timeMs, Map<Integer, Integer> changelogIdsByStageId) {
         List<Stage> newStages = stages.stream()
                 .map(stage -> new Stage(
                         stage.stageId(),
                         stage.outputTopicId(),
                         requireNonNull(changelogIdsByStageId.get(stage.stageId())),
-                        stage.stageId() == JobSpec.DEDUPLICATE_STAGE_ID
+                        stage.stageId() == JobSpec.DEDUPLICATE_STAGE_ID || stage.filling()
                                 ? stage.historyStart()
                                 : Math.max(
                                         stage.historyStart(),
