@@ -23,6 +23,26 @@ class WorkerFailureTest {
     }
 
     @Test
+    void crashCountsOnceHoweverManyJobsItEnds() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 3, 32, 3);
+        List<String> names = List.of("a", "b", "c", "d");
+        names.forEach(name -> cluster.submitJob(name, 3));
+
+        for (int crashCount = 1; crashCount <= 3; crashCount++) {
+            names.forEach(
+                    name -> cluster.waitUntilRunning(name, job -> job.workers().contains("worker-1"), 25));
+            cluster.runForMs(1_000);
+            cluster.getHost("worker-1").killProcess();
+            cluster.runForMs(1_000);
+            cluster.getHost("worker-1").restartProcess();
+            cluster.runForMs(2_000);
+
+            assertThat(cluster.getNode("worker-1").state() == NodeStatus.State.EXCLUDED)
+                    .isEqualTo(crashCount == 3);
+        }
+    }
+
+    @Test
     void closedConnectionStartsTheNextAttemptWithoutWaitingForATimer() {
         SimulatedCluster cluster = startJob(9, 8);
         cluster.runForMs(1_013);

@@ -141,7 +141,8 @@ public final class Execution {
         String subject = "worker " + lost.get(0) + (lost.size() > 1 ? ", like " + (lost.size() - 1) + " others," : "");
         // The loss of many workers at once says nothing about each of them.
         if (lost.size() == 1 || 4 * lost.size() <= driver.getWorkerIds().size()) {
-            lost.forEach(id -> membership.getExclusions().recordFault(id, Exclusions.Fault.LOST, "keeps failing"));
+            lost.forEach(
+                    id -> membership.getExclusions().recordFault(id, Exclusions.Fault.LOST, "keeps failing", startMs));
         }
         failAttempt(new AttemptFailure(lost.get(0), subject + " " + cause, false));
     }
@@ -242,9 +243,9 @@ public final class Execution {
             if (suspect != null && linkEndIds.contains(workerId)) {
                 // Excluding the workers of a host with a bad network one restart at a time would outlast each
                 // exclusion.
-                membership.excludeWorkers(suspect.getHost(), Exclusions.Fault.ERROR, cause);
+                membership.excludeWorkers(suspect.getHost(), Exclusions.Fault.ERROR, cause, startMs);
             } else {
-                membership.getExclusions().recordFault(workerId, Exclusions.Fault.ERROR, cause);
+                membership.getExclusions().recordFault(workerId, Exclusions.Fault.ERROR, cause, startMs);
             }
             failAttempt(new AttemptFailure(workerId, cause, false));
         }

@@ -99,7 +99,7 @@ final class StallDetector {
         // Members report at different instants, so only a wait that lasts is evidence.
         if (host != null && nowMs - linksHealthyMs > MAX_DELAY_MS && stallMs >= linkTimeoutMs) {
             String cause = "cannot exchange frames with another host";
-            membership.excludeWorkers(host, Exclusions.Fault.BLOCKING, "is on a host that " + cause);
+            membership.excludeWorkers(host, Exclusions.Fault.BLOCKING, "is on a host that " + cause, timerStartMs);
             return new AttemptFailure(null, "host " + host + " " + cause, false);
         } else if (stallMs < timeoutMs) {
             return null;
@@ -149,7 +149,10 @@ final class StallDetector {
             return excludeWorker(requireNonNull(workers.findMostVotedNode()), "cannot reach log node " + logNodeId);
         } else if (leadersCanMove && (logNodes.countNodes() == 1 || stallMs >= START_TIMEOUT_MS)) {
             exclusions.recordFault(
-                    logNodeId, Exclusions.Fault.BLOCKING, "does not answer " + workers.countNodes() + " workers");
+                    logNodeId,
+                    Exclusions.Fault.BLOCKING,
+                    "does not answer " + workers.countNodes() + " workers",
+                    timerStartMs);
             timerStartMs = clock.getTimeMs();
         }
         return null;
@@ -217,7 +220,7 @@ final class StallDetector {
     }
 
     private AttemptFailure excludeWorker(String workerId, String cause) {
-        membership.getExclusions().recordFault(workerId, Exclusions.Fault.BLOCKING, cause);
+        membership.getExclusions().recordFault(workerId, Exclusions.Fault.BLOCKING, cause, timerStartMs);
         return new AttemptFailure(workerId, "worker " + workerId + " " + cause, false);
     }
 

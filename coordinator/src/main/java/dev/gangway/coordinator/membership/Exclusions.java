@@ -41,6 +41,9 @@ public final class Exclusions {
     /** A node's recent faults. They exclude it at least until {@code endMs} of the {@link LeaderClock}. */
     public record Exclusion(int score, long endMs, String cause) {}
 
+    /** When a node's last counted fault was recorded, and its score before that. */
+    private record LastFault(long timeMs, int formerScore) {}
+
     private static final Logger LOG = LoggerFactory.getLogger(Exclusions.class);
     private static final int THRESHOLD = 3;
     private static final int MAX_SCORE = 4 * THRESHOLD;
@@ -52,6 +55,7 @@ public final class Exclusions {
     private final MetadataStore store;
     private final Predicate<String> isLagging;
     private final Map<String, Exclusion> exclusions = new TreeMap<>();
+    private final Map<String, LastFault> lastFaults = new TreeMap<>();
 
     /** An exclusion does not end while {@code isLagging} is true for its node id. */
     Exclusions(LeaderClock clock, MetadataStore store, Predicate<String> isLagging) {
@@ -65,8 +69,22 @@ public final class Exclusions {
     }
 
     public void recordFault(String nodeId, Fault fault, String cause) {
+        recordFault(nodeId, fault, cause, clock.getTimeMs());
+    }
+
+    /**
+     * Records a fault that occurred at some time since {@code sinceMs}. Every job on a node reports the same fault, so
+     * of all reports that may describe the last counted one, only the most severe counts.
+     */
+    public void recordFault(String nodeId, Fault fault, String cause, long sinceMs) {
         Exclusion previous = exclusions.get(nodeId);
-        int score = Math.min(MAX_SCORE, fault.points + (previous == null ? 0 : previous.score()));
+        int previousScore = previous == null ? 0 : previous.score();
+        LastFault last = lastFaults.get(nodeId);
+        if (last == null || last.timeMs() <= sinceMs) {
+            last = new LastFault(clock.getTimeMs(), previousScore);
+            lastFaults.put(nodeId, last);
+        }
+        int score = Math.min(MAX_SCORE, Math.max(previousScore, last.formerScore() + fault.points));
         setScore(nodeId, score, cause);
         if (score >= THRESHOLD) {
             LOG.warn("Excluding {} for at least {} ms: {}", nodeId, computeDurationMs(score), cause);
@@ -89,6 +107,7 @@ public final class Exclusions {
 
     public void clearFaults(Transaction transaction, String nodeId) {
         exclusions.remove(nodeId);
+        lastFaults.remove(nodeId);
         transaction.addChange(new Change.DeleteExclusion(nodeId));
     }
 
@@ -103,6 +122,7 @@ public final class Exclusions {
     private void maintainExclusions() {
         long nowMs = clock.getTimeMs();
         exclusions.values().removeIf(exclusion -> nowMs - exclusion.endMs() > SCORE_RESET_MS);
+        lastFaults.keySet().retainAll(exclusions.keySet());
         long minEndMs = nowMs + 4 * CHECK_INTERVAL_MS;
         exclusions.replaceAll(
                 (nodeId, exclusion) -> isExcluded(nodeId) && exclusion.endMs() < minEndMs && isLagging.test(nodeId)

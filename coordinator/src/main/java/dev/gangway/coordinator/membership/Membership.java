@@ -171,8 +171,8 @@ public final class Membership {
         workerProbes.probeWorkers(workers.values(), onCompletion);
     }
 
-    public void excludeWorkers(String host, Exclusions.Fault fault, String cause) {
-        listLiveWorkers(host).forEach(worker -> exclusions.recordFault(worker.getNodeId(), fault, cause));
+    public void excludeWorkers(String host, Exclusions.Fault fault, String cause, long sinceMs) {
+        listLiveWorkers(host).forEach(worker -> exclusions.recordFault(worker.getNodeId(), fault, cause, sinceMs));
     }
 
     /** Ends the grace period of one node, because another node has seen it fail. */
