@@ -3,26 +3,20 @@ package dev.gangway.log;
 import static dev.gangway.log.fixture.FakeCoordinator.INPUT_TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.log.fixture.LimitedProducer;
 import dev.gangway.log.fixture.LogCluster;
 import dev.gangway.log.fixture.TestBatches;
 import dev.gangway.log.service.PartitionService;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.protocol.log.RecordBatches;
-import dev.gangway.runtime.Connection;
+import dev.gangway.testsupport.KnownIssue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import java.time.Duration;
 import java.util.List;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.message.ProduceRequestData;
-import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.record.MemoryRecords;
-import org.apache.kafka.common.record.SimpleRecord;
-import org.apache.kafka.common.requests.RequestHeader;
-import org.apache.kafka.common.requests.RequestUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Observes partition 1 in shard 1, which log0 leads. */
@@ -69,59 +63,112 @@ class ReadClockTest {
         assertThat(readStoredClockMs(0)).isBetween(arrivalMs - 15, arrivalMs);
     }
 
-    /** Like a Java producer, it sends nothing while five requests are unanswered. It handles a response in 20 ms. */
-    private final class LimitedProducer implements Connection.Listener {
-        private static final short VERSION = 7;
-
-        private final Connection connection = cluster.connectKafkaClient("log0", this);
-        private int queuedCount;
-        private int inFlightCount;
-
-        void sendRequests(int requestCount) {
-            for (queuedCount += requestCount; queuedCount > 0 && inFlightCount < 5; queuedCount--, inFlightCount++) {
-                var partition = new ProduceRequestData.PartitionProduceData()
-                        .setIndex(1)
-                        .setRecords(MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1])));
-                ProduceRequestData request = new ProduceRequestData().setAcks((short) -1);
-                request.topicData()
-                        .add(new ProduceRequestData.TopicProduceData()
-                                .setName("topic" + INPUT_TOPIC)
-                                .setPartitionData(List.of(partition)));
-                RequestHeader header = new RequestHeader(ApiKeys.PRODUCE, VERSION, "test", 1);
-                connection.sendFrame(Unpooled.wrappedBuffer(
-                        RequestUtils.serialize(header.data(), header.headerVersion(), request, VERSION)));
-            }
-        }
-
-        @Override
-        public void onFrame(ByteBuf frame) {
-            cluster.getSimulator().scheduleAction(Duration.ofMillis(20), () -> {
-                inFlightCount--;
-                sendRequests(0);
-            });
-        }
-
-        @Override
-        public void onClose() {}
-    }
-
     @ParameterizedTest
     @ValueSource(longs = {25, 35, 200})
     void batchThatWaitedAtTheRequestLimitOfItsClientStoresATimeBeforeItsCreation(long commitMs) {
-        LimitedProducer producer = new LimitedProducer();
+        LimitedProducer producer = new LimitedProducer(cluster);
         cluster.runForMs(500);
         List.of("log1", "log2").forEach(nodeId -> cluster.getHost(nodeId).pauseProcess());
-        producer.sendRequests(5);
+        producer.sendRequests(5, 1);
         cluster.runForMs(2);
         long creationMs = getTimeMs();
-        producer.sendRequests(1);
+        producer.sendRequests(1, 1);
         cluster.runForMs(commitMs);
         List.of("log1", "log2").forEach(nodeId -> cluster.getHost(nodeId).resumeProcess());
 
         assertThat(readStoredClockMs(5)).isBetween(creationMs - 15, creationMs);
         long laterCreationMs = getTimeMs();
-        producer.sendRequests(1);
+        producer.sendRequests(1, 1);
         assertThat(readStoredClockMs(6)).isGreaterThan(laterCreationMs - 15);
+    }
+
+    /** Like librdkafka, the producer serves one partition per request. Offset 1 of partition 1 waits behind the others. */
+    private long queueBatchBehindOtherPartition(LimitedProducer producer, int requestCount) {
+        cluster.runForMs(500);
+        producer.sendRequests(1, 1);
+        cluster.runForMs(100);
+        producer.sendRequests(requestCount, 0);
+        producer.sendRequests(1, 1);
+        return getTimeMs();
+    }
+
+    private void awaitResponses(LimitedProducer producer) {
+        cluster.getSimulator().runUntil(producer::isIdle, LogCluster.TIMEOUT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 10_000, -10_000})
+    void batchThatWaitedBehindOtherPartitionsStoresATimeOfItsCreation(long timestampOffsetMs) {
+        LimitedProducer producer = new LimitedProducer(cluster);
+        producer.setTimestampOffsetMs(timestampOffsetMs);
+        long creationMs = queueBatchBehindOtherPartition(producer, 60);
+
+        // A reader that waits for a later time must not get it before the batch.
+        assertThat(TestBatches.parseBatches(readAfterClock(creationMs + 20))).hasSize(2);
+        awaitResponses(producer);
+        assertThat(readStoredClockMs(1)).isBetween(creationMs - 15, creationMs + 5);
+
+        cluster.runForMs(500);
+        long laterCreationMs = getTimeMs();
+        producer.sendRequests(1, 1);
+        assertThat(readStoredClockMs(2)).isGreaterThan(laterCreationMs - 15);
+    }
+
+    private ByteBuf readAfterClock(long minClockMs) {
+        fetchPartition(minClockMs, 1 << 20);
+        return cluster.readPartition("log0", INPUT_TOPIC, 1, 0).batches();
+    }
+
+    /** The client sends nothing for 100 ms, or old batches below its limit. */
+    @ParameterizedTest
+    @CsvSource({"0, 0", "4, 0", "4, 10000"})
+    void queueOfAClientThatIsSlowForAWhileIsNotTakenAsDrained(int maxInFlightCount, long timestampOffsetMs) {
+        LimitedProducer producer = new LimitedProducer(cluster);
+        producer.setTimestampOffsetMs(timestampOffsetMs);
+        long creationMs = queueBatchBehindOtherPartition(producer, 100);
+        cluster.runForMs(200);
+        producer.setMaxInFlightCount(maxInFlightCount);
+        cluster.runForMs(100);
+        producer.setMaxInFlightCount(5);
+        awaitResponses(producer);
+
+        assertThat(readStoredClockMs(1)).isBetween(creationMs - 15, creationMs + 5);
+    }
+
+    @Test
+    void batchThatWaitedBehindOtherPartitionsForOverASecondStoresATimeOfItsCreation() throws Exception {
+        LimitedProducer producer = new LimitedProducer(cluster);
+        long creationMs = queueBatchBehindOtherPartition(producer, 400);
+        awaitResponses(producer);
+        long storedMs = readStoredClockMs(1);
+
+        KnownIssue.expectFailure(
+                "saturated-producer", "less than", () -> assertThat(storedMs).isLessThan(creationMs + 5));
+    }
+
+    /** A Java client's next request has every partition's records. */
+    @Test
+    void clientThatSendsSeveralPartitionsPerRequestHoldsOnlyUntilItsNextRequest() {
+        LimitedProducer producer = new LimitedProducer(cluster);
+        cluster.runForMs(500);
+        producer.sendRequests(1, 0, 1);
+        cluster.runForMs(100);
+        producer.sendRequests(60, 0);
+        cluster.runForMs(200);
+        long arrivalMs = getTimeMs();
+        sendBatch();
+
+        assertThat(readStoredClockMs(1)).isGreaterThan(arrivalMs - 60);
+    }
+
+    @Test
+    void producerAtItsRequestLimitDoesNotWaitForTheFlushInterval() {
+        LimitedProducer producer = new LimitedProducer(cluster);
+        producer.setResponseHandlingMs(0);
+        long creationMs = queueBatchBehindOtherPartition(producer, 200);
+        awaitResponses(producer);
+
+        assertThat(getTimeMs() - creationMs).as("simulated time of 40 commits").isLessThan(40 * 6);
     }
 
     @Test

@@ -50,6 +50,7 @@ public final class FaultDetector {
     private final LocalNode node;
     private final PauseDetector pauses;
     private final ReadBarrier readBarrier;
+    private final ClientQueueMonitor clientQueues;
     private final NetworkUptime networkUptime;
     private final FormerAddresses formerAddresses;
     private final long startTimeMs;
@@ -82,6 +83,7 @@ public final class FaultDetector {
         networkUptime = new NetworkUptime(node.getLoop(), disk);
         pauses = new PauseDetector(node);
         readBarrier = new ReadBarrier(node.getLoop());
+        clientQueues = new ClientQueueMonitor(node.getLoop());
         formerAddresses = new FormerAddresses(node, SILENCE_THRESHOLD_MS, VANISHED_MEMORY_MS);
         startTimeMs = getTimeMs();
     }
@@ -153,6 +155,7 @@ public final class FaultDetector {
     /** {@code availableShardIds} are the input shards that this node leads and that accept batches. */
     public void handleTick(List<Integer> availableShardIds) {
         formerAddresses.pingAddresses();
+        clientQueues.removeDrainedQueues();
         availableShardIds.forEach(shardId -> markAvailable(shardId, node.getId()));
         blockedTopicIds = topicsById.keySet().stream()
                 .filter(topicId -> getUnavailableMs(topicId) > 0)
@@ -468,6 +471,10 @@ public final class FaultDetector {
 
     public ReadBarrier getReadBarrier() {
         return readBarrier;
+    }
+
+    public ClientQueueMonitor getClientQueues() {
+        return clientQueues;
     }
 
     long getTotalPauseMs() {

@@ -1,5 +1,6 @@
 package dev.gangway.log.service;
 
+import dev.gangway.log.fault.ClientQueueMonitor;
 import dev.gangway.log.fault.FaultReporter;
 import dev.gangway.log.fault.ProducerMonitor;
 import dev.gangway.log.partition.PartitionTable;
@@ -39,6 +40,7 @@ final class InputWriter {
     private final SequenceGaps sequenceGaps = new SequenceGaps();
     private final LogClock clock;
     private final ReadClock readClock;
+    private final ClientQueueMonitor clientQueues;
     private final FaultReporter faults;
     private final ProducerMonitor producers;
 
@@ -53,7 +55,8 @@ final class InputWriter {
         this.leader = leader;
         state = leader.getStore().getState();
         topicId = topic.id();
-        readClock = new ReadClock(leader, services.faults().getReadBarrier(), readClockListener);
+        readClock = new ReadClock(node.getLoop(), leader, services.faults(), topicId, readClockListener);
+        clientQueues = services.faults().getClientQueues();
         producers = new ProducerMonitor(topic, shardId);
         long clockAgeMs = state.getClockMs() == 0 ? -1 : Math.max(0, clock.getTimeMs() - state.getClockMs());
         faults = new FaultReporter(services.faults(), leader, topicId, clockAgeMs);
@@ -146,7 +149,10 @@ final class InputWriter {
             }
         }
         // Even without a batch, the entry carries the time that advanceClock has accounted for.
-        leader.appendEntry(entry, timeMs, FlushPolicy.AFTER_INTERVAL);
+        leader.appendEntry(
+                entry,
+                timeMs,
+                clientQueues.hasLimitedProducer(topicId) ? FlushPolicy.IMMEDIATE : FlushPolicy.AFTER_INTERVAL);
         // A refusal waits too: a deposed leader lacks the batches that its successor has accepted.
         leader.awaitCommit(committed -> answers.forEach(
                 answer -> answer.callback.accept(committed ? answer.result : createRefusal(Status.NOT_LEADER))));

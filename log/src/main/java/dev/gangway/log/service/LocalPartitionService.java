@@ -1,5 +1,6 @@
 package dev.gangway.log.service;
 
+import dev.gangway.log.fault.ClientQueue;
 import dev.gangway.log.partition.BatchQuery;
 import dev.gangway.log.partition.ProducerTable;
 import dev.gangway.log.partition.ShardIndex;
@@ -12,7 +13,6 @@ import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.log.FaultReport;
-import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
@@ -155,10 +155,8 @@ final class LocalPartitionService implements PartitionService {
 
     private void reportRefusal(int topicId, List<ProducedBatch> batches, Status status) {
         long nowMs = node.getLoop().getCurrentTimeMs();
-        long createdMs = batches.stream()
-                .map(ProducedBatch::data)
-                .mapToLong(data -> data.getLong(data.readerIndex() + RecordBatches.BASE_TIMESTAMP_OFFSET))
-                .reduce(nowMs, Math::min);
+        long createdMs =
+                batches.stream().mapToLong(ProducedBatch::getCreationTimeMs).reduce(nowMs, Math::min);
         long ageMs = Math.min(nowMs - Math.max(0, createdMs), FaultReport.MAX_DELAY_MS);
         services.reportRefusal(new NodeReport.Refusal(topicId, status == Status.NO_SPACE, ageMs));
     }
@@ -166,6 +164,11 @@ final class LocalPartitionService implements PartitionService {
     @Override
     public Runnable addBlockedProducer() {
         return services.faults().getReadBarrier().addBlockedProducer();
+    }
+
+    @Override
+    public ClientQueue createClientQueue() {
+        return services.faults().getClientQueues().createQueue();
     }
 
     @Override

@@ -1,8 +1,10 @@
 package dev.gangway.log.service;
 
+import dev.gangway.log.fault.ClientQueue;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.function.Consumer;
@@ -30,6 +32,9 @@ public interface PartitionService {
 
     /** Reports a producer that cannot send before its next response. Watermarks wait until the returned action has run. */
     Runnable addBlockedProducer();
+
+    /** For a new connection. Watermarks wait for the records that may be queued in its client. */
+    ClientQueue createClientQueue();
 
     /**
      * Reports the end of a connection that has produced.
@@ -94,7 +99,12 @@ public interface PartitionService {
         OFFSET_OUT_OF_RANGE
     }
 
-    record ProducedBatch(int partition, ByteBuf data, Consumer<ProduceResult> callback) {}
+    record ProducedBatch(int partition, ByteBuf data, Consumer<ProduceResult> callback) {
+        /** The client's timestamp of the first record. */
+        public long getCreationTimeMs() {
+            return data.getLong(data.readerIndex() + RecordBatches.BASE_TIMESTAMP_OFFSET);
+        }
+    }
 
     record ProduceResult(Status status, long baseOffset, long appendTimeMs) {}
 

@@ -1,11 +1,16 @@
 package dev.gangway.log.service;
 
+import dev.gangway.log.fault.ClientQueueMonitor;
+import dev.gangway.log.fault.FaultDetector;
 import dev.gangway.log.fault.ReadBarrier;
 import dev.gangway.log.replication.Leader;
+import dev.gangway.runtime.EventLoop;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The time up to which an input shard's leader has appended every batch that reached its sockets, during one term.
- * Watermarks follow it, so a request that waits in a socket buffer does not become late. Each batch stores it.
+ * Watermarks follow it, so a request that waits in a socket buffer does not become late. It also waits for the
+ * records that the log keeps waiting in a client. Each batch stores it.
  *
  * <p>Invariants: it never decreases, also between terms, and is between the shard's clock and {@link #MAX_LAG_MS} before.
  */
@@ -13,17 +18,27 @@ final class ReadClock {
     /** Lets a reader advance through old input without a batch. A longer delay is a fault. */
     static final long MAX_LAG_MS = 1_000;
 
+    private static final long RETRY_INTERVAL_NS = 5_000_000;
+
+    private final EventLoop loop;
     private final Leader leader;
     private final ReadBarrier barrier;
+    private final ClientQueueMonitor clientQueues;
+    private final int topicId;
     private final Runnable commitListener;
     private long timeMs;
     private long requestedMs;
+    private long requestedNs;
     private long committedMs;
+    private boolean retryScheduled;
 
     /** {@code commitListener} runs when {@link #getCommittedMs} advances without a commit. */
-    ReadClock(Leader leader, ReadBarrier barrier, Runnable commitListener) {
+    ReadClock(EventLoop loop, Leader leader, FaultDetector faults, int topicId, Runnable commitListener) {
+        this.loop = loop;
         this.leader = leader;
-        this.barrier = barrier;
+        barrier = faults.getReadBarrier();
+        clientQueues = faults.getClientQueues();
+        this.topicId = topicId;
         this.commitListener = commitListener;
         timeMs = leader.getStore().getState().getClockMs();
         committedMs = Math.min(timeMs, leader.getStore().getIndex().getClockMs());
@@ -31,7 +46,8 @@ final class ReadClock {
 
     /** The value for a batch that is appended now, at {@code appendTimeMs}. */
     long updateTimeMs(long appendTimeMs) {
-        timeMs = Math.max(timeMs, appendTimeMs - Math.min(barrier.getLagMs(), MAX_LAG_MS));
+        long lagMs = Math.max(barrier.getLagMs(), clientQueues.findWaitMs(topicId));
+        timeMs = Math.max(timeMs, appendTimeMs - Math.min(lagMs, MAX_LAG_MS));
         return timeMs;
     }
 
@@ -45,8 +61,25 @@ final class ReadClock {
         long clockMs = leader.getStore().getState().getClockMs();
         if (clockMs > requestedMs) {
             requestedMs = clockMs;
-            barrier.awaitReads(() -> publishTime(clockMs));
+            requestedNs = loop.getNanoTime();
+            awaitReads(clockMs, requestedNs);
         }
+    }
+
+    /** The shard's clock had reached {@code clockMs} at {@code startNs}. */
+    private void awaitReads(long clockMs, long startNs) {
+        barrier.awaitReads(() -> {
+            long elapsedMs = TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - startNs);
+            long lagMs = Math.min(clientQueues.findWaitMs(topicId), MAX_LAG_MS) - elapsedMs;
+            publishTime(clockMs - Math.max(0, lagMs));
+            if (lagMs > 0 && !retryScheduled) {
+                retryScheduled = true;
+                loop.scheduleTask(RETRY_INTERVAL_NS, () -> {
+                    retryScheduled = false;
+                    awaitReads(requestedMs, requestedNs);
+                });
+            }
+        });
     }
 
     private void publishTime(long clockMs) {

@@ -1,5 +1,7 @@
 package dev.gangway.log.kafka;
 
+import dev.gangway.log.fault.ClientQueue;
+import dev.gangway.log.fault.ClientQueueMonitor;
 import dev.gangway.log.service.PartitionService;
 import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.cluster.LogTopology;
@@ -219,6 +221,11 @@ final class InMemoryCluster {
             ProduceResult result = new ProduceResult(
                     Status.OK, InMemoryCluster.this.appendBatch(topicId, partition, batch, timeMs), timeMs);
             loop.scheduleTask(loop.getRandom().nextLong(2_000_000), () -> callback.accept(result));
+        }
+
+        @Override
+        public ClientQueue createClientQueue() {
+            return new ClientQueueMonitor(loop).createQueue();
         }
 
         @Override

@@ -104,9 +104,21 @@ public final class ProduceHandler {
             }
             if (info != null) {
                 service.appendBatches(request.getConnectionId(), info.id(), batches);
+                // After the append, so that the batch stores a read clock from before its own records.
+                trackClientQueue(request, info.id(), batches);
             }
         }
         countdown.completePart();
+    }
+
+    private static void trackClientQueue(
+            KafkaRequest<ProduceRequestData> request, int topicId, List<ProducedBatch> batches) {
+        if (batches.size() > 1 || request.getBody().topicData().size() > 1) {
+            request.getClientQueue().stopTracking();
+        } else if (!batches.isEmpty()) {
+            ProducedBatch batch = batches.get(0);
+            request.getClientQueue().recordBatch(topicId, batch.partition(), batch.getCreationTimeMs());
+        }
     }
 
     /**

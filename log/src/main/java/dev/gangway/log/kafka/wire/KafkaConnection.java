@@ -1,5 +1,6 @@
 package dev.gangway.log.kafka.wire;
 
+import dev.gangway.log.fault.ClientQueue;
 import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.ConnectionBudget;
@@ -39,11 +40,6 @@ final class KafkaConnection implements Connection.Listener {
 
     private static final long UNSENT_POLL_INTERVAL_NS = 2_000_000;
 
-    /** The Java client's default, and the maximum of every idempotent producer. */
-    private static final int CLIENT_MAX_IN_FLIGHT_REQUESTS = 5;
-    /** For how long after a response a client that was at that limit is expected to send what it has queued. */
-    private static final long NEXT_REQUEST_TIMEOUT_NS = 50_000_000;
-
     /** Is called once, after the last request has started. */
     interface CloseListener {
         void onClosed(boolean produced, boolean orderly);
@@ -56,6 +52,7 @@ final class KafkaConnection implements Connection.Listener {
     private final ConnectionBudget.Account requestAccount;
     private final ResponseBudget responses;
     private final Supplier<Runnable> blockListener;
+    private final ClientQueue clientQueue;
     private final CloseListener closeListener;
     private final ArrayDeque<ByteBuf> waitingFrames = new ArrayDeque<>();
     private final ArrayDeque<KafkaRequest<?>> runningRequests = new ArrayDeque<>();
@@ -86,6 +83,7 @@ final class KafkaConnection implements Connection.Listener {
             ConnectionBudget requests,
             ResponseBudget responses,
             Supplier<Runnable> blockListener,
+            ClientQueue clientQueue,
             CloseListener closeListener) {
         this.id = id;
         this.connection = connection;
@@ -93,6 +91,7 @@ final class KafkaConnection implements Connection.Listener {
         this.apis = apis;
         this.responses = responses;
         this.blockListener = blockListener;
+        this.clientQueue = clientQueue;
         this.closeListener = closeListener;
         usedSinceNs = environment.loop().getNanoTime();
         // A node that resumes from a pause accepts connections that their clients have closed since.
@@ -179,6 +178,10 @@ final class KafkaConnection implements Connection.Listener {
         return id;
     }
 
+    ClientQueue getClientQueue() {
+        return clientQueue;
+    }
+
     long getUnsentBytes() {
         return closed ? 0 : connection.getPendingBytes();
     }
@@ -217,13 +220,15 @@ final class KafkaConnection implements Connection.Listener {
 
     private void reportRequestLimit() {
         int requestCount = runningRequests.size() + waitingFrames.size();
-        hasHigherRequestLimit |= requestCount > CLIENT_MAX_IN_FLIGHT_REQUESTS;
-        if (!hasHigherRequestLimit
-                && requestCount == CLIENT_MAX_IN_FLIGHT_REQUESTS
-                && isProducing()
-                && releaseListener == null) {
+        hasHigherRequestLimit |= requestCount > ClientQueue.MAX_IN_FLIGHT_REQUESTS;
+        boolean atLimit = !hasHigherRequestLimit && requestCount == ClientQueue.MAX_IN_FLIGHT_REQUESTS && isProducing();
+        if (atLimit && releaseListener == null) {
             releaseListener = blockListener.get();
         }
+        if (hasHigherRequestLimit || closed) {
+            clientQueue.stopTracking();
+        }
+        clientQueue.updateLimit(atLimit);
     }
 
     private void releaseProducer() {
@@ -242,7 +247,8 @@ final class KafkaConnection implements Connection.Listener {
             KafkaRequest<?> request = runningRequests.remove();
             runningBytes -= request.getSizeInBytes();
             if (releaseListener != null && releaseTimer == null) {
-                releaseTimer = environment.loop().scheduleTask(NEXT_REQUEST_TIMEOUT_NS, this::releaseProducer);
+                releaseTimer =
+                        environment.loop().scheduleTask(ClientQueue.NEXT_REQUEST_TIMEOUT_NS, this::releaseProducer);
             }
             ByteBuf response = request.getEncodedResponse();
             if (response != null) {

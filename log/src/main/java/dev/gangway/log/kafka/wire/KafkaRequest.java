@@ -1,5 +1,6 @@
 package dev.gangway.log.kafka.wire;
 
+import dev.gangway.log.fault.ClientQueue;
 import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.runtime.Permissions;
@@ -49,6 +50,10 @@ public final class KafkaRequest<T extends ApiMessage> {
 
     public long getConnectionId() {
         return connection.getId();
+    }
+
+    public ClientQueue getClientQueue() {
+        return connection.getClientQueue();
     }
 
     public boolean hasRole(Role role) {

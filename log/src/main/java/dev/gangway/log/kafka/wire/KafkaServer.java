@@ -51,6 +51,7 @@ public final class KafkaServer {
                 requests,
                 responses,
                 service::addBlockedProducer,
+                service.createClientQueue(),
                 (produced, orderly) -> {
                     connectionsById.remove(connectionId);
                     if (produced) {

@@ -1,0 +1,147 @@
+package dev.gangway.log.fault;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Bounds the age of the records that wait in the client of one connection. librdkafka sends one partition's batch per
+ * request. So after it has reached its limit of unanswered requests, its next request does not empty its queue, as a Java
+ * client's does.
+ *
+ * <p>The connection is <em>saturated</em> from reaching the limit until it has sent {@link #DRAINED_BATCH_COUNT} prompt batches
+ * below it, or no old one for as long as its records may have waited. A queued record is younger than the saturation, and than
+ * the last batch of its partition. The application chooses the timestamps, so they can only prolong a saturation.
+ */
+public final class ClientQueue {
+    /** The Java client's default, and the maximum of every idempotent producer. */
+    public static final int MAX_IN_FLIGHT_REQUESTS = 5;
+
+    /** For how long after a response a client that was at that limit is expected to send what it has queued. */
+    public static final long NEXT_REQUEST_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** A saturated client that is descheduled once sends fewer batches before it reaches the limit again. */
+    private static final int DRAINED_BATCH_COUNT = 2 * MAX_IN_FLIGHT_REQUESTS;
+
+    /** Several times the default {@code linger.ms}. */
+    private static final long AGE_TOLERANCE_MS = 20;
+
+    /** For how long a partition's last batch, and the last time at the limit, are remembered. */
+    private static final long MEMORY_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private final ClientQueueMonitor monitor;
+    /** When the client built each partition's last batch at the earliest, oldest first. */
+    private final Map<Integer, Map<Integer, Long>> batchTimesByTopicIdNs = new HashMap<>();
+
+    private boolean exempt;
+    private boolean atLimit;
+    private int remainingBatchCount;
+    /** The age of the last batch before the saturation, which includes the offset of the client's clock. */
+    private long promptAgeMs;
+
+    private long lastRequestNs;
+    private long saturationStartNs;
+    private long limitEndNs;
+    private long saturationDeadlineNs;
+
+    ClientQueue(ClientQueueMonitor monitor) {
+        this.monitor = monitor;
+        lastRequestNs = monitor.getNanoTime();
+    }
+
+    /**
+     * Records a produce request with one batch. A saturated client built it no earlier than it sent the previous request.
+     *
+     * @param timestampMs that of the batch's first record
+     */
+    public void recordBatch(int topicId, int partition, long timestampMs) {
+        if (exempt) {
+            return;
+        }
+        Map<Integer, Long> batchTimesNs =
+                batchTimesByTopicIdNs.computeIfAbsent(topicId, unused -> new LinkedHashMap<>(4, 0.75f, true));
+        long nowNs = monitor.getNanoTime();
+        boolean saturated = isSaturated(nowNs);
+        batchTimesNs.put(partition, saturated ? lastRequestNs : nowNs);
+        lastRequestNs = nowNs;
+        if (!saturated || nowNs - saturationStartNs > MEMORY_NS) {
+            removeOldBatches(batchTimesNs, nowNs);
+        }
+        long ageMs = monitor.getCurrentTimeMs() - Math.max(0, timestampMs);
+        if (!saturated) {
+            promptAgeMs = ageMs;
+        } else if (ageMs > promptAgeMs + AGE_TOLERANCE_MS) {
+            extendSaturation(nowNs);
+        } else {
+            remainingBatchCount--;
+        }
+    }
+
+    private static void removeOldBatches(Map<Integer, Long> batchTimesNs, long nowNs) {
+        var oldestFirst = batchTimesNs.values().iterator();
+        while (oldestFirst.hasNext() && nowNs - oldestFirst.next() > MEMORY_NS) {
+            oldestFirst.remove();
+        }
+    }
+
+    /** For a connection that has closed, has a higher limit, or has sent several partitions' batches in one request. */
+    public void stopTracking() {
+        if (!exempt) {
+            exempt = true;
+            batchTimesByTopicIdNs.clear();
+            monitor.removeQueue(this);
+        }
+    }
+
+    /** {@code reached} is whether {@link #MAX_IN_FLIGHT_REQUESTS} requests are unanswered now. */
+    public void updateLimit(boolean reached) {
+        if (exempt || (!reached && !atLimit)) {
+            return;
+        }
+        long nowNs = monitor.getNanoTime();
+        if (!isSaturated(nowNs)) {
+            saturationStartNs = nowNs;
+            monitor.addQueue(this);
+        }
+        atLimit = reached;
+        remainingBatchCount = DRAINED_BATCH_COUNT;
+        limitEndNs = nowNs;
+        extendSaturation(nowNs);
+    }
+
+    private void extendSaturation(long nowNs) {
+        long timeoutNs = NEXT_REQUEST_TIMEOUT_NS;
+        for (Map<Integer, Long> batchTimesNs : batchTimesByTopicIdNs.values()) {
+            timeoutNs = Math.max(timeoutNs, computeWaitNs(batchTimesNs, nowNs));
+        }
+        saturationDeadlineNs = nowNs + Math.min(timeoutNs, limitEndNs + MEMORY_NS - nowNs);
+    }
+
+    private boolean isSaturated(long nowNs) {
+        return atLimit || (remainingBatchCount > 0 && nowNs - saturationDeadlineNs < 0);
+    }
+
+    boolean wasSaturatedRecently(long nowNs) {
+        return atLimit || nowNs - limitEndNs <= MEMORY_NS;
+    }
+
+    boolean writesSeveralPartitions(int topicId) {
+        Map<Integer, Long> batchTimesNs = batchTimesByTopicIdNs.get(topicId);
+        return batchTimesNs != null && (batchTimesNs.size() > 1 || batchTimesByTopicIdNs.size() > 1);
+    }
+
+    /** The longest time for which a record of the topic may have waited in the client, or 0. */
+    long findWaitNs(int topicId, long nowNs) {
+        return isSaturated(nowNs) && writesSeveralPartitions(topicId)
+                ? computeWaitNs(batchTimesByTopicIdNs.getOrDefault(topicId, Map.of()), nowNs)
+                : 0;
+    }
+
+    private long computeWaitNs(Map<Integer, Long> batchTimesNs, long nowNs) {
+        long saturatedNs = nowNs - saturationStartNs;
+        return batchTimesNs.isEmpty()
+                ? saturatedNs
+                : Math.min(saturatedNs, nowNs - batchTimesNs.values().iterator().next());
+    }
+}
