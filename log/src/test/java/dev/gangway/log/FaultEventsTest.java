@@ -20,9 +20,11 @@ import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.testsupport.KnownIssue;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -333,6 +335,37 @@ class FaultEventsTest {
             assertThat(event.sinceMs()).isLessThan(refusalMs + 10);
             assertThat(FaultReport.decodeReport(event.value()).occurred()).containsExactly(REFUSAL);
         });
+    }
+
+    @Test
+    void refusalOfABatchAfterASequenceGapIsReported() {
+        cluster.produceBatch(5, 0, TestBatches.createBatch(5, 0, 0, 1, 0, 0, 0));
+        PartitionService.Status status = cluster.produceBatch(5, 0, TestBatches.createBatch(5, 0, 2, 1, 0, 0, 0))
+                .status();
+
+        assertThat(status).isEqualTo(PartitionService.Status.NOT_LEADER);
+        assertThat(collectFaults(pollReports(100))).containsExactly(REFUSAL);
+    }
+
+    @Test
+    void refusalByAFullProducerTableIsReported() {
+        LogCluster fullCluster =
+                new LogCluster(2, 3, config -> config.withSegmentBytes(64 << 20).withCacheBytes(32 << 20));
+        Set<PartitionService.Status> statuses = new HashSet<>();
+        for (long firstId = 0; firstId <= 100_000; firstId += 1_000) {
+            List<PartitionService.ProducedBatch> batches = LongStream.range(firstId, firstId + 1_000)
+                    .mapToObj(producerId -> new PartitionService.ProducedBatch(
+                            0,
+                            TestBatches.createBatch(producerId, 0, 0, 1, 0, 0, 0),
+                            result -> statuses.add(result.status())))
+                    .toList();
+            fullCluster.callService("log0", service -> service.appendBatches(9, FakeCoordinator.INPUT_TOPIC, batches));
+            fullCluster.runForMs(20);
+        }
+
+        assertThat(statuses).containsExactlyInAnyOrder(PartitionService.Status.OK, PartitionService.Status.NO_SPACE);
+        assertThat(decodeReports(new EventPoller(fullCluster).pollEvents(500)))
+                .anyMatch(report -> report.containsFault(REFUSAL) && report.irregularProducers());
     }
 
     @Test

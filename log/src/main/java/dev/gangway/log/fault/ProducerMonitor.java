@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
  *
  * <p>A producer <em>covers</em> the shard while it has appended to every partition within {@code LONG_GAP_MS}. It is
  * <em>irregular</em> if it keeps appending without covering the shard for long enough that every reader knows it.
+ * A producer that starts after the others counts as irregular too: the next one may start during a fault, unknown to every reader.
  *
  * <p>A <em>run</em> is a producer's appends to one partition without a gap above {@code LONG_GAP_MS}. A sticky partitioner ends
  * its run after at most twice {@code batch.size} bytes, and fills one partition at a time. So a producer is <em>dedicated</em>
@@ -33,7 +34,7 @@ public final class ProducerMonitor {
     private static final long IDLE_GAP_MEMORY_MS = 1000 - 2 * REGULAR_GAP_MS;
 
     /** For how long an irregular producer is expected to send again: three times its duration, within these limits. */
-    private static final long MIN_IRREGULAR_MEMORY_MS = 10_000;
+    public static final long MIN_IRREGULAR_MEMORY_MS = 10_000;
 
     private static final long MAX_IRREGULAR_MEMORY_MS = 60_000;
     /** Twice the largest batch. */
@@ -57,6 +58,11 @@ public final class ProducerMonitor {
     private final RateLimiter eventLimiter = new RateLimiter(2000, 1000);
 
     private long irregularForMs;
+    private long firstAppendMs = NEVER;
+    /** The first and the last start in the latest series of producers that started after the others. */
+    private long firstStartMs;
+
+    private long lastStartMs;
 
     /** The producers that get a {@code PRODUCER_RESUMED} event, and then those that get a {@code PRODUCER_PAUSED} one. */
     public record Transitions(List<Long> resumedProducerIds, List<Long> pausedProducerIds) {
@@ -147,8 +153,7 @@ public final class ProducerMonitor {
         /** A steady producer looks irregular while the log delays it, so a short irregularity is soon forgotten. */
         long recordIrregularAppend(long timeMs) {
             irregularSinceMs = Math.min(irregularSinceMs, timeMs);
-            return Math.max(
-                    MIN_IRREGULAR_MEMORY_MS, Math.min(MAX_IRREGULAR_MEMORY_MS, 3 * (timeMs - irregularSinceMs)));
+            return computeIrregularMemoryMs(timeMs - irregularSinceMs);
         }
 
         /** A regular producer that begins to fall behind has long gaps too, until the age of its batches shows that. */
@@ -194,6 +199,7 @@ public final class ProducerMonitor {
             long graceMs = baseSequence > 0 ? KNOWN_PRODUCER_GRACE_MS : NEW_PRODUCER_GRACE_MS;
             producer = new Producer(producerId, partitionCount, timeMs + graceMs);
             producers.put(producerId, producer);
+            recordStart(baseSequence, timeMs);
         }
         boolean dedicated = producer.extendRun(partition - firstPartition, batchBytes, timeMs);
         boolean covering = producer.recordAppend(partition - firstPartition, timeMs);
@@ -214,6 +220,20 @@ public final class ProducerMonitor {
                 | RecordBatches.IGNORES_FUTURE_TIMES_FLAG
                 | (covering || dedicated ? RecordBatches.ALL_PARTITIONS_FLAG : 0)
                 | (continuous && producer.continuous ? RecordBatches.CONTINUOUS_PRODUCER_FLAG : 0);
+    }
+
+    /** The producers of the previous term return one by one. Later, one that continues its sequence has been idle. */
+    private void recordStart(int baseSequence, long timeMs) {
+        firstAppendMs = Math.min(firstAppendMs, timeMs);
+        if (timeMs - firstAppendMs > (baseSequence > 0 ? IDLE_TIMEOUT_MS : KNOWN_PRODUCER_GRACE_MS)) {
+            firstStartMs = timeMs - lastStartMs > MAX_IRREGULAR_MEMORY_MS ? timeMs : firstStartMs;
+            lastStartMs = timeMs;
+            irregularForMs = Math.max(irregularForMs, computeIrregularMemoryMs(timeMs - firstStartMs));
+        }
+    }
+
+    private static long computeIrregularMemoryMs(long durationMs) {
+        return Math.max(MIN_IRREGULAR_MEMORY_MS, Math.min(MAX_IRREGULAR_MEMORY_MS, 3 * durationMs));
     }
 
     /** Returns the events that must be stored before the shard's clock advances to {@code timeMs}. */

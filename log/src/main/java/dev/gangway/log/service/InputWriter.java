@@ -33,6 +33,7 @@ import java.util.stream.IntStream;
  */
 final class InputWriter {
 
+    private final NodeServices services;
     private final LocalNode node;
     private final Leader leader;
     private final ShardState state;
@@ -50,6 +51,7 @@ final class InputWriter {
 
     /** {@code readClockListener} runs when {@link #getReadClockMs} advances without a commit. */
     InputWriter(NodeServices services, Leader leader, TopicInfo topic, int shardId, Runnable readClockListener) {
+        this.services = services;
         node = services.node();
         clock = services.clock();
         this.leader = leader;
@@ -119,14 +121,18 @@ final class InputWriter {
             ProducerTable.SequenceCheck check = state.getProducers()
                     .checkSequence(ordinal, batch.data(), batch.data().readerIndex(), timeMs);
             if (sequenceGaps.requiresRetry(batch.partition(), batch.data(), check.verdict())) {
-                answers.add(new Answer(batch.callback(), createRefusal(Status.NOT_LEADER)));
+                answers.add(requestRetry(batch, Status.NOT_LEADER));
                 continue;
             }
             // The producer may have sent its earlier batches to a deleted topic of the same name.
             boolean continuesFormerTopic =
                     check.verdict() == ProducerTable.Verdict.UNKNOWN_PRODUCER && followsDeletedTopic();
             switch (continuesFormerTopic ? ProducerTable.Verdict.NEXT : check.verdict()) {
-                case TABLE_FULL -> answers.add(new Answer(batch.callback(), createRefusal(Status.NO_SPACE)));
+                case TABLE_FULL -> {
+                    // No reader knows the refused producer.
+                    faults.extendIrregularPeriod(ProducerMonitor.MIN_IRREGULAR_MEMORY_MS);
+                    answers.add(requestRetry(batch, Status.NO_SPACE));
+                }
                 case OUT_OF_ORDER, UNKNOWN_PRODUCER ->
                     answers.add(new Answer(batch.callback(), createRefusal(Status.OUT_OF_ORDER_SEQUENCE)));
                 case OLD_DUPLICATE ->
@@ -156,6 +162,12 @@ final class InputWriter {
         // A refusal waits too: a deposed leader lacks the batches that its successor has accepted.
         leader.awaitCommit(committed -> answers.forEach(
                 answer -> answer.callback.accept(committed ? answer.result : createRefusal(Status.NOT_LEADER))));
+    }
+
+    /** The watermark waits for the retry as after any {@code REFUSAL}, since the disks have space. */
+    private Answer requestRetry(ProducedBatch batch, Status status) {
+        services.reportRefusal(topicId, List.of(batch), Status.NOT_LEADER);
+        return new Answer(batch.callback(), createRefusal(status));
     }
 
     private static boolean expectsOtherOffset(ByteBuf batch, long endOffset) {

@@ -6,13 +6,11 @@ import dev.gangway.log.partition.ProducerTable;
 import dev.gangway.log.partition.ShardIndex;
 import dev.gangway.log.replication.Leader;
 import dev.gangway.log.replication.LocalNode;
-import dev.gangway.log.replication.NodeReport;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
-import dev.gangway.protocol.log.FaultReport;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
@@ -112,7 +110,7 @@ final class LocalPartitionService implements PartitionService {
         Shard shard = shards.findShard(shardId);
         if (shard != null && shard.isBecomingLeader()) {
             // The producer's other batches wait behind these, as they would after a refusal.
-            reportRefusal(topicId, batches, Status.NOT_LEADER);
+            services.reportRefusal(topicId, batches, Status.NOT_LEADER);
             shard.getWaitingRequests()
                     .submitRequest(new QueuedProduce(
                             node, shard, batches, () -> appendOrRefuse(connectionId, topicId, shard, batches)));
@@ -149,16 +147,8 @@ final class LocalPartitionService implements PartitionService {
     }
 
     private void refuseBatches(int topicId, List<ProducedBatch> batches, Status status) {
-        reportRefusal(topicId, batches, status);
+        services.reportRefusal(topicId, batches, status);
         batches.forEach(batch -> batch.callback().accept(InputWriter.createRefusal(status)));
-    }
-
-    private void reportRefusal(int topicId, List<ProducedBatch> batches, Status status) {
-        long nowMs = node.getLoop().getCurrentTimeMs();
-        long createdMs =
-                batches.stream().mapToLong(ProducedBatch::getCreationTimeMs).reduce(nowMs, Math::min);
-        long ageMs = Math.min(nowMs - Math.max(0, createdMs), FaultReport.MAX_DELAY_MS);
-        services.reportRefusal(new NodeReport.Refusal(topicId, status == Status.NO_SPACE, ageMs));
     }
 
     @Override

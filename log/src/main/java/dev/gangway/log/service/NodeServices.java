@@ -5,7 +5,10 @@ import dev.gangway.log.replication.LocalNode;
 import dev.gangway.log.replication.NodeReport;
 import dev.gangway.log.replication.PeerMonitor;
 import dev.gangway.log.replication.SpaceReport;
+import dev.gangway.log.service.PartitionService.ProducedBatch;
+import dev.gangway.log.service.PartitionService.Status;
 import dev.gangway.protocol.cluster.ShardInfo;
+import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.runtime.Disk;
 import java.util.List;
 import java.util.Objects;
@@ -40,7 +43,12 @@ record NodeServices(
     }
 
     /** Tells every leader of the topic at once, since their watermarks are about to pass the refused records. */
-    void reportRefusal(NodeReport.Refusal refusal) {
+    void reportRefusal(int topicId, List<ProducedBatch> batches, Status status) {
+        long nowMs = node.getLoop().getCurrentTimeMs();
+        long createdMs =
+                batches.stream().mapToLong(ProducedBatch::getCreationTimeMs).reduce(nowMs, Math::min);
+        long ageMs = Math.min(nowMs - Math.max(0, createdMs), FaultReport.MAX_DELAY_MS);
+        NodeReport.Refusal refusal = new NodeReport.Refusal(topicId, status == Status.NO_SPACE, ageMs);
         if (faults.recordRefusal(refusal)) {
             peers.pingPeers(refusal);
         }

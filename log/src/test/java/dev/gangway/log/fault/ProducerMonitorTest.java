@@ -29,6 +29,29 @@ class ProducerMonitorTest {
         assertThat(monitor.pollIrregularForMs()).isEqualTo(expectedMs);
     }
 
+    /** Beside a steady producer, each of the others sends one batch. Sequence -1 is that of a producer without an id. */
+    @ParameterizedTest
+    @CsvSource({
+        "0, 1000, 4, 0",
+        "0, 6000, 1, 10000",
+        "-1, 6000, 3, 36000",
+        "0, 30000, 2, 60000",
+        "0, 70000, 2, 10000",
+        "9, 30000, 1, 0",
+        "9, 70000, 1, 10000"
+    })
+    void producersThatStartAfterTheOthersAreIrregular(int baseSequence, long intervalMs, int count, long expectedMs) {
+        ProducerMonitor monitor =
+                new ProducerMonitor(new TopicInfo(1, "input", TopicKind.INPUT, 1, List.of(1), 0, 0), 1);
+        for (int elapsedMs = 0; elapsedMs <= count * intervalMs; elapsedMs += 10) {
+            monitor.recordAppend(7, elapsedMs, 1, 0, 100, START_MS + elapsedMs);
+            if (elapsedMs > 0 && elapsedMs % intervalMs == 0) {
+                monitor.recordAppend(elapsedMs, baseSequence, elapsedMs, 0, 100, START_MS + elapsedMs);
+            }
+        }
+        assertThat(monitor.pollIrregularForMs()).isEqualTo(expectedMs);
+    }
+
     /** Returns the flagged batches of each visit. The producer sends 100 bytes every millisecond, to one partition at a time. */
     private static List<Integer> countFlaggedBatches(int visitBytes, int visitCount) {
         ProducerMonitor monitor =

@@ -37,6 +37,18 @@ class KnownLateRecordsTest extends PartitionDriver {
     }
 
     @Test
+    void firstRecordOfAProducerThatStartsDuringAFaultBesideSteadyOnesIsOnTime() throws Exception {
+        produceFreshEvents(2000, 10);
+        reportOngoingFaults(Fault.SILENT_NODE);
+        long eventTimeMs = nowMs + 1000;
+        produceFreshEvents(5000, 10);
+        producerId++;
+        baseSequence = 0;
+        appendEvents(eventTimeMs);
+        expectLateRecord("short-lived-producers");
+    }
+
+    @Test
     void backlogBehindAMajorityOfCurrentEventTimesIsOnTime() throws Exception {
         produceFreshEvents(2000, 10);
         long pauseStartMs = nowMs;

@@ -1,0 +1,10 @@
+# Two kinds of refusal held no watermark
+
+**Found by** reading the code.
+
+**Cause.** `InputWriter` refuses a batch retriably after a sequence gap, and when the shard's table of producers is full. Only the refusals before it were reported as faults, so the retries could be late.
+
+**Fix.** Both are reported as a `refusal`, which holds at the batch's creation time. A producer that a full table refuses also counts as irregular, since no reader knows it.
+`no_space` was rejected for that table: it names the disks, and suspends every other wait.
+
+**Tests.** `FaultEventsTest.refusalOfABatchAfterASequenceGapIsReported` and `refusalByAFullProducerTableIsReported`.
