@@ -1,4 +1,4 @@
-# K44: false mismatches and blind spots of `verify` (partly open)
+# K44: false mismatches and blind spots of `verify`
 
 They were known from the simulation and from reading the code.
 
@@ -13,8 +13,9 @@ They were known from the simulation and from reading the code.
 **Why a new verdict.** The watermark at a dropped copy, and the registry's earlier answers, are in no topic. `EXACT` would trust the engine exactly where F53 was wrong. Inferring the canonical
 copy from count rows is a search over all combinations of ambiguous ids, which was not attempted.
 
-**Open.** An acknowledged record is not confirmed in a block with other producers' records: the load's report has one checksum for a block, and no offsets. The verdict can then be `EXACT`
-although the log replaced a record; the report prints how many were confirmed. A fix needs each acknowledged offset in the report and a second pass, and was not attempted.
-Expected failure: `RecountTest.reportsReplacedAcknowledgedRecordBesideThoseOfOtherProducers`.
+**A lost record among other producers' records.** The load's report had one checksum for a block and no offsets, so the verdict was `EXACT` although the log had replaced a record. The report now has
+the acknowledged offsets as runs, and `verify` reads each such block again. One pass cannot do it, since the report appears only at the end. The producers of a process merge their runs, so a
+full block has one. If the offsets exceed 32 MiB, or retention has deleted the block, the verdict is `INCONCLUSIVE`. A header that marks the load's records was rejected: it changes the measured workload.
+Test: `VerificationTest.checksAcknowledgedRecordsBesideThoseOfOtherProducers`.
 
 **No wrong verdict.** Expired records are missing from the differences, but they count as late. An update's switch time is the engine's choice, so only its status can tell it.

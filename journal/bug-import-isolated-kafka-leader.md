@@ -11,6 +11,10 @@ leader cannot shrink it. The followers answer in the same round trip.
 
 **Cost.** Progress waits while a member of the ISR does not answer, on an idle topic too, until Kafka removes it. It also waits for as long as the bridge's clients stay with the deposed leader.
 
-**Limit.** A leader whose ISR had only itself has nobody to contradict it. Its successor comes from an unclean election or from the eligible leader replicas.
+**A successor from outside the ISR.** An unclean election, or one among the eligible leader replicas, leaves no member of the ISR that knows. `OutOfSyncReplicas` asks the other replicas too, and
+remembers their addresses, since the deposed leader's metadata lacks that of a broker that was down. It waits only for those that are connected, for at most 500 ms, and keeps a contradiction until the epoch changes.
 
-**Test.** `DeposedLeaderTest.probeFailsOnceAFollowerKnowsALaterEpoch`.
+**Open.** If the import reaches no replica that knows of the election, it gets the same answers as while those replicas are down. Waiting for them would stop all results for as long as one broker is down.
+`DeposedLeaderTest.checkFailsIfAnUnreachableReplicaHasBecomeTheLeader` is the expected failure.
+
+**Tests.** `DeposedLeaderTest.probeFailsOnceAFollowerKnowsALaterEpoch` and `progressWaitsWhileAReplicaOutsideTheIsrFencesTheLeader`.

@@ -15,6 +15,7 @@ import dev.gangway.protocol.registry.SchemaRegistry;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulation.cluster.ConsensusGroup;
 import dev.gangway.simulation.cluster.SimulatedSchemaRegistry;
+import dev.gangway.testsupport.KnownIssue;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -231,6 +232,22 @@ class SchemaRegistryTest {
         fixture.stopSending("job");
 
         assertEachEventCountedOnce();
+    }
+
+    /** Until then, the job gets the same answers as for a wrong id, which must not stop it. */
+    @Test
+    void idThatAppearsAfterFiveSecondsIsNotMissing() throws Exception {
+        submitJob();
+        int id = registry.addSchema(VERSION_1) + 1;
+        sendEvent(id, VERSION_2);
+        base.runForSeconds(5);
+        assertThat(registry.addSchema(VERSION_2)).isEqualTo(id);
+        fixture.stopSending("job");
+
+        KnownIssue.expectFailure(
+                "K21",
+                "does not exist",
+                () -> assertThat(fixture.readRows("job-exceptions")).isEmpty());
     }
 
     @Test

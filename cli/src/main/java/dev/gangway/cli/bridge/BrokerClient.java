@@ -2,6 +2,7 @@ package dev.gangway.cli.bridge;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.ApiVersions;
@@ -23,6 +24,7 @@ import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.utils.LogContext;
 import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.Timer;
 
 /** Sends requests that Kafka's public clients cannot. It never retries, and must be closed after an exception. */
 final class BrokerClient implements AutoCloseable {
@@ -78,6 +80,33 @@ final class BrokerClient implements AutoCloseable {
                             response.versionMismatch());
                 }
                 responses.add(responseType.cast(response.responseBody()));
+            }
+        }
+        return responses;
+    }
+
+    /**
+     * Sends the requests of the nodes that are connected and idle, and begins to connect to the others. Returns the
+     * responses that arrive within {@code waitMs}. No node's failure is thrown.
+     */
+    <R extends AbstractResponse> Map<Node, R> sendToConnectedNodes(
+            Map<Node, AbstractRequest.Builder<?>> requests, Class<R> responseType, long waitMs) {
+        // Advances the handshakes, and discards the responses that missed an earlier call.
+        client.poll(0, Time.SYSTEM.milliseconds());
+        Map<String, Node> pendingNodes = new HashMap<>();
+        requests.forEach((node, request) -> {
+            if (client.ready(node, Time.SYSTEM.milliseconds())) {
+                sendRequest(node, request);
+                pendingNodes.put(node.idString(), node);
+            }
+        });
+        Map<Node, R> responses = new HashMap<>();
+        for (Timer timer = Time.SYSTEM.timer(waitMs); !pendingNodes.isEmpty() && timer.notExpired(); timer.update()) {
+            for (ClientResponse response : client.poll(timer.remainingMs(), timer.currentTimeMs())) {
+                Node node = pendingNodes.remove(response.destination());
+                if (node != null && responseType.isInstance(response.responseBody())) {
+                    responses.put(node, responseType.cast(response.responseBody()));
+                }
             }
         }
         return responses;

@@ -92,36 +92,41 @@ final class LogEndReader implements AutoCloseable {
                 .values());
     }
 
-    private static OffsetForLeaderPartition createQuery(int partition, int leaderEpoch, int epoch) {
+    static OffsetForLeaderPartition createQuery(int partition, int leaderEpoch, int epoch) {
         return new OffsetForLeaderPartition()
                 .setPartition(partition)
                 .setCurrentLeaderEpoch(leaderEpoch)
                 .setLeaderEpoch(epoch);
     }
 
+    static Map<Node, AbstractRequest.Builder<?>> createRequests(
+            String topic, Map<Node, List<OffsetForLeaderPartition>> queriesByNode) {
+        Map<Node, AbstractRequest.Builder<?>> requests = new HashMap<>();
+        queriesByNode.forEach((node, queries) -> {
+            OffsetForLeaderTopicCollection topics = new OffsetForLeaderTopicCollection();
+            topics.add(new OffsetForLeaderTopic().setTopic(topic).setPartitions(queries));
+            requests.put(node, OffsetsForLeaderEpochRequest.Builder.forConsumer(topics));
+        });
+        return requests;
+    }
+
     /** Returns the leaders' answers by partition. A follower that knows a later leader epoch fails the call. */
     private Map<Integer, Long> fetchEpochEnds(TopicDescription topic, List<OffsetForLeaderPartition> queries) {
-        Map<Node, OffsetForLeaderTopic> topicsByNode = new HashMap<>();
+        Map<Node, List<OffsetForLeaderPartition>> queriesByNode = new HashMap<>();
         for (OffsetForLeaderPartition query : queries) {
             Set<Node> nodes =
                     new HashSet<>(topic.partitions().get(query.partition()).isr());
             nodes.add(BrokerClient.findLeader(topic, query.partition()));
-            nodes.forEach(node -> topicsByNode
-                    .computeIfAbsent(node, key -> new OffsetForLeaderTopic().setTopic(topic.name()))
-                    .partitions()
+            nodes.forEach(node -> queriesByNode
+                    .computeIfAbsent(node, key -> new ArrayList<>())
                     .add(query));
         }
-        Map<Node, AbstractRequest.Builder<?>> requests = new HashMap<>();
-        topicsByNode.forEach((node, nodeTopic) -> {
-            OffsetForLeaderTopicCollection topics = new OffsetForLeaderTopicCollection();
-            topics.add(nodeTopic);
-            requests.put(node, OffsetsForLeaderEpochRequest.Builder.forConsumer(topics));
-        });
         if (client == null) {
             client = new BrokerClient(source, MAX_REQUEST_TIMEOUT_MS);
         }
         Map<Integer, Long> offsets = new HashMap<>();
-        for (var response : client.sendRequests(requests, OffsetsForLeaderEpochResponse.class)) {
+        for (var response :
+                client.sendRequests(createRequests(topic.name(), queriesByNode), OffsetsForLeaderEpochResponse.class)) {
             for (EpochEndOffset end : response.data().topics().iterator().next().partitions()) {
                 Errors error = Errors.forCode(end.errorCode());
                 switch (error) {

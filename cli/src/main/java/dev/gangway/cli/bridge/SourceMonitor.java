@@ -29,6 +29,7 @@ final class SourceMonitor implements AutoCloseable {
     private final RetryHolds holds;
     private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
     private final LogEndReader logEnds;
+    private final OutOfSyncReplicas outOfSyncReplicas;
     private Map<Integer, Optional<Integer>> leaderEpochs = Map.of();
     private boolean failed;
     private long previousStartMs;
@@ -40,6 +41,7 @@ final class SourceMonitor implements AutoCloseable {
         maxIntervalMs = maxInterval.toMillis();
         holds = new RetryHolds(retryTimeout.toMillis());
         logEnds = new LogEndReader(source);
+        outOfSyncReplicas = new OutOfSyncReplicas(source);
         scheduleProbe(0);
     }
 
@@ -75,6 +77,7 @@ final class SourceMonitor implements AutoCloseable {
         try {
             TopicDescription topic = source.describeTopic();
             LogEndReader.LogEnds ends = logEnds.readReplicatedEnds(topic);
+            outOfSyncReplicas.checkLeaderEpochs(topic, ends.leaderEpochs());
             Map<Integer, Long> endOffsets = ends.offsets();
             boolean afterFault = failed || !ends.leaderEpochs().equals(leaderEpochs);
             leaderEpochs = ends.leaderEpochs();
@@ -100,7 +103,7 @@ final class SourceMonitor implements AutoCloseable {
         }
     }
 
-    /** The process then exits, which closes the connections of {@link #logEnds}. */
+    /** The process then exits, which closes the connections of the probes. */
     @Override
     public void close() {
         executor.shutdownNow();

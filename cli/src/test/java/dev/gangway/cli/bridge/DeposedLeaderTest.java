@@ -2,8 +2,10 @@ package dev.gangway.cli.bridge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.gangway.cli.command.CommandException;
+import dev.gangway.testsupport.KnownIssue;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -53,6 +55,80 @@ class DeposedLeaderTest {
             second.setView(List.of(second), 100L, 200L);
 
             assertThatThrownBy(() -> reader.readReplicatedEnds(topic)).hasMessageContaining("deposed leader");
+        }
+    }
+
+    /** Returns the failure of the first of {@code probeCount} checks that has one. */
+    private static @Nullable Throwable checkEpochs(
+            Endpoint source, OutOfSyncReplicas replicas, int leaderEpoch, int probeCount) {
+        return catchThrowable(() -> {
+            for (int index = 0; index < probeCount; index++) {
+                replicas.checkLeaderEpochs(source.describeTopic(), Map.of(0, Optional.of(leaderEpoch)));
+            }
+        });
+    }
+
+    private void shrinkIsr() {
+        first.setOutOfSyncReplicas(second);
+        first.setView(List.of(first), 100L);
+    }
+
+    @Test
+    void checkFailsOnceAReplicaOutsideTheIsrKnowsALaterEpoch() throws IOException {
+        try (Endpoint source = openSource();
+                OutOfSyncReplicas replicas = new OutOfSyncReplicas(source)) {
+            assertThat(checkEpochs(source, replicas, 0, 1)).isNull();
+            shrinkIsr();
+            second.setOutOfSyncReplicas(second);
+            second.setView(List.of(first), 100L);
+            assertThat(checkEpochs(source, replicas, 0, 20)).isNull();
+            TopicDescription staleTopic = source.describeTopic();
+
+            second.setView(List.of(second), 100L, 200L);
+            assertThatThrownBy(() -> {
+                        while (!Thread.currentThread().isInterrupted()) {
+                            replicas.checkLeaderEpochs(staleTopic, Map.of(0, Optional.of(0)));
+                        }
+                    })
+                    .hasMessageContaining("deposed leader");
+            second.close();
+            assertThatThrownBy(() -> replicas.checkLeaderEpochs(staleTopic, Map.of(0, Optional.of(0))))
+                    .hasMessageContaining("deposed leader");
+            replicas.checkLeaderEpochs(staleTopic, Map.of(0, Optional.of(1)));
+        }
+    }
+
+    @Test
+    void progressWaitsWhileAReplicaOutsideTheIsrFencesTheLeader() throws InterruptedException {
+        try (Endpoint source = openSource();
+                SourceMonitor monitor = new SourceMonitor(source, Duration.ofMillis(10), Duration.ZERO)) {
+            while (monitor.getLatestProbe() == null) {
+                Thread.sleep(10);
+            }
+            shrinkIsr();
+            second.setOutOfSyncReplicas(second);
+            second.setView(List.of(first), 100L);
+            second.awaitFencedQueries(5);
+            SourceMonitor.Probe probe = monitor.getLatestProbe();
+            second.awaitFencedQueries(5);
+
+            assertThat(monitor.getLatestProbe()).isSameAs(probe);
+        }
+    }
+
+    /** The import gets the same answers as while that replica is down, when its progress must continue. */
+    @Test
+    void checkFailsIfAnUnreachableReplicaHasBecomeTheLeader() throws Exception {
+        second.setView(List.of(second), 100L, 200L);
+        second.close();
+        try (Endpoint source = openSource();
+                OutOfSyncReplicas replicas = new OutOfSyncReplicas(source)) {
+            shrinkIsr();
+            Throwable failure = checkEpochs(source, replicas, 0, 20);
+            KnownIssue.expectFailure(
+                    "unreachable Kafka leader",
+                    "failure",
+                    () -> assertThat(failure).as("failure").isNotNull());
         }
     }
 

@@ -9,8 +9,10 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.DescribeClusterResponseData;
@@ -41,6 +43,7 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 
 /** A broker on the loopback interface with its own view of the only partition of {@link #TOPIC}. Every fetch is out of range. */
 public final class FakeKafkaBroker implements AutoCloseable {
@@ -68,6 +71,10 @@ public final class FakeKafkaBroker implements AutoCloseable {
     private final String host = server.getInetAddress().getHostAddress();
     private volatile View view = new View(List.of(this), List.of(0L));
 
+    private volatile List<FakeKafkaBroker> outOfSyncReplicas = List.of();
+
+    private volatile @Nullable CountDownLatch fencedQueries;
+
     public FakeKafkaBroker() throws IOException {
         var unused = executor.submit(this::acceptConnections);
     }
@@ -78,6 +85,18 @@ public final class FakeKafkaBroker implements AutoCloseable {
 
     void setView(List<FakeKafkaBroker> isr, Long... epochEnds) {
         view = new View(isr, List.of(epochEnds));
+    }
+
+    /** The view has these replicas too, but not their addresses, as for brokers that are down. */
+    void setOutOfSyncReplicas(FakeKafkaBroker... replicas) {
+        outOfSyncReplicas = List.of(replicas);
+    }
+
+    /** Fences every leader epoch from now on, whatever the view, and returns after {@code queryCount} queries. */
+    void awaitFencedQueries(int queryCount) throws InterruptedException {
+        CountDownLatch latch = new CountDownLatch(queryCount);
+        fencedQueries = latch;
+        latch.await();
     }
 
     private Void acceptConnections() throws IOException {
@@ -159,7 +178,11 @@ public final class FakeKafkaBroker implements AutoCloseable {
                         .setPartitions(List.of(new MetadataResponsePartition()
                                 .setLeaderId(ids.get(0))
                                 .setLeaderEpoch(view.getLeaderEpoch())
-                                .setReplicaNodes(ids)
+                                .setReplicaNodes(Stream.concat(
+                                                ids.stream(),
+                                                outOfSyncReplicas.stream().map(broker -> broker.id))
+                                        .distinct()
+                                        .toList())
                                 .setIsrNodes(ids))));
         return response;
     }
@@ -180,7 +203,11 @@ public final class FakeKafkaBroker implements AutoCloseable {
         OffsetForLeaderPartition query =
                 request.topics().iterator().next().partitions().get(0);
         EpochEndOffset end = new EpochEndOffset();
-        if (query.currentLeaderEpoch() < view.getLeaderEpoch()) {
+        CountDownLatch latch = fencedQueries;
+        if (latch != null) {
+            latch.countDown();
+        }
+        if (latch != null || query.currentLeaderEpoch() < view.getLeaderEpoch()) {
             end.setErrorCode(Errors.FENCED_LEADER_EPOCH.code());
         } else if (query.currentLeaderEpoch() > view.getLeaderEpoch()) {
             end.setErrorCode(Errors.UNKNOWN_LEADER_EPOCH.code());

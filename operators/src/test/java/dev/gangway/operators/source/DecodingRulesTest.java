@@ -22,6 +22,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.record.MemoryRecords;
+import org.apache.kafka.common.record.SimpleRecord;
 import org.junit.jupiter.api.Test;
 
 /** Input before a job's {@link DecodingRules#currentFromMs} keeps its classes, and later input has the current ones. */
@@ -170,5 +175,24 @@ class DecodingRulesTest {
         assertThat(sink.getClasses()).containsExactly("late", "on_time", "on_time", "on_time");
         reader.readBatches(Unpooled.EMPTY_BUFFER, List.of(), Watermarks.MAX);
         assertThat(reader.getWatermark()).isEqualTo(Watermarks.MAX);
+    }
+
+    /** Confluent's serializers can put a GUID in the header {@code __value_schema_id}. The value then has no prefix. */
+    @Test
+    void recordWithASchemaGuidInAHeaderIsRead() throws Exception {
+        JobSpec job = SourceJobs.createAppendTimeJob(createSchema("Sale", FIELDS))
+                .replaceRegistry(new SchemaRegistry("http://registry"));
+        byte[] guid = new byte[17];
+        guid[0] = 1;
+        SimpleRecord record = new SimpleRecord(
+                0, null, new byte[] {2, 14}, new Header[] {new RecordHeader("__value_schema_id", guid)});
+        ByteBuf batch = Unpooled.copiedBuffer(
+                MemoryRecords.withRecords(Compression.NONE, record).buffer());
+        new SourceOperator(job, sink)
+                .startReader(0, 0, Long.MAX_VALUE)
+                .readBatches(InputBatches.stampBatch(batch, 0, UPGRADE_MS), List.of(), UPGRADE_MS);
+
+        KnownIssue.expectFailure(
+                "K21", "malformed", () -> assertThat(sink.getClasses()).doesNotContain("malformed"));
     }
 }

@@ -4,6 +4,7 @@ import dev.gangway.verifier.format.JsonFiles;
 import dev.gangway.verifier.job.Durations;
 import dev.gangway.verifier.kafka.ClientOptions;
 import dev.gangway.verifier.lateness.SendRecord;
+import dev.gangway.verifier.recount.LogDigest;
 import dev.gangway.verifier.recount.Parallel;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -162,12 +163,18 @@ public final class LoadCommand implements Callable<Integer> {
         boolean runsFleet = options.isFleet && !isWarmUp;
         int producerCount = options.isFleet && isWarmUp ? STANDARD_PRODUCER_COUNT : getProducerCount();
         Path sendRecordFile = isWarmUp || reportFile == null ? null : SendRecord.resolveFile(reportFile);
+        LogDigest acknowledged = SendStatistics.createProcessDigest();
         List<LoadProducer> producers = new ArrayList<>();
         try (SendRecordWriter sendRecord = new SendRecordWriter(sendRecordFile, producerCount);
                 Parallel parallel = new Parallel(producerCount)) {
             for (int index = 0; index < producerCount; index++) {
-                producers.add(
-                        new LoadProducer(properties, topic, options, processIndex * producerCount + index, sendRecord));
+                producers.add(new LoadProducer(
+                        properties,
+                        topic,
+                        options,
+                        processIndex * producerCount + index,
+                        sendRecord,
+                        new SendStatistics(acknowledged)));
             }
             parallel.runEach(producers, LoadProducer::fetchMetadata);
             long nowMs = System.currentTimeMillis();

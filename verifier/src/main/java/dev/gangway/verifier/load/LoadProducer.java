@@ -33,7 +33,7 @@ final class LoadProducer implements AutoCloseable {
     private final int producerIndex;
     private final SendRecordWriter sendRecord;
     private final EventEncoder encoder;
-    private final SendStatistics statistics = new SendStatistics();
+    private final SendStatistics statistics;
     private @Nullable MonitoredProducer client;
     /** Only the client's I/O thread uses it while the client is open. */
     private SendBuffer delayedSends;
@@ -48,7 +48,9 @@ final class LoadProducer implements AutoCloseable {
             String topic,
             LoadOptions options,
             int producerIndex,
-            SendRecordWriter sendRecord) {
+            SendRecordWriter sendRecord,
+            SendStatistics statistics) {
+        this.statistics = statistics;
         this.properties = properties;
         this.topic = topic;
         this.options = options;

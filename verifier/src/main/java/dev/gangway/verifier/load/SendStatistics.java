@@ -12,13 +12,27 @@ import org.jspecify.annotations.Nullable;
  */
 final class SendStatistics {
     private static final int SIGNIFICANT_DIGITS = 3;
+    private static final int MERGE_RECORD_COUNT = 1 << 16;
+    /** 32 MiB. Only the blocks that a process shares with other producers have more than one run. */
+    private static final int MAX_OFFSET_RUN_COUNT = 1 << 23;
 
     private final Histogram scheduleLagMs = new Histogram(SIGNIFICANT_DIGITS);
     private final Histogram acknowledgementMs = new Histogram(SIGNIFICANT_DIGITS);
-    private final LogDigest acknowledged = new LogDigest();
+    /** That of all producers of the process, guarded by itself. */
+    private final LogDigest processDigest;
+
+    private LogDigest acknowledged = new LogDigest();
     private long failedCount;
     private long handedOverLateCount;
     private @Nullable String firstFailure;
+
+    SendStatistics(LogDigest processDigest) {
+        this.processDigest = processDigest;
+    }
+
+    static LogDigest createProcessDigest() {
+        return new LogDigest(MAX_OFFSET_RUN_COUNT);
+    }
 
     void recordSend(long lagMs, boolean isHandedOverLate) {
         handedOverLateCount += isHandedOverLate ? 1 : 0;
@@ -30,6 +44,17 @@ final class SendStatistics {
         if (metadata.hasOffset()) {
             acknowledged.addRecord(metadata.partition(), metadata.offset(), valueHash);
         }
+        if (acknowledgementMs.getTotalCount() % MERGE_RECORD_COUNT == 0) {
+            mergeDigest();
+        }
+    }
+
+    private void mergeDigest() {
+        List<LogDigest.Block> blocks = acknowledged.listBlocks();
+        acknowledged = new LogDigest();
+        synchronized (processDigest) {
+            processDigest.addBlocks(blocks);
+        }
     }
 
     synchronized void recordFailure(Exception failure) {
@@ -39,11 +64,11 @@ final class SendStatistics {
     }
 
     static LoadReport createReport(List<SendStatistics> producers, long seed, long startTimeMs) {
-        SendStatistics total = new SendStatistics();
+        SendStatistics total = new SendStatistics(producers.get(0).processDigest);
         for (SendStatistics producer : producers) {
             total.scheduleLagMs.add(producer.scheduleLagMs);
             total.acknowledgementMs.add(producer.acknowledgementMs);
-            total.acknowledged.addBlocks(producer.acknowledged.listBlocks());
+            producer.mergeDigest();
             total.failedCount += producer.failedCount;
             total.handedOverLateCount += producer.handedOverLateCount;
             total.firstFailure = total.firstFailure == null ? producer.firstFailure : total.firstFailure;
@@ -63,6 +88,6 @@ final class SendStatistics {
                 total.acknowledgementMs.getValueAtPercentile(50),
                 total.acknowledgementMs.getValueAtPercentile(99),
                 total.acknowledgementMs.getMaxValue(),
-                total.acknowledged.listBlocks());
+                total.processDigest.listBlocks());
     }
 }

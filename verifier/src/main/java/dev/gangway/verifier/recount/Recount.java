@@ -95,7 +95,7 @@ public final class Recount {
                 records.stream().filter(record -> record.topic().equals(topic)).forEach(sink::addRecord);
             }
             recount.advanceHorizon(END_MS);
-            return recount.finishRecount(new LogDigest());
+            return recount.finishRecount(new LogDigest(), (partition, startOffset, endOffset, handler) -> false);
         }
     }
 
@@ -195,7 +195,7 @@ public final class Recount {
     }
 
     /** Reports every unmatched row, and every acknowledged record that the input does not hold. */
-    public RecountResult finishRecount(LogDigest acknowledged) {
+    public RecountResult finishRecount(LogDigest acknowledged, LogDigest.RangeReader inputReader) {
         matchers.forEach(matcher -> matcher.reportUnmatchedThrough(Long.MAX_VALUE));
         exceptions.reportUnmatchedRows();
         exceptions
@@ -205,7 +205,7 @@ public final class Recount {
                         && job.history().rowRangesByTopic().isEmpty()));
         LogDigest input = new LogDigest();
         classifiers.forEach(classifier -> input.addBlocks(classifier.getDigest().listBlocks()));
-        return createResult(input.confirmAcknowledged(acknowledged, job.source().topic(), violations));
+        return createResult(input.confirmAcknowledged(acknowledged, job.source().topic(), inputReader, violations));
     }
 
     /** Returns the violations found so far, for a recount that stops before the end of the log. */

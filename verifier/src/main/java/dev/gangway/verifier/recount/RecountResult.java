@@ -42,7 +42,9 @@ public record RecountResult(
     public boolean provesMismatch() {
         List<Violation> kinds = mismatches.stream().map(Mismatch::kind).toList();
         return kinds.stream()
-                .filter(kind -> kind != Violation.AMBIGUOUS_COPY && kind != Violation.UNVERIFIABLE_SCHEMA_ID)
+                .filter(kind -> kind != Violation.AMBIGUOUS_COPY
+                        && kind != Violation.UNVERIFIABLE_SCHEMA_ID
+                        && kind != Violation.UNVERIFIABLE_ACKNOWLEDGED_RECORD)
                 .anyMatch(kind -> !(kind.dependsOnCanonicalCopy() && kinds.contains(Violation.AMBIGUOUS_COPY)));
     }
 

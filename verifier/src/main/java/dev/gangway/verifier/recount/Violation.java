@@ -20,6 +20,8 @@ public enum Violation {
     LOST_ACKNOWLEDGED_RECORD,
     /** A schema id that is reported missing exists now. The registry does not tell since when. */
     UNVERIFIABLE_SCHEMA_ID,
+    /** Acknowledged records share a block with others, and their offsets are unknown or no longer retained. */
+    UNVERIFIABLE_ACKNOWLEDGED_RECORD,
     /**
      * Differing copies of an id may each be canonical, and no unique row tells which is. It is reported only together
      * with a violation that {@link #dependsOnCanonicalCopy}.

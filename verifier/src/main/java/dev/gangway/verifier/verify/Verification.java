@@ -3,6 +3,7 @@ package dev.gangway.verifier.verify;
 import dev.gangway.verifier.job.Job;
 import dev.gangway.verifier.kafka.Consumers;
 import dev.gangway.verifier.kafka.LogProbe;
+import dev.gangway.verifier.kafka.OffsetRangeReader;
 import dev.gangway.verifier.load.LoadReport;
 import dev.gangway.verifier.recount.LogDigest;
 import dev.gangway.verifier.recount.Parallel;
@@ -55,11 +56,13 @@ final class Verification implements AutoCloseable {
         try (Parallel parallel = new Parallel(options.threadCount)) {
             while (true) {
                 Recount recount = new Recount(job, options.share, SHARDS_PER_THREAD * options.threadCount, parallel);
-                try (var readers = new RecountReaders(consumers, job, recount, parallel, readersPerTopic)) {
+                try (var readers = new RecountReaders(consumers, job, recount, parallel, readersPerTopic);
+                        var inputReader =
+                                new OffsetRangeReader(consumers, job.source().topic())) {
                     RecountDriver newDriver = new RecountDriver(job, options, probe, readers, recount, assumedDelayMs);
                     driver = newDriver;
                     RecountResult result = newDriver.runToCompletion()
-                            ? recount.finishRecount(readAcknowledged())
+                            ? recount.finishRecount(readAcknowledged(), inputReader)
                             : recount.abortRecount();
                     if (result.isExact() || !newDriver.hasExceededLookahead()) {
                         return result;

@@ -3,7 +3,6 @@ package dev.gangway.verifier.recount;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.testsupport.KnownIssue;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -16,8 +15,11 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecountTest {
+    private static final LogDigest.RangeReader DELETED_INPUT = (partition, startOffset, endOffset, handler) -> false;
+
     private final ReferenceJob reference = new ReferenceJob(7, 1, 300, true, false);
     private final List<LogRecord> records = reference.listRecords();
 
@@ -186,28 +188,45 @@ class RecountTest {
         damaged.addRecord(1, 5, 43);
         Violations violations = new Violations();
 
-        assertThat(intact.confirmAcknowledged(acknowledged, "input", violations))
+        assertThat(intact.confirmAcknowledged(acknowledged, "input", DELETED_INPUT, violations))
                 .isEqualTo(3);
         assertThat(violations.getTotalCount()).isZero();
-        assertThat(damaged.confirmAcknowledged(acknowledged, "input", violations))
+        assertThat(damaged.confirmAcknowledged(acknowledged, "input", DELETED_INPUT, violations))
                 .isEqualTo(1);
         assertThat(violations.getTotalCount()).isEqualTo(2);
     }
 
-    @Test
-    void reportsReplacedAcknowledgedRecordBesideThoseOfOtherProducers() throws Exception {
-        LogDigest acknowledged = new LogDigest();
-        acknowledged.addRecord(0, 5, 42);
+    /** With {@code maxRunCount=0} the offsets are unknown, and otherwise retention has deleted the records. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void reportsAcknowledgedRecordThatCannotBeToldFromThoseOfOtherProducers(int maxRunCount) {
         LogDigest stored = new LogDigest();
-        stored.addRecord(0, 5, 43);
+        stored.addRecord(0, 5, 42);
+        LogDigest acknowledged = new LogDigest(maxRunCount);
+        acknowledged.addBlocks(stored.listBlocks());
         stored.addRecord(0, 6, 44);
         Violations violations = new Violations();
-        stored.confirmAcknowledged(acknowledged, "input", violations);
 
-        KnownIssue.expectFailure(
-                "K44",
-                "violations",
-                () -> assertThat(violations.getTotalCount()).as("violations").isOne());
+        assertThat(stored.confirmAcknowledged(acknowledged, "input", DELETED_INPUT, violations))
+                .isZero();
+        assertThat(violations.listMismatches())
+                .singleElement()
+                .asString()
+                .contains("UNVERIFIABLE_ACKNOWLEDGED_RECORD", maxRunCount == 0 ? "lacks their offsets" : "retention");
+    }
+
+    @Test
+    void mergesTheOffsetsOfAFullBlockIntoOneRun() {
+        List<LogDigest> producers = List.of(new LogDigest(), new LogDigest());
+        LogDigest single = new LogDigest();
+        for (int offset = 16_384; offset < 2 * 16_384; offset++) {
+            producers.get(offset % 2).addRecord(0, offset, offset);
+            single.addRecord(0, offset, offset);
+        }
+        LogDigest merged = new LogDigest(1);
+        producers.forEach(producer -> merged.addBlocks(producer.listBlocks()));
+
+        assertThat(merged.listBlocks()).isEqualTo(single.listBlocks());
     }
 
     private static List<KeyShare> listInexactShares(ReferenceJob correct, String topic, List<LogRecord> records) {

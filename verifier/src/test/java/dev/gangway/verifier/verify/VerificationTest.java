@@ -2,7 +2,11 @@ package dev.gangway.verifier.verify;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.verifier.format.Hashes;
+import dev.gangway.verifier.format.JsonFiles;
 import dev.gangway.verifier.lateness.SendRecord;
+import dev.gangway.verifier.recount.LogDigest;
+import dev.gangway.verifier.recount.LogRecord;
 import dev.gangway.verifier.recount.RecountResult;
 import dev.gangway.verifier.recount.ReferenceJob;
 import dev.gangway.verifier.recount.Violation;
@@ -10,12 +14,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VerificationTest {
     private static final int UNIT_MS = 500;
@@ -89,6 +95,41 @@ class VerificationTest {
         assertThat(runRecount(reference, log, () -> Long.MAX_VALUE).mismatches())
                 .extracting(RecountResult.Mismatch::kind)
                 .containsExactly(Violation.MISSING_ROW);
+    }
+
+    /** The load has written two of every three records, and the log holds the others in the same blocks. */
+    @ParameterizedTest
+    @ValueSource(strings = {"none", "replaced", "truncated"})
+    void checksAcknowledgedRecordsBesideThoseOfOtherProducers(String loss, @TempDir Path directory) throws IOException {
+        ReferenceJob reference = new ReferenceJob(5, UNIT_MS, 100, true, false);
+        List<LogRecord> records = reference.listRecords().stream()
+                .filter(record ->
+                        record.topic().equals(reference.getJob().source().topic()))
+                .filter(record -> record.offset() % 3 != 0 && record.value() != null)
+                .toList();
+        LogDigest acknowledged = new LogDigest();
+        for (LogRecord record : records) {
+            boolean isReplaced = loss.equals("replaced") && record == records.get(7);
+            acknowledged.addRecord(
+                    record.partition(), record.offset(), isReplaced ? 1 : Hashes.hashValue(record.value()));
+        }
+        if (loss.equals("truncated")) {
+            acknowledged.addRecord(0, 1_000, 1);
+        }
+        options.loadReports = List.of(directory.resolve("load.json"));
+        JsonFiles.writeAtomically(
+                options.loadReports.get(0), Map.of("version", 1, "acknowledged_blocks", acknowledged.listBlocks()));
+
+        RecountResult result = runRecount(reference, reference.getLog(), () -> Long.MAX_VALUE);
+
+        if (loss.equals("none")) {
+            assertThat(result.describeMismatches()).isEmpty();
+            assertThat(result.confirmedAcknowledgedCount()).isEqualTo(records.size());
+        } else {
+            assertThat(result.mismatches())
+                    .extracting(RecountResult.Mismatch::kind)
+                    .containsExactly(Violation.LOST_ACKNOWLEDGED_RECORD);
+        }
     }
 
     private RecountResult runRecount(ReferenceJob reference, List<ReferenceJob.Published> log, LongSupplier clockMs)
