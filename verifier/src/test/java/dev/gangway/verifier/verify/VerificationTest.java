@@ -109,7 +109,7 @@ class VerificationTest {
                 .toList();
         LogDigest acknowledged = new LogDigest();
         for (LogRecord record : records) {
-            boolean isReplaced = loss.equals("replaced") && record == records.get(7);
+            boolean isReplaced = loss.equals("replaced") && records.indexOf(record) == 7;
             acknowledged.addRecord(
                     record.partition(), record.offset(), isReplaced ? 1 : Hashes.hashValue(record.value()));
         }
