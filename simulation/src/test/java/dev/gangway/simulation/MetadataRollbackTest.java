@@ -25,6 +25,7 @@ import dev.gangway.simulation.cluster.SimulatedCluster;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** All coordinators restart from metadata that is older than the log. */
@@ -291,6 +292,57 @@ class MetadataRollbackTest {
 
         fixture.verifyRecords();
         new OutputCheck(spec, fixture.history).checkRecount();
+    }
+
+    /** The restored cold copy assigns the ids again that the history of the backup has used. */
+    @ParameterizedTest(name = "deletes={0} createdCount={1}")
+    @CsvSource({"true, 1", "false, 1", "true, 6", "false, 6"})
+    void backupOfAnAbandonedHistoryDeletesNothingOfTheCurrentOne(boolean deletes, int createdCount) {
+        cluster.getLogNodes().forEach(SimulatedHost::killProcess);
+        List<SimulatedDisk.Snapshot> disks = cluster.getLogNodes().stream()
+                .map(host -> host.getDisk().takeSnapshot())
+                .toList();
+        ConsensusGroup.Backup coldCopy = cluster.getConsensus().takeBackup();
+        cluster.getLogNodes().forEach(SimulatedHost::restartProcess);
+        fixture.awaitReplication();
+        fixture.submitJob("abandoned");
+        for (int index = 0; index < createdCount; index++) {
+            String name = "abandoned-" + index;
+            fixture.createTopic(name);
+            fixture.produceRecords(name, 1, new History());
+            if (deletes) {
+                fixture.callAdmin((service, id) -> service.deleteTopic(new AdminRequest.DeleteTopic(id, name)));
+            }
+        }
+        if (deletes) {
+            fixture.callAdmin((service, id) -> service.cancelJob(new AdminRequest.ChangeJob(id, "abandoned")));
+        }
+        ConsensusGroup.Backup abandoned = cluster.getConsensus().takeBackup();
+
+        cluster.getLogNodes().forEach(SimulatedHost::killProcess);
+        cluster.getWorkers().forEach(SimulatedHost::restartProcess);
+        restoreCoordinators(coldCopy);
+        for (int index = 0; index < disks.size(); index++) {
+            fixture.getLogNode(index).getDisk().restoreSnapshot(disks.get(index));
+            fixture.getLogNode(index).restartProcess();
+        }
+        fixture.awaitReplication();
+        cluster.forgetTopology();
+        fixture.createTopic(NEW_TOPIC);
+        fixture.submitJob(JOB);
+        List.of(NEW_TOPIC, TOPIC).forEach(topic -> fixture.produceRecords(topic, 1));
+        List<String> topicNames = fixture.listTopicNames();
+
+        restoreCoordinators(abandoned);
+        awaitRollback();
+        fixture.acceptDataLoss();
+
+        assertThat(fixture.listTopicNames()).containsExactlyInAnyOrderElementsOf(topicNames);
+        fixture.awaitReplication();
+        List.of(NEW_TOPIC, TOPIC).forEach(topic -> fixture.produceRecords(topic, 1));
+        fixture.awaitJobProgress();
+        fixture.verifyRecords();
+        new OutputCheck(RecoveryFixture.createSpec(JOB, List.of()), fixture.history).checkRecount();
     }
 
     @Test

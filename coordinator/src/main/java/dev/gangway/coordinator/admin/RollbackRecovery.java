@@ -11,13 +11,11 @@ import dev.gangway.coordinator.metadata.NodeMode;
 import dev.gangway.coordinator.metadata.Rollback;
 import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.metadata.Transaction;
-import dev.gangway.coordinator.scheduling.Fills;
 import dev.gangway.coordinator.scheduling.JobTransitions;
 import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.DataLossReport;
 import dev.gangway.protocol.admin.DataLossReport.AffectedJob;
-import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.OutputSchemas;
 import dev.gangway.protocol.admin.TopicSchema;
 import dev.gangway.protocol.cluster.IdRanges;
@@ -42,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  * Builds the command with which coordinators continue from metadata that is older than the log.
  *
  * <ol>
- *   <li>Take jobs, topics, shards, replicas and deletions from the newest copy that a log node has stored.
+ *   <li>Take jobs, topics, shards, replicas and deletions from the newest copy that a log node has stored. The metadata
+ *       need not be its ancestor: after the restore of a cold copy, two histories have given other meanings to the same ids.
  *   <li>Skip every id, attempt and leader epoch that the lost metadata may have used.
  *   <li>Restart the jobs from their commits, without the workers' newer state.
  * </ol>
@@ -83,6 +82,7 @@ final class RollbackRecovery {
                 .filter(copy -> !metadata.getLossRecords().getHistory().containsPosition(copy.position()))
                 .ifPresent(copy -> {
                     adoptJobs(JobBackup.decodeJobs(copy.encodedJobs()));
+                    deleteFormerTopics(copy.topology(), witnesses);
                     adoptTopology(copy.topology());
                     adoptIncarnations(copy.topology(), witnesses);
                 });
@@ -120,53 +120,78 @@ final class RollbackRecovery {
     }
 
     private void adoptJobs(List<Job> jobs) {
-        for (Job known : List.copyOf(metadata.getJobs())) {
-            Job fill = metadata.findFill(known);
-            if (fill != null && jobs.stream().noneMatch(job -> job.id() == fill.id())) {
-                Fills.deleteFill(transaction, known);
+        for (Job known : metadata.getJobs()) {
+            if (!known.state().hasEnded()
+                    && jobs.stream()
+                            .noneMatch(
+                                    job -> job.spec().name().equals(known.spec().name()))) {
+                affectedJobs.add(new AffectedJob(known.spec().name(), "is unknown to the log nodes, and is removed"));
             }
-            Job second = metadata.findOtherCopy(known);
-            if (second != null && jobs.stream().noneMatch(job -> job.id() == second.id())) {
-                transaction.addChange(new Change.DeleteJob(second.id()));
+        }
+        for (Job known : List.copyOf(metadata.getCopiesAndFills())) {
+            if (jobs.stream().noneMatch(job -> job.id() == known.id() && job.firstCopyId() == known.firstCopyId())) {
+                transaction.addChange(new Change.DeleteJob(known.id()));
             }
         }
         jobs.forEach(job -> transaction.addChange(new Change.PutJob(job)));
     }
 
+    /**
+     * Deletes the topics that {@code topology} lacks, with their offsets and recorded positions. One stays if a log node
+     * stores it under ids that {@code topology} has never used.
+     */
+    private void deleteFormerTopics(LogTopology topology, LogWitnesses witnesses) {
+        for (TopicInfo topic : metadata.getTopics().stream().map(Topic::info).toList()) {
+            if (topology.topics().stream().anyMatch(other -> isSameTopic(topic, other))) {
+                continue;
+            }
+            boolean reusedId = topology.topics().stream().anyMatch(other -> other.id() == topic.id());
+            boolean knownShards =
+                    topic.shardIds().stream().anyMatch(topology.deletions().shardIds()::containsId)
+                            || topology.shards().stream()
+                                    .anyMatch(shard -> topic.shardIds().contains(shard.id()));
+            if (reusedId || knownShards || topic.shardIds().stream().noneMatch(witnesses::storesShard)) {
+                transaction.addChange(new Change.DeleteTopic(topic.id()));
+                if ((reusedId || !knownShards) && topic.kind() != TopicKind.CHANGELOG) {
+                    losses.add("topic " + topic.name() + " of the restored metadata, which the log nodes do not have");
+                }
+            }
+        }
+    }
+
+    private static boolean isSameTopic(TopicInfo topic, TopicInfo other) {
+        return topic.id() == other.id()
+                && topic.kind() == other.kind()
+                && topic.name().equals(other.name())
+                && topic.partitionCount() == other.partitionCount()
+                && topic.shardIds().equals(other.shardIds());
+    }
+
+    /** No shard of {@code topology} counts as deleted, whatever the metadata has recorded for its id. */
     private void adoptTopology(LogTopology topology) {
-        applyDeletions(topology.deletions().shardIds());
-        IdRanges deletedIds = metadata.getLossRecords()
-                .getDeletions()
-                .shardIds()
-                .addRanges(topology.deletions().shardIds());
         for (LogNodeInfo node : topology.nodes()) {
             if (metadata.findLogNode(node.id()) == null) {
                 transaction.addChange(new Change.PutLogNode(
                         new LogNodeRecord(node, node.address().host(), null, 0, NodeMode.ACTIVE).withAlive(false)));
             }
         }
+        IdRanges deletedIds = metadata.getLossRecords()
+                .getDeletions()
+                .shardIds()
+                .addRanges(topology.deletions().shardIds());
         for (ShardInfo shard : topology.shards()) {
-            if (!deletedIds.containsId(shard.id())) {
-                transaction.addChange(new Change.PutShard(shard));
-            }
+            transaction.addChange(new Change.PutShard(shard));
+            deletedIds = deletedIds.removeId(shard.id());
         }
         transaction.addChange(new Change.PutDeletions(
                 new ShardDeletions(deletedIds, topology.deletions().retiredReplicas())));
-        topology.topics().stream()
-                .filter(topic -> topic.shardIds().stream().noneMatch(deletedIds::containsId))
-                .forEach(this::adoptTopic);
+        topology.topics().forEach(this::adoptTopic);
         for (TopicInfo topic : metadata.getTopics().stream().map(Topic::info).toList()) {
-            if (topic.kind() == TopicKind.CHANGELOG ? !isUsedByJob(topic) : wasDeleted(topic, topology)) {
+            if (topic.kind() == TopicKind.CHANGELOG && !isUsedByJob(topic)) {
                 transaction.addChange(new Change.DeleteTopic(topic.id()));
             }
         }
         deleteRemovedNodes(topology);
-    }
-
-    /** Output topics share shards, so the deletion of one leaves no deleted shard. A topic whose shards {@code topology} lacks is newer than it. */
-    private static boolean wasDeleted(TopicInfo topic, LogTopology topology) {
-        return topology.topics().stream().noneMatch(other -> other.id() == topic.id())
-                && topology.shards().stream().anyMatch(shard -> topic.shardIds().contains(shard.id()));
     }
 
     /**
@@ -197,21 +222,6 @@ final class RollbackRecovery {
             if (topology.nodes().stream().noneMatch(other -> other.id().equals(node.id()))
                     && metadata.getShards().stream().noneMatch(shard -> shard.hasCopy(node.id()))) {
                 transaction.addChange(new Change.DeleteNode(node.id()));
-            }
-        }
-    }
-
-    private void applyDeletions(IdRanges deletedIds) {
-        for (Job job : List.copyOf(metadata.getJobs())) {
-            if (!job.state().hasEnded()
-                    && job.definition().changelogShardIds().stream().anyMatch(deletedIds::containsId)) {
-                JobTransitions.stopJob(transaction, job, JobState.CANCELED, "it had ended before " + CAUSE);
-                affectedJobs.add(new AffectedJob(job.spec().name(), "had ended, and is canceled"));
-            }
-        }
-        for (Topic topic : List.copyOf(metadata.getTopics())) {
-            if (topic.info().shardIds().stream().anyMatch(deletedIds::containsId)) {
-                transaction.addChange(new Change.DeleteTopic(topic.info().id()));
             }
         }
     }

@@ -84,6 +84,11 @@ public final class LogWitnesses {
         return registrationsByNodeId.get(nodeId);
     }
 
+    public boolean storesShard(int shardId) {
+        return registrationsByNodeId.values().stream()
+                .anyMatch(registration -> registration.storedShardIds().contains(shardId));
+    }
+
     public Collection<MetadataCopy> getCopies() {
         return Collections.unmodifiableCollection(copiesByNodeId.values());
     }

@@ -23,6 +23,19 @@ public record IdRanges(List<Range> ranges) {
         return addRanges(new IdRanges(List.of(new Range(id, id))));
     }
 
+    public IdRanges removeId(int id) {
+        List<Range> remaining = new ArrayList<>();
+        for (Range range : ranges) {
+            if (range.firstId < id) {
+                remaining.add(new Range(range.firstId, Math.min(range.lastId, id - 1)));
+            }
+            if (range.lastId > id) {
+                remaining.add(new Range(Math.max(range.firstId, id + 1), range.lastId));
+            }
+        }
+        return new IdRanges(List.copyOf(remaining));
+    }
+
     public IdRanges addRanges(IdRanges other) {
         List<Range> sorted = new ArrayList<>(ranges);
         sorted.addAll(other.ranges);

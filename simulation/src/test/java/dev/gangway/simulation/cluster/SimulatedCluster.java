@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The production coordinators, log nodes and workers, each on a simulated host that has the node's id as its name. */
 public final class SimulatedCluster {
+    private static final LogTopology NO_TOPOLOGY = new LogTopology("", -1, List.of(), List.of(), List.of());
     public final SimulatedSchemaRegistry schemaRegistry = new SimulatedSchemaRegistry();
 
     private static final int NODE_PORT = 1;
@@ -48,7 +49,7 @@ public final class SimulatedCluster {
     private final Map<String, Endpoint<PartitionService>> logEndpoints = new TreeMap<>();
     private final Map<String, Environment> logEnvironments = new TreeMap<>();
     private final Map<String, String> zonesByNodeId = new TreeMap<>();
-    private LogTopology topology = new LogTopology("", -1, List.of(), List.of(), List.of());
+    private LogTopology topology = NO_TOPOLOGY;
     private long loopMemoryBytes;
     private Experiments experiments;
     private @Nullable TaskPolicy workerPolicy;
@@ -220,6 +221,11 @@ public final class SimulatedCluster {
             }
         }
         return topology;
+    }
+
+    /** For log nodes that have restarted on older disks, and so use topology versions again. */
+    public void forgetTopology() {
+        topology = NO_TOPOLOGY;
     }
 
     public TopicInfo getTopic(String name) {
