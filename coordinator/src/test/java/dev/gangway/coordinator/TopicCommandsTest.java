@@ -311,8 +311,8 @@ class TopicCommandsTest {
                 .topics()
                 .get(0)
                 .id();
-        cluster.logNodes.get("log-0").disk = new DiskForecast(3 * 3_600_000L, List.of(), List.of());
-        cluster.logNodes.get("log-1").disk = new DiskForecast(0L, List.of(topicId), List.of());
+        cluster.logNodes.get("log-0").disk = new DiskForecast(3 * 3_600_000L, List.of(), List.of(), 0);
+        cluster.logNodes.get("log-1").disk = new DiskForecast(0L, List.of(topicId), List.of(), 0);
         cluster.logNodes.get("log-2").clockErrorMs = -2 * 86_400_000L;
         cluster.runForMs(1_000);
         List<NodeStatus> nodes = cluster.callAdmin(AdminService::getClusterStatus).nodes().stream()

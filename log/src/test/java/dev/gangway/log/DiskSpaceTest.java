@@ -85,7 +85,7 @@ class DiskSpaceTest {
         cluster.runForMs(10_000);
         assertThat(cluster.readValues(INPUT_TOPIC, 0)).hasSize(batchCount);
         assertThat(cluster.getCoordinator().getHeartbeat("log0").disk())
-                .isEqualTo(new DiskForecast(0L, List.of(INPUT_TOPIC), List.of()));
+                .isEqualTo(new DiskForecast(0L, List.of(INPUT_TOPIC), List.of(), 0));
     }
 
     @Test

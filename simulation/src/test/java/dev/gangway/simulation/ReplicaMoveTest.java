@@ -1,14 +1,18 @@
 package dev.gangway.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.protocol.admin.ShardStatus;
 import dev.gangway.protocol.cluster.ShardInfo;
+import dev.gangway.simulatedruntime.SimulatedDisk;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -115,6 +119,47 @@ class ReplicaMoveTest {
         log.simulator.getNetwork().healAllLinks();
         log.assertAcknowledgedRecordsReadable();
         log.waitUntil(() -> log.getNodeStatus(removedId).safeToStop());
+    }
+
+    /** The replica would fit on the disk, but its topic would then be refused. */
+    @Test
+    void rebuildWaitsAndRemovalIsRefusedUntilANodeHasSpace() {
+        LogWorkload log = new LogWorkload(4);
+        log.produceHistory(8);
+        String lostId = log.listFollowers().get(0);
+        log.getHost(SPARE_ID).getDisk().setTotalBytes(log.getUsedBytes(lostId) * 11 / 10);
+        log.runForMs(500);
+
+        CompletableFuture<NodeStatus> removal =
+                log.cluster.chooseAdminEndpoint().service().removeNode(new AdminRequest.ChangeNode("remove", lostId));
+        log.waitUntil(removal::isDone);
+        assertThatThrownBy(removal::join).hasMessageContaining("no other log node has the disk space");
+        log.getHost(lostId).killProcess();
+        log.runForMs(2 * LogWorkload.REBUILD_DELAY_MS);
+
+        assertThat(log.getShard().hasCopy(SPARE_ID)).isFalse();
+        assertThat(log.getStatus().warnings()).anyMatch(warning -> warning.contains("shards [1] on " + lostId));
+        log.getHost(SPARE_ID).getDisk().setTotalBytes(1L << 30);
+        log.waitUntil(() -> log.getShard().replicas().contains(SPARE_ID));
+    }
+
+    @Test
+    void copyToASmallerDiskStopsAtTheReserve() {
+        LogWorkload log = new LogWorkload(3);
+        log.produceHistory(64);
+        String followerId = log.listFollowers().get(0);
+        SimulatedDisk disk = log.getHost(followerId).getDisk();
+        disk.setLatency(Duration.ofMillis(1), Duration.ofMillis(2));
+        replaceDisk(log.getHost(followerId));
+        long totalBytes = 60 << 20;
+        disk.setTotalBytes(totalBytes);
+
+        log.waitUntil(() -> disk.getUsedBytes() > totalBytes * 95 / 100);
+        log.runForMs(3_000);
+
+        assertThat(disk.getUsedBytes()).isLessThan(totalBytes * 98 / 100);
+        disk.setTotalBytes(1L << 30);
+        log.waitUntilSettled();
     }
 
     @Test

@@ -18,6 +18,7 @@ import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.metadata.WorkerRecord;
 import dev.gangway.coordinator.placement.WorkerSlots;
 import dev.gangway.coordinator.scheduling.WorkerPool;
+import dev.gangway.coordinator.shard.ReplicaSpace;
 import dev.gangway.coordinator.shard.ShardHealth;
 import dev.gangway.coordinator.shard.ShardWaits;
 import dev.gangway.coordinator.shard.ZoneWarnings;
@@ -115,6 +116,7 @@ final class ClusterStatusReader {
                         + ", which the metadata does not mention");
             }
         }
+        warnings.addAll(new ReplicaSpace(metadata, membership).listWarnings());
         warnings.addAll(ZoneWarnings.listWarnings(metadata, membership));
         return warnings;
     }

@@ -7,6 +7,7 @@ import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.NodeMode;
 import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.coordinator.metadata.WorkerRecord;
+import dev.gangway.coordinator.shard.ReplicaSpace;
 import dev.gangway.coordinator.shard.ShardChanges;
 import dev.gangway.protocol.admin.AdminError.Kind;
 import dev.gangway.protocol.admin.AdminException;
@@ -75,7 +76,7 @@ final class NodeOperations {
         return changedShards;
     }
 
-    private static void requireSpareNodes(Metadata metadata, String nodeId) {
+    private void requireSpareNodes(Metadata metadata, String nodeId) {
         long remainingCount = metadata.getLogNodes().stream()
                 .filter(node -> node.mode() != NodeMode.REMOVED && !node.id().equals(nodeId))
                 .count();
@@ -86,6 +87,10 @@ final class NodeOperations {
                         "no other log node can take the replica of shard " + shard.id()
                                 + "; start a new log node first");
             }
+        }
+        List<Integer> unplacedIds = new ReplicaSpace(metadata, membership).reserveReplacements(nodeId);
+        if (!unplacedIds.isEmpty()) {
+            throw new AdminException(Kind.CONFLICT, ReplicaSpace.describeShortage(nodeId, unplacedIds));
         }
     }
 }

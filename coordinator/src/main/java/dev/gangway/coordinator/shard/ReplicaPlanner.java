@@ -36,6 +36,8 @@ import org.slf4j.LoggerFactory;
  *   <li>Move a follower to get more zones or hosts, or from a node that has two replicas more than another.
  *   <li>Prefer another leader, if its node is preferred for two shards fewer.
  * </ol>
+ *
+ * <p>A replica goes only to a node that has {@linkplain ReplicaSpace space} for it.
  */
 public final class ReplicaPlanner {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaPlanner.class);
@@ -72,12 +74,13 @@ public final class ReplicaPlanner {
         Metadata metadata = store.getProposed();
         trackNodes(metadata);
         ReplicaLoad load = new ReplicaLoad(metadata);
+        ReplicaSpace space = new ReplicaSpace(metadata, membership);
         Set<String> copyingIds = findCopyingNodes(metadata);
         List<Change> changes = new ArrayList<>();
         for (List<ShardInfo> group : groupShards(metadata)) {
-            List<String> target = findRequiredTarget(group, load);
+            List<String> target = findRequiredTarget(group, load, space);
             if (target == null && group.stream().allMatch(this::isSettled)) {
-                target = findBetterTarget(group, load, copyingIds);
+                target = findBetterTarget(group, load, space, copyingIds);
             }
             if (target == null) {
                 continue;
@@ -86,6 +89,7 @@ public final class ReplicaPlanner {
                 LOG.info("Shard {} moves from replicas {} to {}", shard.id(), shard.targetReplicas(), target);
                 ShardInfo next = ShardChanges.setTargetReplicas(shard, target);
                 load.replaceShard(shard, next);
+                space.addReplicas(shard, target);
                 copyingIds.addAll(next.learners());
                 changes.add(new Change.PutShard(next));
             }
@@ -143,7 +147,7 @@ public final class ReplicaPlanner {
         return nodeIds;
     }
 
-    private static Collection<List<ShardInfo>> groupShards(Metadata metadata) {
+    static Collection<List<ShardInfo>> groupShards(Metadata metadata) {
         Map<GroupKey, List<ShardInfo>> groups = new LinkedHashMap<>();
         for (ShardInfo shard : metadata.getShards()) {
             int shardId = shard.kind() == TopicKind.INPUT ? shard.id() : 0;
@@ -154,19 +158,19 @@ public final class ReplicaPlanner {
         return groups.values();
     }
 
-    private @Nullable List<String> findRequiredTarget(List<ShardInfo> group, ReplicaLoad load) {
+    private @Nullable List<String> findRequiredTarget(List<ShardInfo> group, ReplicaLoad load, ReplicaSpace space) {
         ShardInfo shard = group.get(0);
         List<String> target = shard.targetReplicas();
         // A removed node has the first claim to a spare one.
         boolean mayGrow =
                 target.size() < ShardPlacer.REPLICA_COUNT && target.stream().noneMatch(this::isRemoved);
-        String addedId = mayGrow ? chooseNode(shard, target, load) : null;
+        String addedId = mayGrow ? chooseNode(group, target, load, space) : null;
         if (addedId != null) {
             return ShardChanges.appendNode(target, addedId);
         }
         for (String nodeId : target) {
             String replacementId = group.stream().anyMatch(member -> needsReplacement(member, nodeId))
-                    ? chooseNode(shard, ShardChanges.removeNode(target, nodeId), load)
+                    ? chooseNode(group, ShardChanges.removeNode(target, nodeId), load, space)
                     : findReturnedNode(group, nodeId);
             if (replacementId != null) {
                 return replaceNode(target, nodeId, replacementId);
@@ -191,10 +195,14 @@ public final class ReplicaPlanner {
                         && (shard.learners().contains(nodeId) || (mode == NodeMode.ACTIVE && health.isServing(shard))));
     }
 
-    private @Nullable String chooseNode(ShardInfo shard, List<String> retainedIds, ReplicaLoad load) {
+    private @Nullable String chooseNode(
+            List<ShardInfo> group, List<String> retainedIds, ReplicaLoad load, ReplicaSpace space) {
+        ShardInfo shard = group.get(0);
         Metadata metadata = store.getProposed();
         return metadata.getLogNodes().stream()
-                .filter(node -> isUsable(node) && !shard.targetReplicas().contains(node.id()))
+                .filter(node -> isUsable(node)
+                        && !shard.targetReplicas().contains(node.id())
+                        && space.hasSpace(node.id(), group))
                 .min(Comparator.comparing((LogNodeRecord node) -> !shard.hasCopy(node.id()))
                         .thenComparing(ShardPlacer.rankAdditionalReplicas(metadata, load, shard.kind(), retainedIds)))
                 .map(LogNodeRecord::id)
@@ -228,14 +236,18 @@ public final class ReplicaPlanner {
     }
 
     /** A leader never moves, so producers notice nothing. A node receives one such move at a time. */
-    private @Nullable List<String> findBetterTarget(List<ShardInfo> group, ReplicaLoad load, Set<String> copyingIds) {
+    private @Nullable List<String> findBetterTarget(
+            List<ShardInfo> group, ReplicaLoad load, ReplicaSpace space, Set<String> copyingIds) {
         Metadata metadata = store.getProposed();
         ShardInfo shard = group.get(0);
         List<String> target = shard.targetReplicas();
         ReplicaSpread spread = ReplicaSpread.measureSpread(metadata, target);
         List<Move> moves = new ArrayList<>();
         for (LogNodeRecord node : metadata.getLogNodes()) {
-            if (target.contains(node.id()) || copyingIds.contains(node.id()) || !canReceive(node.id(), group)) {
+            if (target.contains(node.id())
+                    || copyingIds.contains(node.id())
+                    || !canReceive(node.id())
+                    || !space.hasSpace(node.id(), group)) {
                 continue;
             }
             for (String sourceId : target) {
@@ -261,13 +273,8 @@ public final class ReplicaPlanner {
                 .orElseGet(() -> findBetterLeader(group, load));
     }
 
-    private boolean canReceive(String nodeId, List<ShardInfo> group) {
-        LogSession session = membership.findLiveLogNode(nodeId);
-        long sizeBytes = group.stream().mapToLong(health::getSizeBytes).sum();
-        return session != null
-                && hasBeenUsable(nodeId)
-                && !membership.getExclusions().isExcluded(nodeId)
-                && session.getHeartbeat().freeDiskBytes() > sizeBytes;
+    private boolean canReceive(String nodeId) {
+        return hasBeenUsable(nodeId) && !membership.getExclusions().isExcluded(nodeId);
     }
 
     private boolean hasBeenUsable(String nodeId) {

@@ -13,6 +13,7 @@ final class BackgroundRate {
     private final long bytesPerSecond;
     private final int appendFactor;
     private int activeShareCount;
+    private boolean suspended;
 
     private BackgroundRate(long bytesPerSecond, int appendFactor) {
         this.bytesPerSecond = bytesPerSecond;
@@ -25,6 +26,10 @@ final class BackgroundRate {
 
     static BackgroundRate createScrubRate() {
         return new BackgroundRate(4 << 20, 1);
+    }
+
+    void setSuspended(boolean isSuspended) {
+        suspended = isSuspended;
     }
 
     Share createShare() {
@@ -56,7 +61,7 @@ final class BackgroundRate {
             }
             updateNs = nowNs;
             logEndPosition = newLogEndPosition;
-            if (creditBytes > 0) {
+            if (creditBytes > 0 && !suspended) {
                 runDeferredTask();
             }
         }
@@ -65,7 +70,7 @@ final class BackgroundRate {
         void chargeBytes(long byteCount, Runnable next) {
             creditBytes -= byteCount;
             deferredTask = next;
-            if (creditBytes > 0) {
+            if (creditBytes > 0 && !suspended) {
                 runDeferredTask();
             }
         }

@@ -115,6 +115,9 @@ final class GapRepair implements SegmentRepair.Listener {
         List.copyOf(listings).forEach(EntryFetcher::maintainConnection);
         peers.handleTick();
         rate.addCredit(node.getNanoTime(), store.getLog().getEndPosition());
+        if (hasWaitingReader.getAsBoolean()) {
+            rate.runDeferredTask();
+        }
     }
 
     boolean isFinished() {

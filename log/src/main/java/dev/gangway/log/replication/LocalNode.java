@@ -86,6 +86,11 @@ public final class LocalNode {
         return loadPermits;
     }
 
+    /** Suspends the copies of old segments that no reader waits for. */
+    public void setCopiesSuspended(boolean suspended) {
+        copyRate.setSuspended(suspended);
+    }
+
     BackgroundRate getCopyRate() {
         return copyRate;
     }

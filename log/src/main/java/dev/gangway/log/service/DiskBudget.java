@@ -130,7 +130,14 @@ final class DiskBudget {
         forecast = new DiskForecast(
                 refusedTopicIds.isEmpty() ? growth.estimateDurationMs(minRemainingBytes) : Long.valueOf(0),
                 refusedTopicIds,
-                List.copyOf(waitingJobIds));
+                List.copyOf(waitingJobIds),
+                computeSpareBytes(storedBytesByTopicId.values(), availableBytes, reserveBytes));
+    }
+
+    /** A topic at its retention grows and shrinks by whole segments, so copies leave it one more reserve. */
+    private static long computeSpareBytes(Collection<Long> topicBytes, long availableBytes, long reserveBytes) {
+        long maxTopicBytes = topicBytes.stream().reduce(0L, Math::max);
+        return Math.max(0, (long) computeRemainingBytes(maxTopicBytes, 0, availableBytes) - reserveBytes);
     }
 
     /**

@@ -174,6 +174,7 @@ final class ShardRegistry implements PeerHandler.Node {
 
     void handleTick() {
         services.budget().updateUsage(shards.values(), services.listSpaceReports(), node.getNanoTime());
+        node.setCopiesSuspended(services.budget().getReport().availableBytes() <= 0);
         services.faults().handleTick(findAvailableShardIds());
         shards.values().forEach(Shard::handleTick);
         divideCache();
