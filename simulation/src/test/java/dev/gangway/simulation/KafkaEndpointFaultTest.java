@@ -289,6 +289,17 @@ class KafkaEndpointFaultTest {
     }
 
     @Test
+    void offsetFetchWithoutACoordinatorGetsTheErrorThatEveryClientRetries() {
+        Client client = new Client(0);
+        cluster.getCoordinators().forEach(SimulatedHost::killProcess);
+
+        var fetch = new OffsetFetchRequestData().setGroupId(GROUP).setTopics(null);
+
+        assertThat(client.callNode(fetch, OffsetFetchResponseData.class).errorCode())
+                .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+    }
+
+    @Test
     void everyNodeKeepsItsClientsWhileTheCoordinatorsAreDown() {
         List<Client> clients = Stream.of(0, 1, 2).map(Client::new).toList();
         cluster.getCoordinators().forEach(SimulatedHost::killProcess);

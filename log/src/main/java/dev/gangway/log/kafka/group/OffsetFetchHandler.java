@@ -54,12 +54,13 @@ public final class OffsetFetchHandler {
             }
             countdown.addPart();
             service.requestCoordinator(requestId -> new NodeMessage.FetchOffsets(requestId, group.groupId()), reply -> {
+                // librdkafka and aiokafka give up on COORDINATOR_NOT_AVAILABLE, and then never read the partition.
                 boolean succeeded = reply.status() == Reply.Status.OK;
                 results.add(describeGroup(
                         request.getPermissions(),
                         group,
                         reply.offsets(),
-                        succeeded ? Errors.NONE : Errors.COORDINATOR_NOT_AVAILABLE));
+                        succeeded ? Errors.NONE : Errors.COORDINATOR_LOAD_IN_PROGRESS));
                 countdown.completePart();
             });
         }
