@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.log.fixture.FakeCoordinator;
 import dev.gangway.log.fixture.JobWorkload;
+import dev.gangway.log.fixture.LimitedProducer;
 import dev.gangway.log.fixture.LogCluster;
 import dev.gangway.log.fixture.OutputAppender;
 import dev.gangway.log.fixture.TestBatches;
@@ -16,6 +17,7 @@ import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import java.time.Duration;
 import java.util.List;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -32,7 +34,7 @@ class DiskSpaceTest {
         long dayMs = Duration.ofDays(1).toMillis();
         cluster.getCoordinator()
                 .putTopic(new TopicInfo(
-                        INPUT_TOPIC, "input", TopicKind.INPUT, 2, List.of(1), dayMs, TopicInfo.UNLIMITED));
+                        INPUT_TOPIC, "topic1", TopicKind.INPUT, 2, List.of(1), dayMs, TopicInfo.UNLIMITED));
         cluster.getCoordinator()
                 .putTopic(new TopicInfo(
                         OTHER_TOPIC, "other", TopicKind.INPUT, 2, List.of(2), dayMs, TopicInfo.UNLIMITED));
@@ -67,6 +69,16 @@ class DiskSpaceTest {
         for (int index = 0; index < 50; index++) {
             assertThat(produceBatch(OTHER_TOPIC, 2)).isEqualTo(Status.OK);
         }
+    }
+
+    @Test
+    void refusesProduceVersion7WithAnErrorThatAiokafkaRetries() {
+        LimitedProducer producer = new LimitedProducer(cluster);
+        produceUntilRefused();
+        producer.sendRequests(1, 0);
+        cluster.runForMs(50);
+
+        assertThat(producer.getLastError()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
     }
 
     @Test

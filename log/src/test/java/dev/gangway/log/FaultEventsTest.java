@@ -29,6 +29,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Observes shard 1, led by log0. Shard 2 is led by log1, and log2 leads no input shard. */
@@ -128,6 +129,27 @@ class FaultEventsTest {
         assertThat(event.sinceMs())
                 .as("within the default max_out_of_orderness")
                 .isLessThan(shutdownMs + 450);
+    }
+
+    /** log1 has led shard 2, and log2 no input shard. */
+    @ParameterizedTest
+    @CsvSource({"log1, 3000, true", "log2, 3000, false", "log1, 301000, false"})
+    void shutdownOfARemovedNodesHostIsASilenceWhileClientsMayKnowItAsALeader(
+            String nodeId, long delayMs, boolean silent) {
+        List<String> replicas =
+                cluster.getNodeIds().stream().filter(id -> !id.equals(nodeId)).toList();
+        for (int shardId = 1; shardId <= FakeCoordinator.CHANGELOG_SHARD; shardId++) {
+            cluster.getCoordinator().updateShard(shardId, "log0", replicas, List.of());
+        }
+        pollReports(500);
+        cluster.getHost(nodeId).killProcess();
+        cluster.runForMs(20);
+        cluster.getCoordinator().removeNode(nodeId);
+        cluster.runForMs(delayMs);
+        assertThat(collectFaults(pollReports(100))).doesNotContain(SILENT_NODE);
+        cluster.getHost(nodeId).cutPower();
+
+        assertThat(collectFaults(pollReports(400)).contains(SILENT_NODE)).isEqualTo(silent);
     }
 
     /** The paused coordinator appoints no successor. */

@@ -84,7 +84,7 @@ public final class FaultDetector {
         pauses = new PauseDetector(node);
         readBarrier = new ReadBarrier(node.getLoop());
         clientQueues = new ClientQueueMonitor(node.getLoop());
-        formerAddresses = new FormerAddresses(node, SILENCE_THRESHOLD_MS, VANISHED_MEMORY_MS);
+        formerAddresses = new FormerAddresses(node, pauses::getRunningTimeMs, SILENCE_THRESHOLD_MS, VANISHED_MEMORY_MS);
         startTimeMs = getTimeMs();
     }
 
@@ -110,10 +110,13 @@ public final class FaultDetector {
     public void updateTopology() {
         networkUptime.storeNamespace();
         long nowMs = getTimeMs();
-        formerAddresses.updateTopology(peerId -> {
-            PeerPresence peer = peersById.get(peerId);
-            return peer != null && (peer.silence.hasEnded() || peer.silence.mayHaveVanished());
-        });
+        formerAddresses.updateTopology(
+                peerId -> {
+                    PeerPresence peer = peersById.get(peerId);
+                    boolean wasLeader = findKnownAsLeaderUntilMs(peerId) > pauses.getRunningTimeMs();
+                    return peer != null && ((peer.silence.hasEnded() && !wasLeader) || peer.silence.mayHaveVanished());
+                },
+                this::findKnownAsLeaderUntilMs);
         Set<String> peerIds = node.getTopology().nodes().stream()
                 .map(LogNodeInfo::id)
                 .filter(nodeId -> !nodeId.equals(node.getId()))
@@ -150,6 +153,15 @@ public final class FaultDetector {
                 shard.leader = info.leader();
             }
         }
+    }
+
+    /** The running time until which the metadata of clients may name the node as the leader of an input shard. */
+    private long findKnownAsLeaderUntilMs(String nodeId) {
+        return topicsById.values().stream()
+                .filter(topic -> topic.leadingTimesMs.containsKey(nodeId))
+                .mapToLong(topic -> topic.leadingTimesMs.getOrDefault(nodeId, 0L) + VANISHED_MEMORY_MS)
+                .max()
+                .orElse(Long.MIN_VALUE);
     }
 
     /** {@code availableShardIds} are the input shards that this node leads and that accept batches. */

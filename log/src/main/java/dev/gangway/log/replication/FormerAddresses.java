@@ -5,14 +5,18 @@ import dev.gangway.runtime.Address;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /**
  * Pings the addresses that log nodes no longer have, until their hosts answer or refuse a connection. Clients may still
- * wait on connections to a silent one, although its node already answers at another address.
+ * wait on connections to a silent one, although its node already answers at another address. An address
+ * that clients may know as a leader's is pinged for as long as they may, since its host can shut down after it has refused.
  */
 public final class FormerAddresses {
     private final LocalNode node;
+    private final LongSupplier runningTimeMs;
     private final long silenceThresholdMs;
     private final long maxSilenceMs;
     private final List<Probe> probes = new ArrayList<>();
@@ -24,12 +28,33 @@ public final class FormerAddresses {
         final Address address;
         final boolean stored;
         final PeerConnection connection;
+        /** The running time until which the metadata of clients may name the address as a leader's. */
+        final long knownUntilMs;
+
+        long contactNs = node.getNanoTime();
+        long contactRunningMs = runningTimeMs.getAsLong();
         boolean answered;
 
-        Probe(LogNodeInfo formerNode, boolean stored) {
+        Probe(LogNodeInfo formerNode, boolean stored, long knownUntilMs) {
+            this.knownUntilMs = knownUntilMs;
             this.stored = stored;
             address = formerNode.address();
             connection = new PeerConnection(node, formerNode.id(), formerNode::address, this);
+            connection.setSlowReconnectIntervalMs(PeerMonitor.RECONNECT_INTERVAL_MS);
+        }
+
+        void recordContact() {
+            answered = true;
+            contactNs = node.getNanoTime();
+            contactRunningMs = runningTimeMs.getAsLong();
+        }
+
+        boolean isSilent() {
+            return runningTimeMs.getAsLong() - contactRunningMs > silenceThresholdMs;
+        }
+
+        boolean isFinished() {
+            return (answered && contactRunningMs > knownUntilMs) || node.getElapsedMs(contactNs) > maxSilenceMs;
         }
 
         @Override
@@ -37,7 +62,7 @@ public final class FormerAddresses {
 
         @Override
         public void onMessage(PeerMessage message, ByteBuf payload) {
-            answered = true;
+            recordContact();
         }
 
         @Override
@@ -45,12 +70,13 @@ public final class FormerAddresses {
 
         @Override
         public void onPeerEnd(boolean refused) {
-            answered = true;
+            recordContact();
         }
     }
 
     /** An address counts as silent after {@code silenceThresholdMs}, and is forgotten after {@code maxSilenceMs}. */
-    public FormerAddresses(LocalNode node, long silenceThresholdMs, long maxSilenceMs) {
+    public FormerAddresses(LocalNode node, LongSupplier runningTimeMs, long silenceThresholdMs, long maxSilenceMs) {
+        this.runningTimeMs = runningTimeMs;
         this.node = node;
         this.silenceThresholdMs = silenceThresholdMs;
         this.maxSilenceMs = maxSilenceMs;
@@ -61,20 +87,25 @@ public final class FormerAddresses {
         storedNodes.addAll(nodes);
     }
 
-    /** {@code isStateKnown} tells by node id whether the previous address is already known to be closed or silent. */
-    public void updateTopology(Predicate<String> isStateKnown) {
+    /**
+     * Begins to ping the addresses that have left the topology.
+     *
+     * @param isStateKnown tells by node id whether the previous address is already known to be silent, or closed and unused
+     * @param knownUntilMs yields by node id the running time until which clients may know the node as a leader
+     */
+    public void updateTopology(Predicate<String> isStateKnown, ToLongFunction<String> knownUntilMs) {
         List<LogNodeInfo> nodes = node.getTopology().nodes();
         Predicate<Address> isCurrent =
                 address -> nodes.stream().anyMatch(info -> info.address().equals(address));
         removeProbes(probe -> isCurrent.test(probe.address));
         for (LogNodeInfo previous : previousNodes) {
             if (!isCurrent.test(previous.address()) && !isStateKnown.test(previous.id())) {
-                probes.add(new Probe(previous, false));
+                probes.add(new Probe(previous, false, knownUntilMs.applyAsLong(previous.id())));
             }
         }
         storedNodes.stream()
                 .filter(stored -> !isCurrent.test(stored.address()))
-                .forEach(stored -> probes.add(new Probe(stored, true)));
+                .forEach(stored -> probes.add(new Probe(stored, true, Long.MIN_VALUE)));
         previousNodes = nodes;
         storedNodes.clear();
     }
@@ -86,7 +117,7 @@ public final class FormerAddresses {
 
     /** Called on every tick. */
     public void pingAddresses() {
-        removeProbes(probe -> probe.answered || probe.connection.getSilenceMs() > maxSilenceMs);
+        removeProbes(Probe::isFinished);
         for (Probe probe : probes) {
             probe.connection.maintainConnection();
             probe.connection.sendMessage(new PeerMessage.Ping(node.getNanoTime(), null));
@@ -98,9 +129,8 @@ public final class FormerAddresses {
         long shortestMs = Long.MAX_VALUE;
         for (int index = 0; index < probes.size(); index++) {
             Probe probe = probes.get(index);
-            long silenceMs = probe.connection.getSilenceMs();
-            if (!probe.answered && silenceMs > silenceThresholdMs) {
-                shortestMs = Math.min(shortestMs, silenceMs);
+            if (probe.isSilent()) {
+                shortestMs = Math.min(shortestMs, node.getElapsedMs(probe.contactNs));
             }
         }
         return shortestMs;

@@ -16,7 +16,7 @@ public final class PeerMonitor {
     private static final long CONNECT_TIMEOUT_MS = 250;
 
     /** With {@code CONNECT_TIMEOUT_MS}, the time until the shutdown of an ended peer's host is detected. */
-    private static final long RECONNECT_INTERVAL_MS = 50;
+    static final long RECONNECT_INTERVAL_MS = 50;
 
     private final LocalNode node;
     private final BiConsumer<String, PeerMessage.Pong> listener;

@@ -40,8 +40,8 @@ public final class ProduceHandler {
     private static final int LEADER_HINT_VERSION = 10;
     private static final int TOPIC_ID_VERSION = 13;
 
-    /** An earlier client does not know KAFKA_STORAGE_ERROR, and would not retry it. */
-    private static final short STORAGE_ERROR_VERSION = 4;
+    /** A client below version 4 does not know KAFKA_STORAGE_ERROR, and aiokafka, with version 7, does not retry it. */
+    private static final short STORAGE_ERROR_VERSION = 8;
 
     private final PartitionService service;
     private final ClusterViewCache views;
