@@ -145,13 +145,16 @@ class TopicCommandsTest {
 
     @Test
     void consumerOffsetsSurviveAFailoverAndEndWithTheirTopic() {
-        assertThat(sendRequest(id -> new NodeMessage.CreateTopic(id, fetchChangeNumber(), "topic", 2, -1, -1, true))
+        assertThat(sendRequest(id ->
+                                new NodeMessage.CreateTopic(id, fetchChangeNumber(), ORIGIN, "topic", 2, -1, -1, true))
                         .status())
                 .isEqualTo(Reply.Status.OK);
-        assertThat(sendRequest(id -> new NodeMessage.CreateTopic(id, fetchChangeNumber(), "topic", 2, -1, -1, false))
+        assertThat(sendRequest(id ->
+                                new NodeMessage.CreateTopic(id, fetchChangeNumber(), ORIGIN, "topic", 2, -1, -1, false))
                         .status())
                 .isEqualTo(Reply.Status.OK);
-        assertThat(sendRequest(id -> new NodeMessage.CreateTopic(id, fetchChangeNumber(), "topic", 2, -1, -1, false))
+        assertThat(sendRequest(id ->
+                                new NodeMessage.CreateTopic(id, fetchChangeNumber(), ORIGIN, "topic", 2, -1, -1, false))
                         .status())
                 .isEqualTo(Reply.Status.ALREADY_EXISTS);
         int topicId = cluster.logNodes
@@ -186,7 +189,7 @@ class TopicCommandsTest {
 
     @Test
     void newGroupsCommitAtAnyCountAndTheByteLimitRefusesOnlyGrowth() {
-        sendRequest(id -> new NodeMessage.CreateTopic(id, fetchChangeNumber(), "topic", 4096, -1, -1, false));
+        sendRequest(id -> new NodeMessage.CreateTopic(id, fetchChangeNumber(), ORIGIN, "topic", 4096, -1, -1, false));
         int topicId = cluster.logNodes
                 .get("log-0")
                 .getAssignment()
@@ -257,7 +260,7 @@ class TopicCommandsTest {
 
     @Test
     void kafkasSizeLimitIsForEachPartitionUntilOneForTheTopicReplacesIt() {
-        sendRequest(id -> new NodeMessage.CreateTopic(id, fetchChangeNumber(), "topic", 8, -1, 1 << 20, false));
+        sendRequest(id -> new NodeMessage.CreateTopic(id, fetchChangeNumber(), ORIGIN, "topic", 8, -1, 1 << 20, false));
         assertThat(describeTopic("topic"))
                 .extracting(TopicStatus::retentionBytes, TopicStatus::partitionRetentionBytes)
                 .containsExactly(-1L, 1L << 20);

@@ -3,6 +3,7 @@ package dev.gangway.simulation;
 import static dev.gangway.simulation.RecoveryFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.Environment;
@@ -18,6 +19,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
@@ -57,8 +60,8 @@ class KafkaEndpointFaultTest {
     private final RecoveryFixture fixture = new RecoveryFixture(3);
     private final SimulatedCluster cluster = fixture.cluster;
     private final SimulatedNetwork network = fixture.simulator.getNetwork();
-    private final Environment clientEnvironment =
-            fixture.simulator.addHost("client").start().createEnvironment();
+    private final SimulatedHost clientHost = fixture.simulator.addHost("client");
+    private final Environment clientEnvironment = clientHost.start().createEnvironment();
     private final List<Address> addresses =
             cluster.getLogNodes().stream().map(cluster::startKafkaEndpoint).toList();
 
@@ -136,7 +139,106 @@ class KafkaEndpointFaultTest {
         assertThat(fixture.listTopicNames()).containsExactly(TOPIC);
     }
 
-    /** The node waits 750 ms for the close, and then takes the request for that of another client. */
+    /** The request waits in the paused node's socket, and the close behind a broken link. */
+    private void abandonInCutOffNode(ApiMessage request, Runnable laterChanges) {
+        Client abandoning = new Client(2);
+        SimulatedHost node = fixture.getLogNode(2);
+        node.pauseProcess();
+        abandoning.sendRequest(request);
+        fixture.runForSeconds(3);
+        network.cutLink(clientHost, node);
+        abandoning.connection.close();
+        laterChanges.run();
+        node.resumeProcess();
+        fixture.runForSeconds(20);
+        network.healAllLinks();
+        fixture.runForSeconds(5);
+    }
+
+    private void deleteTopicThroughApi(String name) {
+        fixture.callAdmin((service, id) -> service.deleteTopic(new AdminRequest.DeleteTopic(id, name)));
+    }
+
+    private void restartCoordinators() {
+        cluster.getCoordinators().forEach(SimulatedHost::killProcess);
+        cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
+        fixture.runForSeconds(5);
+    }
+
+    @ParameterizedTest(name = "throughApi={0}")
+    @ValueSource(booleans = {true, false})
+    void deletionWhoseCloseIsCutOffSparesTheRecreatedTopic(boolean throughApi) {
+        var deletion = new DeleteTopicsRequestData().setTopicNames(List.of(TOPIC));
+        abandonInCutOffNode(deletion, () -> {
+            if (throughApi) {
+                deleteTopicThroughApi(TOPIC);
+            } else {
+                new Client(0).callNode(deletion, DeleteTopicsResponseData.class);
+            }
+            fixture.createTopic(TOPIC);
+        });
+
+        assertThat(fixture.listTopicNames()).containsExactly(TOPIC);
+    }
+
+    @Test
+    void creationWhoseCloseIsCutOffDoesNotRestoreADeletedTopic() {
+        var creation = new CreateTopicsRequestData();
+        creation.topics()
+                .add(new CreateTopicsRequestData.CreatableTopic()
+                        .setName("other")
+                        .setNumPartitions(1)
+                        .setReplicationFactor((short) 3));
+        abandonInCutOffNode(creation, () -> {
+            new Client(0).callNode(creation, CreateTopicsResponseData.class);
+            deleteTopicThroughApi("other");
+        });
+
+        assertThat(fixture.listTopicNames()).containsExactly(TOPIC);
+    }
+
+    @ParameterizedTest(name = "deletesGroup={0}")
+    @ValueSource(booleans = {true, false})
+    void groupChangeWhoseCloseIsCutOffKeepsALaterCommit(boolean deletesGroup) {
+        int nodeIndex = findGroupNode(0);
+        Client delayed = new Client(nodeIndex);
+        fixture.runForSeconds(1);
+        commitOffset(new Client(nodeIndex), 300);
+        delayed.sendRequest(
+                deletesGroup ? new DeleteGroupsRequestData().setGroupsNames(List.of(GROUP)) : createCommit(200));
+        fixture.simulator.runFor(Duration.ofMillis(1));
+        network.cutLink(clientHost, fixture.getLogNode(nodeIndex));
+        delayed.connection.close();
+        fixture.runForSeconds(20);
+        network.healAllLinks();
+        fixture.runForSeconds(1);
+
+        assertThat(fetchOffset(new Client(nodeIndex))).isEqualTo(300);
+    }
+
+    @Test
+    void requestsThatArriveAfterTheirRepetitionAndAFailoverChangeNothing() {
+        int nodeIndex = findGroupNode(0);
+        Client deleting = new Client(nodeIndex);
+        Client committing = new Client(nodeIndex);
+        Client next = new Client(nodeIndex);
+        var deletion = new DeleteTopicsRequestData().setTopicNames(List.of(TOPIC));
+        next.callNode(deletion, DeleteTopicsResponseData.class);
+        fixture.createTopic(TOPIC);
+        fixture.runForSeconds(1);
+        commitOffset(next, 300);
+        restartCoordinators();
+
+        committing.abandonRequest(createCommit(200), 300);
+        deleting.abandonRequest(deletion, 300);
+        fixture.runForSeconds(2);
+
+        assertThat(fixture.listTopicNames()).containsExactly(TOPIC);
+        assertThat(fetchOffset(next)).isEqualTo(300);
+        commitOffset(next, 400);
+    }
+
+    /** A proxy that holds the close acknowledges the probe, so the node sees what a second client would show. */
     @Test
     void deletionWhoseCloseIsDelayedBeyondTheWaitSparesTheRecreatedTopic() throws Exception {
         delayDeletionPastItsRepetition(0, 2_000);

@@ -1,9 +1,6 @@
 package dev.gangway.coordinator.topic;
 
 import dev.gangway.coordinator.clock.LeaderClock;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -18,13 +15,7 @@ final class ChangeFence {
     /** For changes that no log node has forwarded. Incarnations are positive. */
     static final long NO_NODE = 0;
 
-    private static final int MAX_SUBJECT_COUNT = 1 << 16;
-
-    /** {@code foreignNumber} is that of the last change through any other node. */
-    private record LastChange(long number, long incarnation, long foreignNumber) {}
-
-    private final Map<String, LastChange> changesBySubject = new LinkedHashMap<>();
-    private long oldestNumber;
+    private final ChangeHistory<String, Long> history;
     private long changeNumber;
     private final LongSupplier numberClock;
 
@@ -32,7 +23,7 @@ final class ChangeFence {
     ChangeFence(long firstNumber, LeaderClock clock) {
         long startNs = clock.getNanoTime();
         numberClock = () -> firstNumber + TimeUnit.NANOSECONDS.toMicros(clock.getNanoTime() - startNs);
-        oldestNumber = firstNumber;
+        history = new ChangeHistory<>(firstNumber);
         changeNumber = firstNumber;
     }
 
@@ -42,26 +33,11 @@ final class ChangeFence {
     }
 
     boolean isCurrent(String subject, long incarnation, long seenNumber) {
-        return seenNumber <= changeNumber && seenNumber >= findForeignNumber(subject, incarnation);
+        return seenNumber <= changeNumber && seenNumber >= history.findForeignNumber(subject, incarnation);
     }
 
     void recordChange(String subject, long incarnation) {
         changeNumber = getChangeNumber() + 1;
-        LastChange change = new LastChange(changeNumber, incarnation, findForeignNumber(subject, incarnation));
-        changesBySubject.remove(subject);
-        changesBySubject.put(subject, change);
-        if (changesBySubject.size() > MAX_SUBJECT_COUNT) {
-            Iterator<LastChange> oldestFirst = changesBySubject.values().iterator();
-            oldestNumber = oldestFirst.next().number();
-            oldestFirst.remove();
-        }
-    }
-
-    private long findForeignNumber(String subject, long incarnation) {
-        LastChange last = changesBySubject.get(subject);
-        if (last == null) {
-            return oldestNumber;
-        }
-        return last.incarnation() == incarnation ? last.foreignNumber() : last.number();
+        history.recordChange(subject, incarnation, changeNumber);
     }
 }

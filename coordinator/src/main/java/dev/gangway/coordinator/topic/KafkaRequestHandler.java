@@ -19,8 +19,12 @@ import dev.gangway.protocol.control.GroupListing;
 import dev.gangway.protocol.control.GroupMembership;
 import dev.gangway.protocol.control.NodeMessage;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,22 +43,24 @@ public final class KafkaRequestHandler {
     private final MetadataStore store;
     private final TopicLimit topicLimit;
     private final ChangeFence fence;
-    private final RepeatedRequests repeatedRequests = new RepeatedRequests();
-    private List<Integer> knownTopicIds;
+    private final RepeatedRequests repeatedRequests;
+    private Map<String, Integer> knownTopicIds;
     private long nextWarningMs;
 
     public KafkaRequestHandler(LeaderClock clock, MetadataStore store, RandomGenerator random, TopicLimit topicLimit) {
         this.clock = clock;
         this.store = store;
         this.topicLimit = topicLimit;
-        fence = new ChangeFence(random.nextLong(1, Long.MAX_VALUE / 2), clock);
-        knownTopicIds = listTopicIds();
+        long firstNumber = random.nextLong(1, Long.MAX_VALUE / 2);
+        fence = new ChangeFence(firstNumber, clock);
+        repeatedRequests = new RepeatedRequests(fence, firstNumber);
+        knownTopicIds = getTopicIdsByName();
     }
 
     /** Ignores messages that are not requests. */
     public void handleMessage(LogSession session, NodeMessage message) {
         if (message instanceof NodeMessage.CreateTopic request) {
-            changeTopics(session, request.requestId(), request.changeNumber(), () -> createTopic(request));
+            changeTopics(session, request.requestId(), request.changeNumber(), () -> createTopic(session, request));
         } else if (message instanceof NodeMessage.DeleteTopic request) {
             changeTopics(session, request.requestId(), request.changeNumber(), () -> deleteTopic(session, request));
         } else if (message instanceof NodeMessage.CommitOffsets request) {
@@ -88,17 +94,23 @@ public final class KafkaRequestHandler {
 
     /** The HTTP API and jobs create and delete topics too. */
     private void changeTopics(LogSession session, long requestId, long changeNumber, Supplier<List<Change>> decision) {
-        if (!listTopicIds().equals(knownTopicIds)) {
+        Map<String, Integer> topicIds = getTopicIdsByName();
+        if (!topicIds.equals(knownTopicIds)) {
             fence.recordChange(ALL_TOPICS, ChangeFence.NO_NODE);
+            Stream.concat(topicIds.keySet().stream(), knownTopicIds.keySet().stream())
+                    .filter(name -> !Objects.equals(topicIds.get(name), knownTopicIds.get(name)))
+                    .forEach(repeatedRequests::recordTopicChange);
         }
         executeChange(session, requestId, changeNumber, ALL_TOPICS, decision);
-        knownTopicIds = listTopicIds();
+        knownTopicIds = getTopicIdsByName();
     }
 
-    private List<Integer> listTopicIds() {
-        return store.getProposed().getTopics().stream()
-                .map(topic -> topic.info().id())
-                .toList();
+    private Map<String, Integer> getTopicIdsByName() {
+        Map<String, Integer> topicIds = new TreeMap<>();
+        store.getProposed()
+                .getTopics()
+                .forEach(topic -> topicIds.put(topic.info().name(), topic.info().id()));
+        return topicIds;
     }
 
     private void executeChange(
@@ -126,7 +138,7 @@ public final class KafkaRequestHandler {
                 throw new AdminException(Kind.UNAVAILABLE, "the metadata log is backlogged");
             }
             store.proposeChanges(decision.get(), () -> session.sendMessage(result.get()));
-        } catch (SupersededException e) {
+        } catch (RepeatedRequests.SupersededException e) {
             session.sendMessage(new Reply(requestId, Reply.Status.SUPERSEDED, "", List.of()));
         } catch (RuntimeException failure) {
             AdminException e = RequestFailures.convertFailure(failure);
@@ -141,18 +153,7 @@ public final class KafkaRequestHandler {
         }
     }
 
-    private void requireNoRepetition(
-            LogSession session, NodeMessage.Origin origin, List<? extends RepeatedRequests.Subject> subjects) {
-        if (!repeatedRequests.admitRequest(subjects, session.getIncarnation(), origin, fence.getChangeNumber())) {
-            throw new SupersededException();
-        }
-    }
-
-    private static final class SupersededException extends RuntimeException {
-        private static final long serialVersionUID = 1L;
-    }
-
-    private List<Change> createTopic(NodeMessage.CreateTopic request) {
+    private List<Change> createTopic(LogSession session, NodeMessage.CreateTopic request) {
         Transaction transaction = store.beginTransaction();
         TopicOperations.createInputTopic(
                 transaction,
@@ -165,11 +166,14 @@ public final class KafkaRequestHandler {
                         null),
                 request.retentionBytes() <= 0 ? null : request.retentionBytes());
         topicLimit.checkRequest(store.getProposed(), transaction.getMetadata());
-        return request.validateOnly() ? List.of() : transaction.getChanges();
+        if (request.validateOnly()) {
+            return List.of();
+        }
+        repeatedRequests.admitTopicChange(session.getIncarnation(), request.origin(), request.name());
+        return transaction.getChanges();
     }
 
     private List<Change> deleteTopic(LogSession session, NodeMessage.DeleteTopic request) {
-        requireNoRepetition(session, request.origin(), List.of(new RepeatedRequests.TopicDeletion(request.name())));
         Transaction transaction = store.beginTransaction();
         try {
             TopicOperations.deleteTopic(transaction, request.name());
@@ -179,6 +183,7 @@ public final class KafkaRequestHandler {
                     ? new AdminException(Kind.INVALID, e.getError().message())
                     : e;
         }
+        repeatedRequests.admitTopicChange(session.getIncarnation(), request.origin(), request.name());
         return transaction.getChanges();
     }
 
@@ -188,12 +193,12 @@ public final class KafkaRequestHandler {
                     Kind.INVALID, "a group id has at most " + ConsumerOffset.MAX_GROUP_ID_LENGTH + " characters");
         }
         request.offsets().forEach(this::validateOffset);
-        requireNoRepetition(session, request.origin(), RepeatedRequests.listSubjects(request));
         if (request.offsets().isEmpty()) {
             return List.of();
         }
         GroupOffsets update = new GroupOffsets(request.consumerGroup(), clock.getWallClockMs(), request.offsets());
         checkSize(update.name(), () -> SizeLimits.checkOffsets(store.getProposed(), update));
+        repeatedRequests.admitCommit(session.getIncarnation(), request);
         return List.of(new Change.CommitOffsets(update));
     }
 
@@ -256,13 +261,13 @@ public final class KafkaRequestHandler {
 
     private List<Change> deleteGroup(LogSession session, NodeMessage.DeleteGroup request) {
         String name = request.consumerGroup();
-        requireNoRepetition(session, request.origin(), List.of(new RepeatedRequests.GroupDeletion(name)));
         if (store.getProposed().findGroupMembership(name) != null) {
             throw new AdminException(Kind.CONFLICT, "group=" + name + " has members");
         }
         if (store.getProposed().findConsumerGroup(name) == null) {
             throw new AdminException(Kind.NOT_FOUND, "group=" + name + " does not exist");
         }
+        repeatedRequests.admitGroupDeletion(session.getIncarnation(), request.origin(), name);
         return List.of(new Change.DeleteConsumerGroup(name));
     }
 }

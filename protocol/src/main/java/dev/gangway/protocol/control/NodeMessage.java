@@ -223,6 +223,7 @@ public sealed interface NodeMessage {
     record CreateTopic(
             long requestId,
             long changeNumber,
+            Origin origin,
             String name,
             int partitionCount,
             long retentionMs,

@@ -66,7 +66,7 @@ public final class TopicAdminHandler {
                     request,
                     () -> {
                         checkRequest(request, request.getBody().topics().size());
-                        return convertCreation(topic, validateOnly);
+                        return convertCreation(request, topic, validateOnly);
                     },
                     () -> validateOnly || views.getView().findTopic(topic.name()) != null,
                     error -> {
@@ -168,7 +168,7 @@ public final class TopicAdminHandler {
             KafkaRequest<?> request, ChangeFactory factory, long changeNumber, Consumer<Reply> callback) {
         service.requestCoordinator(requestId -> factory.createMessage(requestId, changeNumber), reply -> {
             if (reply.status() == Reply.Status.SUPERSEDED) {
-                request.awaitDelayedClose(open -> {
+                request.probeClient(open -> {
                     if (open) {
                         forwardChange(request, factory, 0, callback);
                     } else {
@@ -208,7 +208,7 @@ public final class TopicAdminHandler {
         }
     }
 
-    private static ChangeFactory convertCreation(CreatableTopic topic, boolean validateOnly) {
+    private ChangeFactory convertCreation(KafkaRequest<?> request, CreatableTopic topic, boolean validateOnly) {
         if (!topic.assignments().isEmpty()) {
             throw Errors.INVALID_REPLICA_ASSIGNMENT.exception("Gangway places the replicas itself");
         }
@@ -226,6 +226,7 @@ public final class TopicAdminHandler {
         return (requestId, changeNumber) -> new NodeMessage.CreateTopic(
                 requestId,
                 changeNumber,
+                request.createOrigin(changeNumber, loop.getNanoTime(), -1),
                 topic.name(),
                 partitionCount,
                 configs.retentionMs(),

@@ -260,7 +260,7 @@ public final class GroupRegistry {
                     dropGroup(loaded);
                     retry.run();
                 } else if (reply.status() == Reply.Status.SUPERSEDED) {
-                    request.awaitDelayedClose(open -> {
+                    request.probeClient(open -> {
                         if (open) {
                             retry.run();
                         } else {

@@ -35,8 +35,6 @@ final class KafkaConnection implements Connection.Listener {
     private static final int MAX_WAITING_REQUESTS = 256;
     private static final int MAX_WAITING_BYTES = 1 << 20;
     private static final int MAX_UNSENT_BYTES = 1 << 20;
-    /** Several round trips of any network, and below the request timeout of tuned clients. */
-    private static final long DELAYED_CLOSE_TIMEOUT_NS = 750_000_000;
 
     private static final long UNSENT_POLL_INTERVAL_NS = 2_000_000;
 
@@ -49,6 +47,7 @@ final class KafkaConnection implements Connection.Listener {
     private final Connection connection;
     private final Environment environment;
     private final ApiTable apis;
+    private final ClientProbe probe;
     private final ConnectionBudget.Account requestAccount;
     private final ResponseBudget responses;
     private final Supplier<Runnable> blockListener;
@@ -63,9 +62,6 @@ final class KafkaConnection implements Connection.Listener {
     private EventLoop.@Nullable Timer releaseTimer;
     private long waitingBytes;
     private long runningBytes;
-    /** The client had not abandoned the connection by this time. */
-    private long usedSinceNs;
-
     private long confirmedOpenNs;
     private boolean hasHigherRequestLimit;
     private boolean processing;
@@ -93,7 +89,7 @@ final class KafkaConnection implements Connection.Listener {
         this.blockListener = blockListener;
         this.clientQueue = clientQueue;
         this.closeListener = closeListener;
-        usedSinceNs = environment.loop().getNanoTime();
+        probe = new ClientProbe(connection, environment.loop());
         // A node that resumes from a pause accepts connections that their clients have closed since.
         confirmedOpenNs = environment.loop().getNanoTime() - Long.MAX_VALUE / 2;
         requestAccount = requests.openAccount(() -> {
@@ -120,6 +116,7 @@ final class KafkaConnection implements Connection.Listener {
     public void onClose() {
         closedOrderly = waitingFrames.isEmpty() && runningRequests.stream().noneMatch(KafkaRequest::expectsResponse);
         closed = true;
+        probe.handleClose();
         interruptRunningRequest();
         processRequests();
     }
@@ -131,6 +128,7 @@ final class KafkaConnection implements Connection.Listener {
         while (!waitingFrames.isEmpty()) {
             removeWaitingFrame().release();
         }
+        probe.handleClose();
         interruptRunningRequest();
         processRequests();
     }
@@ -158,20 +156,16 @@ final class KafkaConnection implements Connection.Listener {
     }
 
     long getUsedSinceNs() {
-        return usedSinceNs;
+        return probe.getUsedSinceNs();
     }
 
-    /** See {@link KafkaRequest#awaitDelayedClose}. */
-    void awaitDelayedClose(Consumer<Boolean> callback) {
-        environment.loop().scheduleTask(DELAYED_CLOSE_TIMEOUT_NS, () -> {
-            long nowNs = environment.loop().getNanoTime();
-            confirmOpen(nowNs, open -> {
-                if (open) {
-                    usedSinceNs = nowNs;
-                }
-                callback.accept(open);
-            });
-        });
+    /** See {@link KafkaRequest#probeClient}. */
+    void probeClient(Consumer<Boolean> callback) {
+        if (closed) {
+            callback.accept(false);
+        } else {
+            probe.probeClient(callback);
+        }
     }
 
     long getId() {
@@ -253,6 +247,7 @@ final class KafkaConnection implements Connection.Listener {
             ByteBuf response = request.getEncodedResponse();
             if (response != null) {
                 connection.sendFrame(response);
+                probe.handleResponse();
             }
         }
     }

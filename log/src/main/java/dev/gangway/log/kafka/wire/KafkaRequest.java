@@ -109,9 +109,9 @@ public final class KafkaRequest<T extends ApiMessage> {
         connection.processRequests();
     }
 
-    /** Yields whether the connection stays open. A close follows a retransmitted request by one round trip. */
-    public void awaitDelayedClose(Consumer<Boolean> callback) {
-        connection.awaitDelayedClose(callback);
+    /** Yields whether a {@link ClientProbe} has proven that the client still waits, which renews {@link #createOrigin}. */
+    public void probeClient(Consumer<Boolean> callback) {
+        connection.probeClient(callback);
     }
 
     /**
