@@ -145,6 +145,11 @@ class RunCommandTest {
         where: a = '12.50' | u;1; / u;12.5;       | field a: a condition compares it with another spelling
         where: NOT a    | u;true; / u;Y;          | field a: a condition tests it as a boolean
         emit: on_event  | 1;; / 5.5e+15;;         | field user: the number is in scientific notation
+        emit: on_event  | 1;; / 5e+15;;           | field user: the number is in scientific notation
+        emit: on_event  | 1;; / -5,5e+015;;       | field user: the number is in scientific notation
+        emit: on_event  | 1;; / 411.1E+12;;       | field user: the number is in scientific notation
+        emit: on_event  | 1;; / +5.5e+15;;        | field user: the number is in scientific notation
+        aggregates: [{name: n, function: count_distinct, field: a}] | u;1; / u;5.5e15; | field a: the number is in scientific notation
         emit: on_event  | 1;; / 4.111111111111111E15;; | field user: the number is in scientific notation
         aggregates: [{name: n, function: count_distinct, field: a}] | u;1001; / u;1001.0; | field a: the number is that of line 2
         """)

@@ -19,7 +19,10 @@ import java.util.regex.Pattern;
 final class CsvRowParser implements InputFormat.Parser {
     /** How a spreadsheet saves a long number, after it has dropped most digits. */
     private static final Pattern ROUNDED_NUMBER =
-            Pattern.compile("-?[0-9](?:[.,]([0-9]+)[eE]\\+?|[eE]\\+)([0-9]{1,4})");
+            Pattern.compile("[-+]?(?:[0-9]|[0-9]{2,3}(?=.*\\+))(?:[.,]([0-9]+)[eE]\\+?|[eE]\\+)([0-9]{1,4})");
+
+    /** Before the decimal separator, as in engineering notation. */
+    private static final int MAX_MANTISSA_DIGITS = 3;
 
     /** How databases, data frames and spreadsheets export an absent value. As a key it would merge unrelated rows. */
     private static final Set<String> ABSENT_KEYS = Set.of("NULL", "null", "\\N", "NaN", "nan", "#N/A", "<NA>");
@@ -125,8 +128,11 @@ final class CsvRowParser implements InputFormat.Parser {
 
     /** A time whose every digit is written is exact. A key in that form has been through a double. */
     private static boolean isRoundedNumber(CsvFormat.Column column, byte[] text, int start, int end) {
-        int second = start + (text[start] == '-' ? 2 : 1);
-        if (second >= end || ".,eE".indexOf(text[second]) < 0) {
+        int index = start + 1;
+        while (index < end && index <= start + MAX_MANTISSA_DIGITS && Character.isDigit(text[index])) {
+            index++;
+        }
+        if (index >= end || ".,eE".indexOf(text[index]) < 0) {
             return false;
         }
         Matcher number = ROUNDED_NUMBER.matcher(Utf8Text.decodeText(text, start, end));

@@ -1,5 +1,6 @@
 package dev.gangway.operators.format;
 
+import dev.gangway.protocol.avro.AvroProjections;
 import dev.gangway.protocol.job.AvroSchemas;
 import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.DecodingRules;
@@ -68,27 +69,13 @@ public final class EventDecoders {
                 versions.stream()
                         .filter(version -> AvroSchemas.findFieldType(version, field.name()) != null)
                         .findFirst()
-                        .map(version -> schemas == null ? version : projectSchema(version, field.name()))
+                        .map(version ->
+                                schemas == null ? version : AvroProjections.projectSchema(version, field.name()))
                         .map(version -> createAvroDecoder(job, version.toString(), event, List.of(field), schemas))
                         .ifPresent(added -> addedFields.add(new AddedFieldsDecoder.AddedField(field, added)));
             }
         }
         return addedFields.isEmpty() ? decoder : new AddedFieldsDecoder(decoder, addedFields);
-    }
-
-    /** {@code record} with only the field that contains {@code path}, since a writer may lack its other required fields. */
-    private static Schema projectSchema(Schema record, String path) {
-        Schema.Field field = record.getField(path.split("\\.", 2)[0]);
-        // The field may refer to the whole record, so the projection has its own name.
-        Schema projection = Schema.createRecord(
-                record.getName() + "_projection",
-                null,
-                record.getNamespace(),
-                false,
-                List.of(AvroSchemas.copyField(field, field.schema())));
-        projection.addAlias(record.getName());
-        record.getAliases().forEach(projection::addAlias);
-        return projection;
     }
 
     private static EventDecoder createAvroDecoder(

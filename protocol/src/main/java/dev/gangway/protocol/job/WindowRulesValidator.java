@@ -3,6 +3,7 @@ package dev.gangway.protocol.job;
 import static dev.gangway.protocol.job.JobSpecValidator.checkRange;
 import static dev.gangway.protocol.job.JobSpecValidator.checkRule;
 import static dev.gangway.protocol.job.JobSpecValidator.requireValue;
+import static java.util.Objects.requireNonNull;
 
 import dev.gangway.protocol.job.Expression.Kind;
 import java.util.ArrayList;
@@ -66,7 +67,15 @@ final class WindowRulesValidator {
                     havingPath,
                     "the row has no count or aggregate '" + field + "'; "
                             + NameSuggestions.suggestName(field, resultNames));
-            return NUMBER_TYPE;
+            // The counts precede the aggregates, and each has one result for every size.
+            int index = resultNames.indexOf(field) / window.countFields().size() - 1;
+            WindowRules.Aggregate aggregate =
+                    index < 0 ? null : rules.aggregates().get(index);
+            Schema type = aggregate == null || !aggregate.function().readsNumber()
+                    ? null
+                    : jobValidator.findFieldSchema(havingPath, requireNonNull(aggregate.field()));
+            // An aggregate of a time has its unit.
+            return type != null && AvroUnits.findTimeResolution(type) != null ? type : NUMBER_TYPE;
         });
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.apache.avro.Schema;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -77,6 +78,42 @@ class AvroSchemasTest {
     void refusesAConditionThatMixesUnitsOfTime(String condition) {
         assertThatThrownBy(() -> parseJob(TIMES, "key: id, where: " + condition))
                 .hasMessageContainingAll("millis", "micros", "multiply");
+    }
+
+    /** Every pair of types of time, in every kind of condition. One field is nested and nullable. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "where: a = n.b",
+                "where: NOT (id > 0 AND a >= n.b)",
+                "where: -a + n.b > 0",
+                "aggregates: [{name: c, function: count, where: a <> n.b}]",
+                "aggregates: [{name: lo, function: min, field: a}, {name: hi, function: max, field: n.b}], having: hi_10s - lo_10s > 5"
+            })
+    void refusesExactlyThePairsOfTimesWithDifferentUnits(String rule) throws Exception {
+        List<String> types = List.of(
+                "int date",
+                "int time-millis",
+                "long time-micros",
+                "long timestamp-millis",
+                "long timestamp-micros",
+                "long timestamp-nanos",
+                "long local-timestamp-millis",
+                "long local-timestamp-micros",
+                "long local-timestamp-nanos");
+        for (String first : types) {
+            for (String second : types) {
+                String fields = ("{'name':'id','type':'long'},{'name':'a','type':{'type':'%s','logicalType':'%s'}},"
+                                + "{'name':'n','type':{'type':'record','name':'N','fields':[{'name':'b','type':['null',{'type':'%s','logicalType':'%s'}]}]}}")
+                        .formatted((Object[]) (first + " " + second).split(" "));
+                if (first.replaceAll(".*-", "").equals(second.replaceAll(".*-", ""))) {
+                    parseJob(fields, "key: id, " + rule);
+                } else {
+                    assertThatThrownBy(() -> parseJob(fields, "key: id, " + rule), "%s and %s", first, second)
+                            .hasMessageContaining("multiply");
+                }
+            }
+        }
     }
 
     @Test
