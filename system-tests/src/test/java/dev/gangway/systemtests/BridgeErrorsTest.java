@@ -136,6 +136,22 @@ class BridgeErrorsTest {
     }
 
     @Test
+    void exportsExceptionsThatPrecedeTheFirstWatermark() throws Exception {
+        TestJob job = CLUSTER.createJob("untimed", 1).setField("/source/mode", "backfill");
+        produceValues(CLUSTER.getClients(), job.getTopic(TestJob.INPUT), 1);
+        job.submitJob();
+        long startMs = System.currentTimeMillis();
+
+        try (Command bridge = startBridge("export", job.getTopic(TestJob.EXCEPTIONS), "untimed")) {
+            Waiting.waitUntil(() -> bridge.requireRunning().readStderr(), text -> text.contains("copying"));
+            Waiting.waitUntil(() -> countValues(bridge, kafka, "untimed"), count -> count > 0);
+        }
+
+        assertThat(kafka.readTopics(List.of("untimed"), "read_committed"))
+                .allMatch(record -> record.timestampMs() >= startMs);
+    }
+
+    @Test
     void exportEndsAtAnOversizedRecordThatSmallOnesFollow() throws Exception {
         createKafkaTopic(
                 new NewTopic("oversized", Map.of(0, List.of(0))).configs(Map.of("max.message.bytes", "100000")));

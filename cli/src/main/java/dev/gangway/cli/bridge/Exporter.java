@@ -186,7 +186,7 @@ final class Exporter {
         return new ProducerRecord<>(
                 target.name(),
                 partition,
-                Math.max(0, record.timestamp()),
+                TargetRetention.hasTimestamp(record) ? record.timestamp() : null,
                 record.key(),
                 record.value(),
                 SourcePosition.copyHeaders(record));

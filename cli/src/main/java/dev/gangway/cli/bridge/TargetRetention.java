@@ -37,8 +37,15 @@ final class TargetRetention {
         }
     }
 
+    /** The log stores 0 for a row before the first watermark. Kafka's producer gives such a row the current time. */
+    static boolean hasTimestamp(ConsumerRecord<?, ?> record) {
+        return record.timestamp() > 0;
+    }
+
     private boolean isExpired(ConsumerRecord<?, ?> record) {
-        return retentionMs >= 0 && System.currentTimeMillis() - record.timestamp() > retentionMs;
+        return retentionMs >= 0
+                && hasTimestamp(record)
+                && System.currentTimeMillis() - record.timestamp() > retentionMs;
     }
 
     private long fetchRetentionMs() {
