@@ -7,9 +7,8 @@
 **Fix.** The copy of the jobs that each log node stores now has the former cluster ids. A node that has not registered under the new id is admitted if it shares a former id (`DirectoryLineage`). Deriving the id from the addresses
 would not have covered a changed base port.
 
-**What remains.** Two cases need other steps, and lose nothing:
+A restore on the backup's own addresses [was fixed later](bug-restore-on-own-addresses.md).
 
-- A backup is restored on its own addresses, after the cluster has run on others. To the coordinators, this is an original that meets the nodes of its copy, which it must refuse. Restore it on new addresses.
-- Log nodes that last ran under 0.4.0 have no former ids. Take a new backup after the upgrade.
+**What remains.** Log nodes that last ran under 0.4.0 have no former ids. Take a new backup after the upgrade.
 
 **Test.** `ColdCopyTest.backupFromBeforeAChangeOfAddressesIsRestored`.

@@ -147,6 +147,37 @@ class ColdCopyTest {
         restored.verifyRecords();
     }
 
+    /** The directories return from the copy's addresses, and the third node is late. */
+    @Test
+    void backupIsRestoredOnItsOwnAddressesAfterTheClusterHasRunOnOthers() {
+        original.simulator.getHosts().forEach(SimulatedHost::killProcess);
+        copy.cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
+        copy.cluster.getWorkers().forEach(SimulatedHost::restartProcess);
+        copy.cluster.getLogNodes().forEach(SimulatedHost::restartProcess);
+        copy.awaitReplication();
+        copy.produceRecords(TOPIC, 1);
+        copy.awaitJobProgress();
+        original.simulator.getHosts().forEach(SimulatedHost::killProcess);
+
+        original.history.addRecords(copy.history);
+        original.cluster.getConsensus().restoreBackup(backup);
+        IntStream.range(0, 3)
+                .forEach(index -> original.getLogNode(index)
+                        .getDisk()
+                        .restoreSnapshot(copy.getLogNode(index).getDisk().takeSnapshot()));
+        original.cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
+        original.cluster.getWorkers().forEach(SimulatedHost::restartProcess);
+        original.cluster.getLogNodes().subList(0, 2).forEach(SimulatedHost::restartProcess);
+        original.waitUntil(status -> status.waitingFor() != null);
+        original.getLogNode(2).restartProcess();
+        original.runForSeconds(3);
+        original.acceptDataLoss();
+
+        original.awaitReplication();
+        original.awaitJobProgress();
+        original.verifyRecords();
+    }
+
     private static List<Long> listLeaderEpochs(ClusterStatus status) {
         return status.shards().stream().map(ShardStatus::leaderEpoch).toList();
     }

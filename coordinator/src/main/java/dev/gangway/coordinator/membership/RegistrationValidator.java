@@ -10,7 +10,9 @@ import dev.gangway.protocol.control.CoordinatorMessage.Refused;
 import dev.gangway.protocol.control.NodeMessage;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +31,7 @@ final class RegistrationValidator {
     private final MetadataStore store;
     private final LogWitnesses witnesses;
     private final Map<String, Long> refusalTimesNs = new TreeMap<>();
+    private final Set<String> refusedRelatedNodeIds = new TreeSet<>();
 
     RegistrationValidator(LeaderClock clock, MetadataStore store, LogWitnesses witnesses) {
         this.clock = clock;
@@ -43,7 +46,14 @@ final class RegistrationValidator {
         String mismatch = session instanceof LogSession logSession
                 ? findLogNodeMismatch(logSession.getRegistration(), metadata)
                 : findWorkerMismatch(((WorkerSession) session).getRegistration(), metadata);
+        MetadataCopy copy = findCopy(session);
         if (mismatch != null) {
+            if (copy != null
+                    && metadata.findLogNode(session.getNodeId()) != null
+                    && DirectoryLineage.isRelated(metadata, copy)) {
+                refusedRelatedNodeIds.add(session.getNodeId());
+                store.proposeChanges(DirectoryLineage.planReplacement(metadata, witnesses, refusedRelatedNodeIds));
+            }
             return recordRefusal(session, new Refused(mismatch, false));
         }
         if (session instanceof LogSession logSession) {
@@ -68,7 +78,6 @@ final class RegistrationValidator {
                 && recorded.incarnation() != session.getIncarnation()) {
             return new Refused("another process has had this id, so the replicas must recover", true);
         }
-        MetadataCopy copy = findCopy(session);
         if (copy != null) {
             store.proposeChanges(DirectoryLineage.planAdmission(metadata, session.getNodeId(), copy));
         }
