@@ -181,6 +181,13 @@ final class SimulatedConnection implements Connection {
             return;
         }
         while (!framesInFlight.isEmpty() && framesInFlight.element().arrivalTimeNs() <= events.getTimeNs()) {
+            if (network.dropsFrame(
+                    process.getHost(),
+                    receiver.process.getHost(),
+                    framesInFlight.element().getByteCount())) {
+                network.addBlockedSender(this);
+                return;
+            }
             receiver.receiveSegment(framesInFlight.remove());
         }
         transmissionPending = !framesInFlight.isEmpty();

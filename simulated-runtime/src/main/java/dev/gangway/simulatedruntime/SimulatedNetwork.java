@@ -26,6 +26,8 @@ public final class SimulatedNetwork {
     /** Linux's minimum retransmission timeout. */
     static final long RETRANSMISSION_TIMEOUT_NS = Duration.ofMillis(200).toNanos();
 
+    private static final int MAX_SMALL_PACKET_BYTES = 1_400;
+
     private final EventQueue events;
     private final RandomGenerator random;
     private final Map<String, SimulatedHost> hostsByName;
@@ -33,6 +35,7 @@ public final class SimulatedNetwork {
     private final Map<Address, Binding> bindings = new HashMap<>();
 
     private final Set<Link> cutLinks = new HashSet<>();
+    private final Set<Link> linksWithoutLargePackets = new HashSet<>();
     private final Set<SimulatedConnection> blockedSenders = new LinkedHashSet<>();
     private final Set<SimulatedConnection> openConnections = new LinkedHashSet<>();
     private Latency latency = new Latency(50_000, 500_000);
@@ -79,6 +82,12 @@ public final class SimulatedNetwork {
         }
     }
 
+    /** An MTU black hole, until {@link #healAllLinks}: a frame above 1,400 bytes blocks its connection. */
+    public void dropLargePackets(SimulatedHost first, SimulatedHost second) {
+        linksWithoutLargePackets.add(new Link(first, second));
+        linksWithoutLargePackets.add(new Link(second, first));
+    }
+
     /** Cuts every link between a host in {@code side} and an existing host outside it. */
     public void partitionHosts(Collection<SimulatedHost> side) {
         for (SimulatedHost outsideHost : hostsByName.values()) {
@@ -101,6 +110,7 @@ public final class SimulatedNetwork {
 
     public void healAllLinks() {
         cutLinks.clear();
+        linksWithoutLargePackets.clear();
         retransmitBlockedFrames();
     }
 
@@ -139,6 +149,12 @@ public final class SimulatedNetwork {
 
     public boolean canReach(SimulatedHost source, SimulatedHost destination) {
         return destination.isPoweredOn() && (cutLinks.isEmpty() || !cutLinks.contains(new Link(source, destination)));
+    }
+
+    boolean dropsFrame(SimulatedHost source, SimulatedHost destination, int byteCount) {
+        return byteCount > MAX_SMALL_PACKET_BYTES
+                && !linksWithoutLargePackets.isEmpty()
+                && linksWithoutLargePackets.contains(new Link(source, destination));
     }
 
     long sampleDelayNs() {

@@ -7,6 +7,8 @@ import dev.gangway.simulatedruntime.SimulatedHost;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cuts between log nodes, all of which still reach the coordinators, the workers and the clients. */
 class LogLinkFaultTest {
@@ -48,5 +50,21 @@ class LogLinkFaultTest {
 
         assertThat(log.getShard().leaderEpoch()).isEqualTo(previousEpoch + 1);
         assertThat(log.getShard().leader()).isEqualTo(restarted.getName());
+    }
+
+    /** The former leader has the most complete log, and its promises are small enough to pass. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+    void successorTriesOnlyOnceToCopyFromALeaderThatLosesLargePackets(int phase) {
+        LogWorkload log = new LogWorkload(3);
+        log.setBytesPerSecond(400 << 10);
+        log.runForMs(1_000 + 137L * phase);
+        SimulatedHost leader = log.getHost(log.getShard().leader());
+        log.listFollowers().forEach(id -> log.simulator.getNetwork().dropLargePackets(leader, log.getHost(id)));
+        log.runForMs(15_000);
+
+        // 1.5 s until the appointment, and 1.5 s until the copy times out.
+        assertThat(log.getStallMs()).isLessThan(4_000);
+        log.assertAcknowledgedRecordsReadable();
     }
 }

@@ -34,6 +34,9 @@ public final class Leader {
     /** After this time without a majority, clients are refused so that they look for another leader. */
     private static final long QUORUM_TIMEOUT_MS = 2_000;
 
+    /** The head start of the other replicas over one whose log the previous election could not copy. */
+    private static final long FAILED_SOURCE_DELAY_MS = 500;
+
     private enum Phase {
         FENCING,
         ADOPTING,
@@ -54,6 +57,7 @@ public final class Leader {
     private final ShardStore store;
     private final long term;
     private final long createdNs;
+    private final @Nullable String failedSourceId;
     private final List<FollowerLink> links = new ArrayList<>();
     private final Deque<CommitWaiter> waiters = new ArrayDeque<>();
     private final FlushScheduler flushes;
@@ -70,7 +74,8 @@ public final class Leader {
     private long commitPosition;
     private long rollPosition;
 
-    Leader(LocalNode node, Replica replica, ShardStore store, long term) {
+    Leader(LocalNode node, Replica replica, ShardStore store, long term, @Nullable String failedSourceId) {
+        this.failedSourceId = failedSourceId;
         this.node = node;
         this.replica = replica;
         this.store = store;
@@ -100,13 +105,24 @@ public final class Leader {
     }
 
     void handleTick() {
-        links.forEach(FollowerLink::handleTick);
+        for (FollowerLink link : links) {
+            if (!isDeferred(link)) {
+                link.handleTick();
+            }
+        }
         if (adoption != null) {
             adoption.handleTick();
         }
         checkElection();
         advanceCommit();
         ownLag.recordPositions(store.getLog().getSyncedPosition(), commitPosition, node.getNanoTime());
+    }
+
+    /** Any quorum is safe, and one without that replica may need no copy. */
+    private boolean isDeferred(FollowerLink link) {
+        return phase == Phase.FENCING
+                && link.getPeerId().equals(failedSourceId)
+                && node.getElapsedMs(createdNs) < FAILED_SOURCE_DELAY_MS;
     }
 
     void handlePromise(FollowerLink link) {
@@ -177,7 +193,7 @@ public final class Leader {
 
                     @Override
                     public void onAdoptionFailed() {
-                        replica.endTerm();
+                        replica.endTermAfterFailedCopy(peerId);
                     }
                 });
         adoption.continueCopy();

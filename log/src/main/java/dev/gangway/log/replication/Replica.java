@@ -46,6 +46,7 @@ public final class Replica implements ShardLog.Listener {
     private @Nullable ShardStore store;
     private @Nullable RepairScheduler repairs;
     private @Nullable Leader leader;
+    private @Nullable String failedSourceId;
     private @Nullable FollowerSession session;
     private @Nullable String diskError;
     private LogPosition unloadedCommittedPosition = LogPosition.NONE;
@@ -213,9 +214,16 @@ public final class Replica implements ShardLog.Listener {
                 && shard.leaderIncarnation() == node.getIncarnation()
                 && promisedTerm >>> ELECTION_COUNT_BITS == shard.leaderEpoch()) {
             closeSession();
-            leader = new Leader(node, this, store, ++promisedTerm);
+            leader = new Leader(node, this, store, ++promisedTerm, failedSourceId);
+            failedSourceId = null;
             leader.handleTick();
         }
+    }
+
+    /** The next election asks {@code sourceId} last. */
+    void endTermAfterFailedCopy(String sourceId) {
+        failedSourceId = sourceId;
+        endTerm();
     }
 
     /** Stops leading. If this node is still appointed, the next tick starts another election. */
