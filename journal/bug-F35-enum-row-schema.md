@@ -7,4 +7,4 @@ A key group in memory kept the old symbols, and threw.
 removes the stage's id, and the next attempt waits for a new one. The symbols keep their indexes, so that id also fits the rows before the switch.
 `SchemaSupervisor` discards an answer for an outdated schema, and `WindowKeyGroup.adoptSpec` rebuilds the encoder.
 
-Test: `SchemaRegistryTest.rowsOfAnAppendedEnumSymbolDecodeByTheirSchemaId`. Such an update now needs the registry. Rows that 0.4.0 committed keep their wrong id.
+Tests: `SchemaRegistryTest.rowsOfAnAppendedEnumSymbolDecodeByTheirSchemaId`, `registrationOfARowSchemaThatAnUpdateHasReplacedIsDiscarded` and `upgradeRenewsTheStoredAnswers`. Such an update now needs the registry. Rows that 0.4.0 committed keep their wrong id.

@@ -5,4 +5,4 @@ Model testers found it. Registries accept that form of a reference, and Avro 1.1
 `AvroNames.unwrapReferences` rewrites the form before parsing, for registries, jobs and topics. At an upgrade, a stored refusal is limited to earlier records
 (`WriterSchema.rejectedThroughMs`), and the id is requested again.
 
-Tests: `AvroSchemasTest.acceptsAnObjectAsAReference`, `DecodingRulesTest.rejectedSchemaResolvesFromTheUpgradeOn`. `detail` still lacks the parser's message for a schema that is really invalid.
+Tests: `AvroSchemasTest.acceptsAnObjectAsAReference`, `DecodingRulesTest.rejectedSchemaResolvesFromTheUpgradeOn`, `SchemaRegistryTest.upgradeRenewsTheStoredAnswers`. `detail` still lacks the parser's message for a schema that is really invalid.

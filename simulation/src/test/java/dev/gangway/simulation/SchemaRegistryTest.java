@@ -2,16 +2,20 @@ package dev.gangway.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.FormerRules;
 import dev.gangway.operators.format.ByteReader;
 import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.admin.TopicSchema;
 import dev.gangway.protocol.job.AvroSchemas;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.protocol.job.WindowRules;
 import dev.gangway.protocol.registry.SchemaPrefix;
 import dev.gangway.protocol.registry.SchemaRegistry;
+import dev.gangway.protocol.registry.WriterSchema;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulation.cluster.ConsensusGroup;
 import dev.gangway.simulation.cluster.SimulatedSchemaRegistry;
@@ -20,6 +24,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
@@ -404,6 +410,66 @@ class SchemaRegistryTest {
         sendEvent(extended);
         fixture.stopSending("job");
 
+        assertThat(readChannels()).containsExactlyInAnyOrder("POS", "ATM");
+    }
+
+    @Test
+    void registrationOfARowSchemaThatAnUpdateHasReplacedIsDiscarded() throws IOException {
+        JobSpec.Window window = CountingFixture.createWindow("channel", "cards");
+        fixture.submitJob(createJob(createEnumSchema("POS"), window));
+        Runnable releaseAnswers = registry.delayAnswers();
+        String newest = createEnumSchema("POS", "ATM", "WEB");
+        for (String schema : List.of(createEnumSchema("POS", "ATM"), newest)) {
+            var request = new AdminRequest.UpdateJob("update-" + schema.length(), createJob(schema, window));
+            base.cluster
+                    .chooseAdminEndpoint()
+                    .sendRequest(
+                            1_000,
+                            (service, reply) -> {
+                                var unused = service.updateJob(request);
+                            },
+                            response -> {});
+            base.runForSeconds(1);
+        }
+        releaseAnswers.run();
+        base.runForSeconds(3);
+        IntStream.range(0, 3).forEach(index -> sendEvent(newest));
+        fixture.stopSending("job");
+
+        assertThat(readChannels()).containsExactlyInAnyOrder("POS", "ATM", "WEB");
+    }
+
+    /** Release 0.4.0 has stored that the writers' schema is not Avro, and an outdated row schema with its id. */
+    @Test
+    void upgradeRenewsTheStoredAnswers() {
+        submitJob();
+        base.callAdmin((service, requestId) -> service.suspendJob(new AdminRequest.ChangeJob(requestId, "job")));
+        base.runForSeconds(2);
+        WriterSchema rejection =
+                new WriterSchema(registry.addSchema(VERSION_1), Long.MIN_VALUE, Long.MIN_VALUE, WriterSchema.NOT_AVRO);
+        String outdated = createSchema("card", "count_4s");
+        base.cluster
+                .getConsensus()
+                .injectCommand(commands -> FormerRules.encodeCommand(
+                        commands,
+                        metadata -> List.of(
+                                new Change.RecordSchemas(
+                                        metadata.findJob("job").id(),
+                                        List.of(rejection),
+                                        List.of(),
+                                        Map.of(1, registry.addSchema(outdated))),
+                                new Change.PutTopic(metadata.findTopic("cards")
+                                        .replaceSchema(
+                                                new TopicSchema(JobSpec.Format.AVRO, outdated, "http://registry"))))));
+        base.runForSeconds(3);
+        base.callAdmin((service, requestId) -> service.resumeJob(new AdminRequest.ChangeJob(requestId, "job")));
+        sendEvent(VERSION_1);
+        fixture.stopSending("job");
+
+        assertEachEventCountedOnce();
+    }
+
+    private List<String> readChannels() throws IOException {
         List<String> channels = new ArrayList<>();
         for (byte[] value : fixture.readValues("cards")) {
             Schema schema = new Schema.Parser().parse(registry.getSchema(SchemaPrefix.readId(value, 0, value.length)));
@@ -414,7 +480,7 @@ class SchemaRegistryTest {
                     .get("channel")
                     .toString());
         }
-        assertThat(channels).containsExactlyInAnyOrder("POS", "ATM");
+        return channels;
     }
 
     private static JobSpec createWriter(String schema) {

@@ -13,6 +13,14 @@ public final class SimulatedSchemaRegistry implements SchemaRegistryService {
     private final List<String> schemas = new ArrayList<>();
     private boolean reachable = true;
     private boolean denying;
+    private CompletableFuture<Void> release = CompletableFuture.completedFuture(null);
+
+    /** No answer arrives until the returned action has run. */
+    public Runnable delayAnswers() {
+        CompletableFuture<Void> pending = new CompletableFuture<>();
+        release = pending;
+        return () -> pending.complete(null);
+    }
 
     /** Like a follower that has yet to learn of an id. */
     public void denyNextFetch() {
@@ -52,7 +60,7 @@ public final class SimulatedSchemaRegistry implements SchemaRegistryService {
 
     private <T> CompletableFuture<T> createAnswer(String url, Supplier<T> answer) {
         return reachable
-                ? CompletableFuture.completedFuture(answer.get())
+                ? release.thenApply(unused -> answer.get())
                 : CompletableFuture.failedFuture(new IOException("schema registry " + url + ": unreachable"));
     }
 }
