@@ -6,6 +6,6 @@ A model tester suspected it from the code of [F83](bug-F83-failed-on-first-worke
 
 **Fix.** For the jobs that it inherits, a new leader counts every registered worker that is not drained.
 
-**Cost.** While such a worker is missing, a job whose state does not fit before its first commit stays `RECOVERING` with that reason, and retries every 10 s.
+**Cost.** While such a worker is missing, a job whose state does not fit stays `RECOVERING` with that reason, and retries every 10 s.
 
 **Test.** `LostWorkersTest.stateThatDoesNotFitOnTheFirstWorkerAfterARestartOfTheClusterIsRestored`.

@@ -35,6 +35,24 @@ class LostWorkersTest {
         assertThat(cluster.getJob("job").state()).isEqualTo(JobState.FAILED);
     }
 
+    /** Epochs commit while the windows are still being restored, so a commit does not show that the state fits. */
+    @Test
+    void stateThatStopsFittingOnTheSurvivorsAfterACommitIsRestored() {
+        cluster.submitJob("job", 3);
+        cluster.runForMs(1_000);
+        cluster.getHost("worker-2").killProcess();
+        cluster.runForMs(3_000);
+        assertThat(cluster.getJob("job").state()).isEqualTo(JobState.RUNNING);
+
+        cluster.workers.get("worker-0").exceedMemoryLimit();
+        cluster.runForMs(2_000);
+        cluster.getHost("worker-2").restartProcess();
+        cluster.runForMs(15_000);
+
+        assertThat(cluster.getJob("job").state()).isEqualTo(JobState.RUNNING);
+        assertThat(cluster.getJob("job").workers()).hasSize(3);
+    }
+
     /** The new leader has never seen more than one worker. */
     @Test
     void stateThatDoesNotFitOnTheFirstWorkerAfterARestartOfTheClusterIsRestored() {

@@ -46,16 +46,12 @@ final class LostWorkers {
     }
 
     /**
-     * Whether {@code execution} ran out of memory for lack of the lost workers. If it has committed, its state fitted at
-     * first, so then only workers that have already returned count.
+     * Whether {@code execution} may have run out of memory for lack of the lost workers. A commit does not show that the
+     * state has fitted, since windows are restored behind the commits.
      */
-    boolean explainsFailure(Job copy, @Nullable Execution execution, int usableWorkerCount) {
+    boolean explainsFailure(Job copy, @Nullable Execution execution) {
         AttemptFailure failure = execution == null ? null : execution.getFailure();
         PoolSizes sizes = sizesByCopyId.get(copy.id());
-        return execution != null
-                && failure != null
-                && failure.outOfMemory()
-                && sizes != null
-                && sizes.minimum() < (execution.getDriver().hasCommitted() ? usableWorkerCount : sizes.maximum());
+        return failure != null && failure.outOfMemory() && sizes != null && sizes.minimum() < sizes.maximum();
     }
 }

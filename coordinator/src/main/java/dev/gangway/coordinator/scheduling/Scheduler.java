@@ -242,10 +242,7 @@ public final class Scheduler {
     }
 
     private boolean lacksLostWorkers(Job copy) {
-        return lostWorkers.explainsFailure(
-                copy,
-                executor.findExecution(copy),
-                pool.listUsableWorkers(store.getProposed()).size());
+        return lostWorkers.explainsFailure(copy, executor.findExecution(copy));
     }
 
     /** Returns the next group of each job that has a trigger or must shrink, by id; empty if the job must wait. */
