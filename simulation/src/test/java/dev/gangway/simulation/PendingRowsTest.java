@@ -3,6 +3,7 @@ package dev.gangway.simulation;
 import static dev.gangway.protocol.job.JobSpec.Source.EARLIEST;
 import static dev.gangway.simulation.CountingFixture.createWindow;
 import static dev.gangway.simulation.CountingFixture.findFirstRowTime;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.protocol.admin.AdminRequest;
@@ -10,8 +11,13 @@ import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulation.scenario.Experiments;
+import dev.gangway.testsupport.KnownIssue;
+import dev.gangway.verifier.recount.LogRecord;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -256,6 +262,105 @@ class PendingRowsTest {
                         .filter(row -> parseWindowEnd(row) <= lastRowMs)
                         .toList());
         return lastRowMs;
+    }
+
+    /** One key group of the fill lags when large keys exceed the memory limit. The other stage has no key in those events. */
+    @Test
+    void stageThatIsRemovedWhileItsFillHasFailedEndsAtOneWatermark() throws Exception {
+        base.cluster.setMemoryLimit(256 << 10);
+        throttleStage(2, 1);
+        base.runForSeconds(3);
+        startJob(MERCHANTS);
+        fixture.updateJob(createJob(MERCHANTS, CARDS));
+        base.runForSeconds(6);
+        for (int index = 1; index <= 4_000; index++) {
+            String event = "{\"id\":%d,\"card\":\"%0250d\",\"time\":%d}".formatted(-index, index, fixture.getTimeMs());
+            fixture.appendValue(0, event.getBytes(US_ASCII));
+            base.simulator.runFor(Duration.ofMillis(1));
+        }
+        assertThat(base.getJob("job").reason()).contains("the added stages have failed");
+        fixture.updateJob(createJob(MERCHANTS));
+        base.runForSeconds(3);
+        assertThat(base.getJob("job").coverage()).isEmpty();
+        fixture.stopSending("job");
+
+        fixture.assertRows("merchants", "merchant", EARLIEST);
+        Map<Integer, Long> lastRowTimesByPartition = fixture.readRecords("cards").stream()
+                .collect(Collectors.toMap(LogRecord::partition, LogRecord::timestampMs, Math::max));
+        long endMs = Collections.max(lastRowTimesByPartition.values());
+        KnownIssue.expectFailure(
+                "failed-fill-removal",
+                "last rows",
+                () -> assertThat(lastRowTimesByPartition.values())
+                        .as("last rows")
+                        .hasSize(4)
+                        .allMatch(timeMs -> timeMs > endMs - 2_000));
+    }
+
+    /** The second update comes before the fill has any row. With recurring ids, that fill must then read all input. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stageThatIsRemovedDuringItsReadBackWritesItsRowsUpToTheSwitch(boolean hasRecurringId) {
+        startJob(CARDS, MERCHANTS);
+        if (hasRecurringId) {
+            CountingFixture.Event event = fixture.sendEvent(10, fixture.getTimeMs());
+            base.simulator.runFor(Duration.ofMillis(700));
+            fixture.sendCopy(
+                    new CountingFixture.Event(event.id(), event.card(), event.merchant(), fixture.getTimeMs()));
+            base.runForSeconds(1);
+        }
+        fixture.updateJob(createJob(MERCHANTS));
+        base.runForSeconds(5);
+        fixture.updateJob(createJob(CARDS, MERCHANTS));
+        long updateMs = fixture.getTimeMs();
+        fixture.updateJob(createJob(MERCHANTS));
+        base.runForSeconds(5);
+        fixture.stopSending("job");
+
+        assertThat(assertContiguousRows("cards")).isGreaterThan(updateMs - 1_000);
+        fixture.assertRows("merchants", "merchant", EARLIEST);
+        assertThat(base.getJob("job").coverage()).isEmpty();
+    }
+
+    @Test
+    void stageThatIsRemovedWhileItWaitsForAnotherFillWritesItsRowsUpToTheSwitch() throws Exception {
+        throttleStage(2, 4);
+        startJob(MERCHANTS);
+        fixture.updateJob(createJob(MERCHANTS, CARDS));
+        base.runForSeconds(3);
+        fixture.updateJob(createJob(MERCHANTS, CARDS, createWindow("card", "added")));
+        base.runForSeconds(3);
+        fixture.updateJob(createJob(MERCHANTS, CARDS));
+        base.cluster.removeSlowKeyGroup();
+        base.runForSeconds(3);
+        fixture.stopSending("job");
+
+        KnownIssue.expectFailure(
+                "queued-stage-removal",
+                "rows of added",
+                () -> assertThat(fixture.readRows("added")).as("rows of added").isNotEmpty());
+    }
+
+    /** One key group of the first size lags when the job loses its state, in its own stage or in a fill. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resizeAfterARebuildSwitchesAtOneWatermark(boolean isFilling) {
+        throttleStage(isFilling ? 3 : 1, 4);
+        startJob(SHORT_CARDS, MERCHANTS);
+        if (isFilling) {
+            fixture.updateJob(createJob(createCards(2), MERCHANTS));
+            base.runForSeconds(6);
+        }
+        suspendJob();
+        fixture.loseChangelogs("merchants");
+        fixture.updateJob(createJob(CARDS, MERCHANTS));
+        base.cluster.removeSlowKeyGroup();
+        base.runForSeconds(1);
+        resumeJob();
+        base.runForSeconds(3);
+        fixture.stopSending("job");
+
+        assertCardsSwitchTogether();
     }
 
     @Test

@@ -180,9 +180,7 @@ final class JobDefinitions {
             transaction.addChange(
                     new Change.PutTopic(topic.replaceSchema(OutputSchemas.buildCountSchema(spec, window))));
         }
-        // A rebuilt job reads back only for the rows after its new start, which a removed stage's gap may precede.
-        if (!JobSwitches.hasStarted(job)
-                && !(removed != null && job.definition().rebuilt())) {
+        if (!JobSwitches.mayHaveRows(job)) {
             return stage;
         }
         return spec.source().mode() != JobSpec.Mode.BACKFILL

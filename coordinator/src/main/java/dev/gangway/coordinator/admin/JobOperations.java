@@ -207,7 +207,7 @@ final class JobOperations {
             if (fill != null && !(Fills.mayHaveRows(fill) && JobSwitches.hasStarted(job))) {
                 Fills.deleteFill(transaction, job);
             }
-            if (JobSwitches.hasStarted(job)) {
+            if (JobSwitches.mayHaveRows(job)) {
                 JobSwitches.beginSwitch(transaction, job, null, "updating", clock.getWallClockMs());
             }
         }

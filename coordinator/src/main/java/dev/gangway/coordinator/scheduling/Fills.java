@@ -1,8 +1,10 @@
 package dev.gangway.coordinator.scheduling;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.Fence;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Metadata;
@@ -28,12 +30,36 @@ import org.jspecify.annotations.Nullable;
 public final class Fills {
     private Fills() {}
 
-    /** Creates and starts the fill. No switch of {@code parent} may be pending. */
-    static void createFill(Transaction transaction, Job parent, JobDefinition.ReadBack readBack, long timeMs) {
+    /**
+     * The stages for the next fill of {@code parent}, which has none. During a switch at {@code endWatermark}, those are the
+     * removed stages that owe rows. One with new sizes owes none, since its successor writes them, unless a rebuild may
+     * have left its partitions at different positions.
+     */
+    static List<JobDefinition.Stage> listDueStages(Job parent, long endWatermark) {
+        JobDefinition running = parent.findRunningDefinition();
+        if (parent.fence().pendingSwitch() == null) {
+            return running.listFillingStages();
+        }
+        return running.listFillingStages().stream()
+                .filter(stage -> parent.definition().findStage(stage.stageId()) == null
+                        && running.findWindow(stage.stageId()).findRowTime(stage.historyStart()) < endWatermark
+                        && (running.rebuilt()
+                                || parent.definition().stages().stream()
+                                        .noneMatch(other -> other.outputTopicId() == stage.outputTopicId())))
+                .toList();
+    }
+
+    /** Creates and starts a fill for the {@link #listDueStages due stages}, if there are any. */
+    static void createFill(
+            Transaction transaction, Job parent, JobDefinition.ReadBack readBack, long endWatermark, long timeMs) {
+        List<JobDefinition.Stage> dueStages = listDueStages(parent, endWatermark);
+        if (dueStages.isEmpty()) {
+            return;
+        }
         long fillId = transaction.getMetadata().getNextJobId();
         // An earlier fill may have written a stage's changelog, and released its beginning.
-        JobDefinition definition = parent.definition()
-                .replaceStages(stage -> stage.filling()
+        JobDefinition definition = parent.findRunningDefinition()
+                .replaceStages(stage -> dueStages.contains(stage)
                         ? new JobDefinition.Stage(
                                 stage.stageId(),
                                 stage.outputTopicId(),
@@ -42,10 +68,15 @@ public final class Fills {
                                 stage.historyMs(),
                                 true)
                         : stage);
-        transaction.addChange(new Change.DefineJob(parent.id(), definition, timeMs));
-        parent.definition()
-                .listFillingStages()
-                .forEach(stage -> transaction.addChange(new Change.DeleteTopic(stage.changelogTopicId())));
+        Fence.Switch pending = parent.fence().pendingSwitch();
+        transaction.addChange(
+                pending == null
+                        ? new Change.DefineJob(parent.id(), definition, timeMs)
+                        : new Change.UpdateFence(
+                                parent.id(),
+                                parent.fence().endWatermark(),
+                                new Fence.Switch(definition, pending.stopState(), pending.timeMs())));
+        dueStages.forEach(stage -> transaction.addChange(new Change.DeleteTopic(stage.changelogTopicId())));
         List<JobDefinition.Stage> stages = new ArrayList<>();
         JobSpec.Deduplicate deduplicate = definition.spec().deduplicate();
         if (deduplicate != null) {
@@ -59,7 +90,8 @@ public final class Fills {
         }
         List<JobSpec.Window> windows = new ArrayList<>();
         long startMs = Watermarks.MAX;
-        for (JobDefinition.Stage stage : definition.listFillingStages()) {
+        for (JobDefinition.Stage dueStage : dueStages) {
+            JobDefinition.Stage stage = requireNonNull(definition.findStage(dueStage.stageId()));
             JobSpec.Window window = definition.findWindow(stage.stageId());
             stages.add(stage);
             windows.add(window);
@@ -81,6 +113,7 @@ public final class Fills {
                 readBack);
         transaction.addChange(new Change.DefineJob(fillId, fill, timeMs));
         transaction.addChange(new Change.InheritCheckpoints(fillId, parent.id()));
+        setEndWatermark(transaction, parent, endWatermark);
         restartFill(transaction, parent, transaction.getMetadata().getJob(fillId));
     }
 
@@ -132,7 +165,7 @@ public final class Fills {
     }
 
     /** Whether an update of {@code parent} removes or resizes a stage of the fill. */
-    private static boolean hasRemovedStage(Job parent, Job fill) {
+    static boolean hasRemovedStage(Job parent, Job fill) {
         return fill.definition().stages().stream()
                 .anyMatch(stage -> parent.definition().findStage(stage.stageId()) == null);
     }
@@ -212,13 +245,13 @@ public final class Fills {
                         + fill.definition().findWatermarkHistoryMs();
         long historyStart = Math.max(completeFromMs, findAbsentFieldsEndMs(fill.definition()));
         long watermark = parent.committed().watermark();
-        if (historyStart > watermark && watermark >= parent.definition().startMs()) {
+        if (historyStart > watermark && watermark >= parent.definition().startMs() && !hasRemovedStage(parent, fill)) {
             abandonFill(transaction, parent, timeMs);
             return;
         }
         for (Job job : List.of(parent, fill)) {
             JobDefinition definition = job.definition()
-                    .replaceStages(stage -> stage.filling()
+                    .replaceStages(stage -> stage.filling() && Job.isInFill(fill, stage)
                             ? stage.replaceHistory(
                                     Math.max(stage.historyStart(), historyStart), job.id() == parent.id())
                             : stage);

@@ -35,9 +35,14 @@ public final class JobSwitches {
         return job.committed().epoch() > 0;
     }
 
+    /** Whether a change of the job's stages needs a switch. A rebuilt job has rows before its first commit. */
+    public static boolean mayHaveRows(Job job) {
+        return hasStarted(job) || job.definition().rebuilt();
+    }
+
     /**
-     * Precedes the change of the definition, if there is one. A pending switch keeps its watermark, unless the job has a
-     * fill: the change may remove another of its stages, whose rows are owed until now.
+     * Precedes the change of the definition, if there is one. A pending switch keeps its watermark, unless a stage is
+     * being filled: the change may remove it, and its rows are owed until now.
      */
     public static void beginSwitch(
             Transaction transaction, Job job, @Nullable JobState stopState, String reason, long timeMs) {
@@ -45,8 +50,11 @@ public final class JobSwitches {
         Job fill = transaction.getMetadata().findFill(job);
         if (pending == null) {
             fenceJob(transaction, job, new Fence.Switch(job.definition(), stopState, timeMs), reason);
-        } else if (stopState == null && fill != null) {
-            Fills.clearEndWatermark(transaction, fill);
+        } else if (stopState == null
+                && !pending.definition().listFillingStages().isEmpty()) {
+            if (fill != null) {
+                Fills.clearEndWatermark(transaction, fill);
+            }
             fenceJob(transaction, job, pending, reason);
         } else if (stopState != null && pending.stopState() != JobState.CANCELED) {
             transaction.addChange(new Change.UpdateFence(

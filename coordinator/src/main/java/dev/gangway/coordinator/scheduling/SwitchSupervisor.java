@@ -107,10 +107,16 @@ public final class SwitchSupervisor {
                 : null;
     }
 
-    private void confirmFence(Transaction transaction, Job job, long endWatermark) {
+    private void confirmFence(Transaction transaction, Job fencedJob, long endWatermark) {
+        Metadata metadata = transaction.getMetadata();
+        if (fencedJob.fence().pendingSwitch() != null && metadata.findFill(fencedJob) == null) {
+            Fills.createFill(
+                    transaction, fencedJob, JobDefinition.ReadBack.CHECKED, endWatermark, clock.getWallClockMs());
+        }
+        Job job = metadata.getJob(fencedJob.id());
         // This must imply the condition in superviseSwitch, which otherwise fences the job again before any attempt
         // starts.
-        boolean deferred = shouldDefer(job, 2 * MAX_FILL_LAG_MS);
+        boolean deferred = shouldDefer(metadata, job, 2 * MAX_FILL_LAG_MS);
         transaction.addChange(new Change.UpdateFence(
                 job.id(), deferred ? Fence.DEFERRED : endWatermark, job.fence().pendingSwitch()));
         Fills.setEndWatermark(transaction, job, endWatermark);
@@ -125,7 +131,7 @@ public final class SwitchSupervisor {
      * {@code maxLagMs} before the job's commit. A new schema must apply when its command returns, so the job stalls for
      * the fill instead.
      */
-    private boolean shouldDefer(Job job, long maxLagMs) {
+    private static boolean shouldDefer(Metadata metadata, Job job, long maxLagMs) {
         long watermark = job.committed().watermark() - maxLagMs;
         Fence.Switch pending = job.fence().pendingSwitch();
         return pending != null
@@ -133,7 +139,7 @@ public final class SwitchSupervisor {
                 && Objects.equals(
                         pending.definition().spec().source().schema(),
                         job.spec().source().schema())
-                && Fills.hasPendingRows(store.getProposed(), job, watermark);
+                && Fills.hasPendingRows(metadata, job, watermark);
     }
 
     private @Nullable Consumer<Transaction> superviseSwitch(Job job) {
@@ -142,7 +148,7 @@ public final class SwitchSupervisor {
             return null;
         }
         if (job.fence().defersSwitch()) {
-            return shouldDefer(job, MAX_FILL_LAG_MS)
+            return shouldDefer(store.getProposed(), job, MAX_FILL_LAG_MS)
                     ? null
                     : transaction -> JobSwitches.fenceJob(transaction, job, pending, "updating");
         }
@@ -240,8 +246,13 @@ public final class SwitchSupervisor {
                     && job.fence().pendingSwitch() == null
                     && !job.definition().listFillingStages().isEmpty();
             return due
-                    ? transaction -> Fills.createFill(transaction, job, JobDefinition.ReadBack.CHECKED, nowMs)
+                    ? transaction ->
+                            Fills.createFill(transaction, job, JobDefinition.ReadBack.CHECKED, Watermarks.MAX, nowMs)
                     : null;
+        }
+        if (fill.state() == JobState.FAILED && Fills.hasRemovedStage(job, fill)) {
+            // The switch would wait for a new attempt, and its next fence would start another.
+            return null;
         }
         Execution execution = executor.findExecution(fill);
         AttemptFailure failure = execution == null ? null : execution.getFailure();
@@ -250,13 +261,13 @@ public final class SwitchSupervisor {
             return transaction -> Fills.failFill(transaction, fill, failure.cause());
         } else if (execution != null
                 && execution.getDriver().hasAmbiguousStart()
-                && job.fence().pendingSwitch() == null) {
+                && (job.fence().pendingSwitch() == null || Fills.hasRemovedStage(job, fill))) {
             LOG.info(
                     "The added stages of job {} read all retained input",
                     job.spec().name());
             return transaction -> {
                 Fills.deleteFill(transaction, job);
-                Fills.createFill(transaction, job, JobDefinition.ReadBack.ALL, nowMs);
+                Fills.createFill(transaction, job, JobDefinition.ReadBack.ALL, fill.findFillEndWatermark(), nowMs);
             };
         } else if (copies.stream()
                         .anyMatch(

@@ -29,7 +29,8 @@ public final class RetentionPins {
                 && (job.definition().parentId() != 0
                         || job.committed().watermark() >= job.definition().findReadFromMs());
         if (!mayReadAgain
-                && job.definition().listFillingStages().stream()
+                && job.listAllStages().stream()
+                        .filter(JobDefinition.Stage::filling)
                         .allMatch(stage -> job.definition().parentId() != 0 || Job.isInFill(fill, stage))) {
             job.committed().checkpoints().forEach(checkpoint -> offsets[checkpoint.partition()] = checkpoint.offset());
         }

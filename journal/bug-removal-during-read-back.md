@@ -1,0 +1,15 @@
+# A stage that was removed during its read-back lost its last rows (partly open)
+
+A model tester found it on real processes. After a change of `sizes` and a removal 1.5 s later, every row between the two updates was missing.
+
+**Cause.** An update deletes a fill that has no rows yet, and the switch waits only for a fill that exists.
+
+**Fix.** When the fence is confirmed, a removed stage that owes rows and has no fill gets one of its own, which ends at the fence's watermark (`Fills.listDueStages`).
+
+**Cost.** Such a removal takes effect only after the stage's read-back, which begins again. The other stages continue, but a stage that is added meanwhile waits.
+
+**Test.** `PendingRowsTest.stageThatIsRemovedDuringItsReadBackWritesItsRowsUpToTheSwitch`.
+
+**Open (queued-stage-removal).** A job has one fill at a time. A stage that is added and removed while another fill writes rows gets none. The fix above cannot
+replace that fill, whose input may be deleted, and the job takes a fill over only at the end of a switch. It needs several fills for each job, or a stored end for each stage.
+Adding the stage again writes the rows. `PendingRowsTest.stageThatIsRemovedWhileItWaitsForAnotherFillWritesItsRowsUpToTheSwitch` is an expected failure.
