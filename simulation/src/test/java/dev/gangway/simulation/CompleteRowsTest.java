@@ -284,6 +284,7 @@ class CompleteRowsTest {
         List<String> rows = fixture.readRows(topic);
         long firstRowMs = findFirstRowTime(rows);
         assertThat(rows)
+                .as("rows of %s", topic)
                 .containsExactlyElementsOf(fixture.readRows("cards").stream()
                         .filter(row -> findFirstRowTime(List.of(row)) >= firstRowMs)
                         .toList());
@@ -327,6 +328,19 @@ class CompleteRowsTest {
         base.runForSeconds(20);
         assertThat(base.getJob("job").coverage())
                 .anyMatch(limit -> limit.detail().contains("may differ from those of a job that ran all along"));
+    }
+
+    @Test
+    void jobThatStartsAmidRecurringIdsPicksTheSameCopiesAfterTheirDeletion() throws Exception {
+        fixture.submitJob(createLiveJob(CARDS));
+        startRecurringIds();
+        deleteOldInput();
+        fixture.submitJob(createJob("other", null, Mode.LIVE, JobSpec.Source.LATEST, createWindow("card", "other")));
+        base.runForSeconds(20);
+        fixture.stopSending("job");
+        fixture.stopSending("other");
+
+        KnownIssue.expectFailure("deleted-first-copies", "rows of other", () -> assertRowsOfReference("other"));
     }
 
     /** The copy makes the job read its input again, of which the topic retains less than one window. */

@@ -1,11 +1,14 @@
 package dev.gangway.worker.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gangway.operators.BatchSink;
+import dev.gangway.operators.format.Key;
 import dev.gangway.operators.output.RowCutter;
 import dev.gangway.operators.state.ChangelogBatches;
+import dev.gangway.operators.state.ChangelogWriter;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.StateLimitException;
 import dev.gangway.protocol.cluster.LogTopology;
@@ -13,6 +16,8 @@ import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.runtime.Environment;
 import dev.gangway.simulatedruntime.Simulator;
+import dev.gangway.testsupport.KnownIssue;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +46,25 @@ class BatchLimitTest {
         assertThatThrownBy(() -> rows.addBatch(batch))
                 .isInstanceOf(StateLimitException.class)
                 .hasMessageContainingAll("keyGroup=3", "17 MiB", "memory limit of 64 MiB");
+    }
+
+    @Test
+    void changelogEntriesOfOneTimeMayExceedOneBatch() throws Exception {
+        ChangelogWriter writer = new ChangelogWriter();
+        writer.start(
+                createAppender(TopicKind.CHANGELOG).createWriter(TOPIC_ID, 3, ChangelogBatches::cutRange, 0, 0), 3);
+        Key id = new Key();
+        ByteBuffer content = ByteBuffer.allocate(Key.MAX_CONTENT_BYTES);
+        for (int index = 0; index < PartitionWriter.MAX_BATCH_BYTES / content.capacity(); index++) {
+            content.putInt(0, index);
+            id.setBytes(content.array(), 0, content.capacity());
+            writer.appendEntry(0, 0, id.getBytes(), 0, id.getLength());
+        }
+
+        KnownIssue.expectFailure(
+                "K29",
+                "higher max_parallelism",
+                () -> assertThatCode(writer::finishBatch).doesNotThrowAnyException());
     }
 
     @Test
