@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.log.service.PartitionService;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Environment;
+import dev.gangway.runtime.EventLoop;
 import dev.gangway.runtime.Permissions;
 import dev.gangway.runtime.netty.NettyRuntime;
 import dev.gangway.testsupport.TestPorts;
@@ -31,6 +32,8 @@ final class EndpointFixture implements AutoCloseable {
     private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
     private final List<NettyRuntime> runtimes = new ArrayList<>();
     private final List<Address> addresses = new ArrayList<>();
+    private final List<EventLoop> loops = new ArrayList<>();
+    private final CompletableFuture<Void> closing = new CompletableFuture<>();
 
     EndpointFixture() throws IOException {
         this(Permissions.ALL);
@@ -48,6 +51,7 @@ final class EndpointFixture implements AutoCloseable {
                     .join();
             runtimes.add(runtime);
             addresses.add(address);
+            loops.add(environment.loop());
         }
     }
 
@@ -58,6 +62,21 @@ final class EndpointFixture implements AutoCloseable {
     void stopNode(int brokerId) {
         runtimes.get(brokerId).close();
         cluster.setAlive(brokerId, false);
+    }
+
+    /** The node's connections stay open, and get no answer. */
+    void pauseNode(int brokerId) {
+        CompletableFuture<Void> paused = new CompletableFuture<>();
+        loops.get(brokerId).executeTask(() -> {
+            paused.complete(null);
+            closing.join();
+        });
+        paused.join();
+        cluster.setAlive(brokerId, false);
+    }
+
+    Address getAddress(int brokerId) {
+        return addresses.get(brokerId);
     }
 
     KafkaProducer<String, String> createProducer(Map<String, Object> overrides) {
@@ -84,6 +103,7 @@ final class EndpointFixture implements AutoCloseable {
 
     @Override
     public void close() {
+        closing.complete(null);
         runtimes.forEach(NettyRuntime::close);
         assertThat(fatalErrors).isEmpty();
     }

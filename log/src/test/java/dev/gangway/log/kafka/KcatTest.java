@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.testsupport.KnownIssue;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -13,14 +14,19 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.CompressionType;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -86,6 +92,56 @@ class KcatTest {
         assertThat(runKcat(0, "", "-E " + consume)).endsWith("next\n").doesNotContain("line");
     }
 
+    /** Node 0 serves the group and the partition, so no other node has a request in which to report its silence. */
+    @Test
+    @Timeout(120)
+    void repeatsNoRecordAfterItsOnlyNodeFallsSilent() throws Exception {
+        runKcat(0, "first\n", "-P -t events");
+        Path outputFile = outputDirectory.resolve("consumer");
+        Process consumer = startKcat(
+                outputFile,
+                "-G " + findGroupOfNode(0) + " -E -u -c 2 -f record=%s\\n -X auto.offset.reset=earliest"
+                        + " -X auto.commit.interval.ms=600000 -X session.timeout.ms=3000 -X heartbeat.interval.ms=300"
+                        + " -X socket.timeout.ms=6000 -X socket.connection.setup.timeout.ms=2000"
+                        + " -X api.version.request.timeout.ms=2000 -X fetch.wait.max.ms=100 events");
+        try {
+            while (consumer.isAlive() && !Files.readString(outputFile).contains("record=first")) {
+                Thread.sleep(10);
+            }
+            fixture.pauseNode(0);
+            runKcat(0, "second\n", "-P -t events -b " + fixture.getAddress(1));
+            assertThat(consumer.waitFor(50, TimeUnit.SECONDS)).isTrue();
+        } finally {
+            consumer.destroyForcibly();
+        }
+
+        String output = Files.readString(outputFile);
+        assertThat(output).containsOnlyOnce("record=first").contains("record=second");
+        KnownIssue.expectFailure(
+                "F94", "session timed out", () -> assertThat(output).doesNotContain("session timed out"));
+    }
+
+    private String findGroupOfNode(int brokerId) throws Exception {
+        try (Admin admin = fixture.createAdmin()) {
+            for (int index = 0; ; index++) {
+                String groupId = "group-" + index;
+                admin.alterConsumerGroupOffsets(
+                                groupId, Map.of(new TopicPartition("events", 0), new OffsetAndMetadata(0)))
+                        .all()
+                        .get();
+                if (admin.describeConsumerGroups(List.of(groupId))
+                                .all()
+                                .get()
+                                .get(groupId)
+                                .coordinator()
+                                .id()
+                        == brokerId) {
+                    return groupId;
+                }
+            }
+        }
+    }
+
     @Test
     void reportsRefusals() throws Exception {
         assertThat(runKcat(1, "a\n", "-P -t counts")).contains("Policy violation");
@@ -93,14 +149,18 @@ class KcatTest {
                 .contains("does not support transactions");
     }
 
-    private String runKcat(int expectedExitCode, String input, String arguments) throws Exception {
+    private Process startKcat(Path outputFile, String arguments) throws IOException {
         List<String> command = new ArrayList<>(List.of("kcat", "-b", fixture.getBootstrapServers()));
         command.addAll(List.of(arguments.split(" ")));
-        Path outputFile = outputDirectory.resolve("output");
-        Process process = new ProcessBuilder(command)
+        return new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(outputFile.toFile())
                 .start();
+    }
+
+    private String runKcat(int expectedExitCode, String input, String arguments) throws Exception {
+        Path outputFile = outputDirectory.resolve("output");
+        Process process = startKcat(outputFile, arguments);
         try {
             try (OutputStream stream = process.getOutputStream()) {
                 stream.write(input.getBytes(UTF_8));

@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.kafka.common.GroupState;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.JoinGroupResponseData.JoinGroupResponseMember;
@@ -183,6 +184,21 @@ final class ConsumerGroup {
         }
         Errors error = checkMember(memberId, instanceId, memberGeneration);
         return error == Errors.NONE && state == GroupState.COMPLETING_REBALANCE ? Errors.REBALANCE_IN_PROGRESS : error;
+    }
+
+    /**
+     * The dynamic member that owns {@code partitions} in {@code memberGeneration}; null unless that is the current one. No
+     * other process can have owned them in it, whereas a static member may have a successor.
+     */
+    @Nullable
+    String findOwnerId(int memberGeneration, List<TopicPartition> partitions) {
+        return memberGeneration != generation || partitions.isEmpty()
+                ? null
+                : members.values().stream()
+                        .filter(member -> member.getInstanceId() == null && member.ownsPartitions(partitions))
+                        .map(ConsumerGroupMember::getId)
+                        .findFirst()
+                        .orElse(null);
     }
 
     void checkTimeouts() {

@@ -1,16 +1,20 @@
 package dev.gangway.log.kafka.group;
 
 import dev.gangway.protocol.control.GroupMembership;
+import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.types.SchemaException;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
@@ -90,6 +94,17 @@ final class ConsumerGroupMember {
             size += OVERHEAD_BYTES + entry.getKey().length() + entry.getValue().length;
         }
         return size;
+    }
+
+    /** False if the assignment is not in the format of Kafka's consumers. */
+    boolean ownsPartitions(List<TopicPartition> partitions) {
+        try {
+            return Set.copyOf(ConsumerProtocol.deserializeAssignment(ByteBuffer.wrap(assignment))
+                            .partitions())
+                    .containsAll(partitions);
+        } catch (SchemaException e) {
+            return false;
+        }
     }
 
     byte[] getAssignment() {

@@ -9,6 +9,7 @@ import dev.gangway.protocol.control.NodeMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
@@ -37,17 +38,40 @@ public final class OffsetCommitHandler {
         groups.findGroupToChange(
                 request,
                 body.groupId(),
-                (group, sender) -> commitOffsets(
-                        request,
-                        group.checkCommit(body.memberId(), body.groupInstanceId(), body.generationIdOrMemberEpoch()),
-                        sender),
-                error -> commitOffsets(request, error, null));
+                (group, sender) -> commitToGroup(request, group, sender),
+                error -> commitOffsets(request, error, null, () -> {}));
+    }
+
+    /**
+     * When its session ends on a silent node, librdkafka forgets its member id, commits without one, and joins as a new
+     * member. That commit counts as the former member's, which then leaves, so that the join does not wait for it.
+     */
+    private void commitToGroup(
+            KafkaRequest<OffsetCommitRequestData> request, ConsumerGroup group, GroupRegistry.ChangeSender sender) {
+        OffsetCommitRequestData body = request.getBody();
+        int generation = body.generationIdOrMemberEpoch();
+        String formerId = body.memberId().isEmpty() ? group.findOwnerId(generation, listPartitions(body)) : null;
+        Errors error =
+                group.checkCommit(formerId == null ? body.memberId() : formerId, body.groupInstanceId(), generation);
+        commitOffsets(request, error, sender, () -> {
+            if (formerId != null) {
+                group.handleLeave(formerId, null);
+            }
+        });
+    }
+
+    private static List<TopicPartition> listPartitions(OffsetCommitRequestData body) {
+        return body.topics().stream()
+                .flatMap(topic -> topic.partitions().stream()
+                        .map(partition -> new TopicPartition(topic.name(), partition.partitionIndex())))
+                .toList();
     }
 
     private void commitOffsets(
             KafkaRequest<OffsetCommitRequestData> request,
             Errors groupError,
-            GroupRegistry.@Nullable ChangeSender sender) {
+            GroupRegistry.@Nullable ChangeSender sender,
+            Runnable onCommitted) {
         OffsetCommitResponseData response = new OffsetCommitResponseData();
         List<ConsumerOffset> offsets = new ArrayList<>();
         List<OffsetCommitResponsePartition> acceptedResults = new ArrayList<>();
@@ -93,6 +117,9 @@ public final class OffsetCommitHandler {
                 reply -> {
                     acceptedResults.forEach(result -> result.setErrorCode(
                             convertCommitStatus(reply.status()).code()));
+                    if (reply.status() == Reply.Status.OK) {
+                        onCommitted.run();
+                    }
                     request.sendResponse(response);
                 });
     }
