@@ -5,6 +5,8 @@
 **Cause.** Timeliness follows the committed watermark. An active coordinator that had lost its majority, but not yet stepped down, saw it stand still, and proposed an incident.
 Raft committed that entry once the majority was back. My first guess was the successor, which has to collect the missed commits, but it already waits for those.
 
-**Fix.** While a proposed command has been waiting for over 250 ms, a job without a known fault is `UNKNOWN` instead of `DELAYED`.
+**Fix.** Timeliness follows the last epoch that all members have reported, committed or not.
 
-**Test.** `JobStatusTest.lossOfTheCoordinatorsMajorityIsNoDelay`.
+**What failed.** The first fix reported `UNKNOWN` while a command had been waiting for over 250 ms. A model's review noticed that slow coordinator disks then hid every real delay.
+
+**Tests.** `JobStatusTest.lossOfTheCoordinatorsMajorityIsNoDelay` and `slowCommitsOfTheCoordinatorsNeitherHideNorInventADelay`.

@@ -11,6 +11,21 @@ and finds its group's new one within the session.
 
 **Cost.** One partition of each fetch connection waits for the client's backoff, 500 ms in librdkafka.
 
-**Limit.** A consumer that fetches from no other node cannot be told anything, and behaves as before. Other versions of librdkafka were not tried.
-
 **Test.** `WireProtocolTest.firstFetchAfterTheLossOfAnotherNodeMakesTheClientRefreshItsMetadata`.
+
+## Consumers that cannot be told
+
+That left a consumer that fetches from no other node, and, as another model tester found, every consumer with librdkafka 2.3. They lost their partitions, repeated records, and had none for 62 s.
+
+**Cause.** At the end of its session the client forgets its member id, and commits its positions without one. That commit was refused. Its join then waited a whole session for its own former id.
+
+**Fix.** A commit without an id counts as that of the dynamic member that owns its partitions, if its generation is still the current one. No other process can have owned them in that generation. The member then leaves.
+In the tester's case no record repeats, and the longest time without one is 3.5 s.
+
+**What stays open.** The client still loses its partitions, by its own timer. Until then it sends group requests only to the silent node. With 2.13 and one partition, its debug log has no commit to,
+and no query of, another node for the whole session. 2.3 refreshes its metadata, but that does not make it ask for the group's node again. So no live node has a request to answer that would help.
+Placing a group away from its partitions' leaders cannot work once its members read from every node.
+
+If the group rebalances before the last commit arrives, as when another member has reached the next node a session earlier, or if the member is static, the records since the previous commit still repeat.
+
+**Tests.** `KcatTest.repeatsNoRecordAfterItsOnlyNodeFallsSilent` fails without the fix, and has the expected failure. `WireProtocolTest.commitWithoutAMemberIdCountsOnlyAsTheLastOneOfADynamicOwner` has the refusals.

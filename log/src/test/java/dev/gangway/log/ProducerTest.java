@@ -15,9 +15,12 @@ import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.protocol.log.OffsetGaps;
 import dev.gangway.protocol.log.RecordBatches;
+import dev.gangway.simulatedruntime.SimulatedDisk;
+import dev.gangway.testsupport.KnownIssue;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -241,6 +244,20 @@ class ProducerTest {
                 cluster.sendRequest(1, request, Unpooled.EMPTY_BUFFER).response();
         assertThat(offsets.offsets()).containsExactly(49, 0);
         assertThat(offsets.endOffsets()).containsExactly(offsetFloor + 100, offsetFloor + 1);
+    }
+
+    @Test
+    void storesNoValueAsPlaintext() throws Exception {
+        long value = 0x4111_1111_1111_1111L;
+        cluster.produceBatch(1, 0, TestBatches.createBatch(-1, -1, -1, 1, 0, value, 0));
+        cluster.runForMs(100);
+
+        SimulatedDisk disk = cluster.getHost("log0").getDisk();
+        List<String> paths = disk.listFiles().stream()
+                .filter(path -> HexFormat.of().formatHex(disk.readFile(path)).contains(Long.toHexString(value)))
+                .toList();
+
+        KnownIssue.expectFailure("K38", "shards/1/", () -> assertThat(paths).isEmpty());
     }
 
     @Test

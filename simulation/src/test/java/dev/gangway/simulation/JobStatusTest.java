@@ -17,6 +17,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Checks that the status of a job says whether its results are on time, and what the job has been through. */
 class JobStatusTest {
@@ -154,6 +156,26 @@ class JobStatusTest {
         fixture.runForSeconds(8);
 
         assertThat(fixture.getJob(JOB).incidents()).extracting(Incident::kind).doesNotContain(Kind.DELAYED_RESULTS);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"ON_TIME", "DELAYED"})
+    void slowCommitsOfTheCoordinatorsNeitherHideNorInventADelay(State expected) {
+        startJob();
+        fixture.startProducer(RecoveryFixture.TOPIC, fixture.history);
+        fixture.runForSeconds(3);
+        fixture.cluster.getConsensus().setSyncIntervalMs(5_000);
+        if (expected == State.DELAYED) {
+            for (SimulatedHost worker : fixture.cluster.getWorkers()) {
+                fixture.cluster
+                        .getLogNodes()
+                        .forEach(log -> fixture.simulator.getNetwork().cutLink(worker, log));
+            }
+        }
+
+        fixture.runForSeconds(3);
+
+        assertThat(fixture.getJob(JOB).timeliness().state()).isEqualTo(expected);
     }
 
     @Test

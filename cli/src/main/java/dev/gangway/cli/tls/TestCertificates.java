@@ -39,6 +39,7 @@ import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+import org.bouncycastle.operator.ContentSigner;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
@@ -64,7 +65,7 @@ public final class TestCertificates {
     }
 
     /** The node certificate names loopback and {@code hosts}. No file is overwritten. */
-    public static void createFiles(Path directory, List<String> hosts) throws IOException {
+    public static TestCertificates createFiles(Path directory, List<String> hosts) throws IOException {
         GeneralNames nodeNames =
                 new GeneralNames(Stream.concat(Stream.of("localhost", "127.0.0.1", "::1"), hosts.stream())
                         .map(String::strip)
@@ -76,7 +77,9 @@ public final class TestCertificates {
         }
         PrivateFiles.createDirectories(directory);
         try {
-            new TestCertificates(nodeNames).writeFiles(directory.toAbsolutePath());
+            TestCertificates authority = new TestCertificates(nodeNames);
+            authority.writeFiles(directory.toAbsolutePath());
+            return authority;
         } catch (GeneralSecurityException | OperatorCreationException error) {
             throw new IllegalStateException("the JVM cannot create ECDSA certificates", error);
         }
@@ -137,7 +140,11 @@ public final class TestCertificates {
     }
 
     private X509CertificateHolder signCertificate(X509v3CertificateBuilder builder) throws OperatorCreationException {
-        return builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(authorityKeys.getPrivate()));
+        return builder.build(createSigner());
+    }
+
+    ContentSigner createSigner() throws OperatorCreationException {
+        return new JcaContentSignerBuilder("SHA256withECDSA").build(authorityKeys.getPrivate());
     }
 
     private static KeyPair generateKeys() throws GeneralSecurityException {

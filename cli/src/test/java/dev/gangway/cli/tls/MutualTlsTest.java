@@ -10,6 +10,7 @@ import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.Role;
 import dev.gangway.runtime.netty.NettyRuntime;
 import dev.gangway.runtime.tls.TlsCredentials;
+import dev.gangway.testsupport.KnownIssue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -17,12 +18,18 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.bouncycastle.asn1.x509.CRLReason;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.X509v2CRLBuilder;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -84,6 +91,27 @@ class MutualTlsTest {
                 .isEqualTo(REFUSED);
         assertThat(exchangeFrame(address, loadCredentials("trusted", Role.NODE)))
                 .isNotEqualTo(REFUSED);
+    }
+
+    /** The CA file is the only place for a revocation list. */
+    @Test
+    void refusesACertificateThatItsAuthorityHasRevoked() throws Exception {
+        Path revoking = Files.createDirectory(directory.resolve("revoking"));
+        TestCertificates authority = TestCertificates.createFiles(revoking, List.of());
+        TlsCredentials client = loadCredentials("revoking", Role.CONSUME);
+        try (PEMParser parser = new PEMParser(Files.newBufferedReader(revoking.resolve("consume.pem")));
+                JcaPEMWriter writer = new JcaPEMWriter(
+                        Files.newBufferedWriter(revoking.resolve("ca.pem"), StandardOpenOption.APPEND))) {
+            X509CertificateHolder certificate = (X509CertificateHolder) parser.readObject();
+            writer.writeObject(new X509v2CRLBuilder(certificate.getIssuer(), certificate.getNotBefore())
+                    .addCRLEntry(certificate.getSerialNumber(), certificate.getNotBefore(), CRLReason.keyCompromise)
+                    .setNextUpdate(certificate.getNotAfter())
+                    .build(authority.createSigner()));
+        }
+
+        String answer = exchangeFrame(startServer("127.0.0.1", loadCredentials("revoking", Role.NODE), true), client);
+
+        KnownIssue.expectFailure("K38", "[CONSUME]", () -> assertThat(answer).isEqualTo(REFUSED));
     }
 
     @Test

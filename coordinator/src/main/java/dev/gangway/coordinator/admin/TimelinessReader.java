@@ -28,8 +28,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether a job's results are on time. The verdict depends only on the committed watermark and the clock, so it
- * needs no report from a node that may have failed. The reports only explain a delay.
+ * Decides whether a job's results are on time. The verdict depends only on the clock and the watermark of the last
+ * complete epoch, so a failed node cannot make it look better. Rows flow before that epoch is committed.
  */
 final class TimelinessReader {
     /** The cause of a delay that nothing else explains. */
@@ -51,8 +51,6 @@ final class TimelinessReader {
     private final LogOutages outages;
     private final ShardHealth health;
     private long logClockOffsetMs;
-    private @Nullable Long pendingCommandId;
-    private boolean commitsStalled;
 
     TimelinessReader(LeaderClock clock, MetadataStore store, Membership membership, JobExecutor executor) {
         this.clock = clock;
@@ -61,14 +59,6 @@ final class TimelinessReader {
         this.executor = executor;
         outages = new LogOutages(membership);
         health = new ShardHealth(membership);
-        clock.schedulePeriodicTask(MAX_PROCESSING_LAG_MS / 4, this::checkCommitProgress);
-    }
-
-    /** Rows flow while the coordinators cannot commit, so the committed watermark then says nothing about them. */
-    private void checkCommitProgress() {
-        Long commandId = store.findOldestPendingCommandId();
-        commitsStalled = commandId != null && commandId.equals(pendingCommandId);
-        pendingCommandId = commandId;
     }
 
     /** {@code job}, {@code copy} and {@code metrics} belong to the copy that delivers the rows. */
@@ -82,7 +72,7 @@ final class TimelinessReader {
         boolean fillFailed = Fills.describeFailure(store.getCommitted(), job) != null;
         long watermark = store.getCommitted().listCopies(job).stream()
                 .filter(other -> !fillFailed)
-                .mapToLong(Job::findEmittedWatermark)
+                .mapToLong(this::findEmittedWatermark)
                 .reduce(job.progress().visibleWatermark(), Math::max);
         Long lagMs = live && Watermarks.toReported(watermark) != Watermarks.MIN
                 ? Math.max(0, nowMs + estimateLogClockOffsetMs() - watermark)
@@ -105,8 +95,6 @@ final class TimelinessReader {
             return new Timeliness(State.UNKNOWN, lagMs, allowedLagMs, null, "the job is starting");
         } else if (open == null && clock.getTimeMs() < STARTUP_MS) {
             return new Timeliness(State.UNKNOWN, null, allowedLagMs, null, "a coordinator is taking over");
-        } else if (open == null && commitsStalled && fault.isEmpty()) {
-            return new Timeliness(State.UNKNOWN, null, allowedLagMs, null, "the coordinators cannot commit");
         }
         return new Timeliness(
                 State.DELAYED,
@@ -114,6 +102,15 @@ final class TimelinessReader {
                 allowedLagMs,
                 Math.max(0, nowMs - (open == null ? deadlineMs : open.startMs())),
                 fault.isEmpty() ? describeRunningJob(job, metrics) : fault);
+    }
+
+    private long findEmittedWatermark(Job copy) {
+        Execution execution = executor.findExecution(copy);
+        return Math.max(
+                copy.findEmittedWatermark(),
+                execution == null
+                        ? Watermarks.MIN
+                        : execution.getDriver().getMetrics().getEmittedWatermark());
     }
 
     /** The watermark of a topic without records, or of an idle job, trails the clock further. That delays no row.

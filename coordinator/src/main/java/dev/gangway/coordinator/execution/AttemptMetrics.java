@@ -13,6 +13,7 @@ import dev.gangway.protocol.cluster.MemberMetrics;
 import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -57,6 +58,7 @@ public final class AttemptMetrics {
     private final RecentSamples slowestMembers;
     private final RecentMaximum recentProgressGapsMs;
     private final RecentMaximum recentIdleLagsMs;
+    private long emittedWatermark = Watermarks.MIN;
 
     AttemptMetrics(LeaderClock clock, Deployment deployment) {
 
@@ -164,6 +166,15 @@ public final class AttemptMetrics {
     /** How far the committed watermark may trail because the job recently had no rows pending, and so committed rarely. */
     public long getIdleLagMs() {
         return recentIdleLagsMs.getMaximum();
+    }
+
+    /** Of the last complete epoch, which the coordinators may not have committed yet. */
+    public long getEmittedWatermark() {
+        return emittedWatermark;
+    }
+
+    void recordEmittedWatermark(long watermark) {
+        emittedWatermark = watermark;
     }
 
     void recordIdleLag(long lagMs) {

@@ -113,11 +113,11 @@ final class EpochCommitter {
         Change.CommitEpoch commit = collector.buildCommit(job, clock.getWallClockMs());
         // The first commit only fixes the offsets, which a backfill keeps when it reads its input again.
         ambiguousStart |= collector.hasAmbiguousStart() && job.committed().epoch() > 0 && job.checksStart();
-        if (commit != null
-                && !ambiguousStart
-                && pendingCommitCount < MAX_PENDING_COMMITS
-                && isWorthCommitting(job, commit)) {
-            proposeCommit(job, commit);
+        if (commit != null && !ambiguousStart) {
+            driver.getMetrics().recordEmittedWatermark(findEmittedWatermark(commit));
+            if (pendingCommitCount < MAX_PENDING_COMMITS && isWorthCommitting(job, commit)) {
+                proposeCommit(job, commit);
+            }
         }
         boolean urgent = job.state() == JobState.RECOVERING
                 || store.getProposed().findFence(job).boundsAttempts();
@@ -150,10 +150,14 @@ final class EpochCommitter {
                 || (job.state() == JobState.RECOVERING && clock.getTimeMs() - notAwaitingInputMs >= INPUT_WAIT_MS);
     }
 
-    private void proposeCommit(Job job, Change.CommitEpoch commit) {
-        long visibleWatermark = commit.emitPositions().stream()
+    private static long findEmittedWatermark(Change.CommitEpoch commit) {
+        return commit.emitPositions().stream()
                 .mapToLong(EmitPosition::emittedThrough)
                 .reduce(commit.watermark(), Math::min);
+    }
+
+    private void proposeCommit(Job job, Change.CommitEpoch commit) {
+        long visibleWatermark = findEmittedWatermark(commit);
         Job fill = store.getProposed().findFill(job);
         for (JobDefinition definition : List.of(job.definition(), job.findRunningDefinition())) {
             for (JobDefinition.Stage stage : definition.listFillingStages()) {

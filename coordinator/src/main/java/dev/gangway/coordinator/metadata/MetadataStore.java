@@ -51,12 +51,6 @@ public final class MetadataStore {
         return pendingCommands.size() >= MAX_PENDING_COMMANDS || pendingBytes >= MAX_PENDING_BYTES;
     }
 
-    /** Null if every proposed command is committed. */
-    public @Nullable Long findOldestPendingCommandId() {
-        PendingCommand oldest = pendingCommands.peek();
-        return oldest == null ? null : oldest.command().id();
-    }
-
     /** The caller proposes the transaction's changes, or drops them, before any other proposal. */
     public Transaction beginTransaction() {
         return new Transaction(proposed);

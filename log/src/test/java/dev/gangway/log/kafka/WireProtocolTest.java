@@ -18,6 +18,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
@@ -46,6 +49,7 @@ import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
@@ -59,6 +63,7 @@ import org.apache.kafka.common.record.MemoryRecords;
 import org.apache.kafka.common.record.SimpleRecord;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -578,6 +583,38 @@ class WireProtocolTest {
         assertThat(sendAndReceive(first, createHeartbeat(firstJoin.memberId(), 1), 2, HeartbeatResponseData.class)
                         .errorCode())
                 .isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0, , true", "0, 0, , false", "1, 1, , false", "1, 0, instance, false"})
+    void commitWithoutAMemberIdCountsOnlyAsTheLastOneOfADynamicOwner(
+            int generation, int partition, String instanceId, boolean accepted) {
+        RawClient client = connectClient();
+        JoinGroupRequestData join = createJoin().setGroupInstanceId(instanceId);
+        String memberId = sendAndReceive(client, join, instanceId == null ? 3 : 5, JoinGroupResponseData.class)
+                .memberId();
+        SyncGroupRequestData sync = createSync(memberId, 1);
+        sync.assignments()
+                .add(new SyncGroupRequestData.SyncGroupRequestAssignment()
+                        .setMemberId(memberId)
+                        .setAssignment(Utils.toArray(ConsumerProtocol.serializeAssignment(
+                                new ConsumerPartitionAssignor.Assignment(List.of(new TopicPartition("events", 0)))))));
+        sendAndReceive(client, sync, 2, SyncGroupResponseData.class);
+        OffsetCommitRequestData commit = new OffsetCommitRequestData()
+                .setGroupId("group")
+                .setGenerationIdOrMemberEpoch(generation)
+                .setTopics(List.of(new OffsetCommitRequestData.OffsetCommitRequestTopic()
+                        .setName("events")
+                        .setPartitions(List.of(new OffsetCommitRequestData.OffsetCommitRequestPartition()
+                                .setPartitionIndex(partition)))));
+
+        OffsetCommitResponseData response = sendAndReceive(client, commit, 7, OffsetCommitResponseData.class);
+
+        assertThat(response.topics().get(0).partitions().get(0).errorCode())
+                .isEqualTo((accepted ? Errors.NONE : Errors.UNKNOWN_MEMBER_ID).code());
+        assertThat(sendAndReceive(client, createHeartbeat(memberId, 1), 2, HeartbeatResponseData.class)
+                        .errorCode())
+                .isEqualTo((accepted ? Errors.UNKNOWN_MEMBER_ID : Errors.NONE).code());
     }
 
     @Test

@@ -46,6 +46,8 @@ public final class ConsensusGroup {
     private @Nullable ConsensusReplica leader;
     private long term;
     private long electionTimeMs;
+    private long syncIntervalMs;
+    private long nextSyncMs;
 
     record Snapshot(int commandCount, byte[] state) {}
 
@@ -113,6 +115,11 @@ public final class ConsensusGroup {
         forceElection();
     }
 
+    /** Proposals then commit together at this interval, as with slow disks. */
+    public void setSyncIntervalMs(long intervalMs) {
+        syncIntervalMs = intervalMs;
+    }
+
     void transferLeadership(ConsensusReplica requester) {
         simulator.scheduleAction(TICK, () -> {
             if (requester.equals(leader)) {
@@ -154,6 +161,9 @@ public final class ConsensusGroup {
         if (hasQuorum(leader)) {
             resetElectionTimeout();
             commitProposals(proposals.size());
+            if (simulator.getCurrentTimeMs() >= nextSyncMs) {
+                nextSyncMs = simulator.getCurrentTimeMs() + syncIntervalMs;
+            }
         } else if (simulator.getCurrentTimeMs() >= electionTimeMs) {
             forceElection();
         }
@@ -197,6 +207,9 @@ public final class ConsensusGroup {
     }
 
     private void commitProposals(int maxCount) {
+        if (simulator.getCurrentTimeMs() < nextSyncMs) {
+            return;
+        }
         for (int count = 0; count < maxCount && !proposals.isEmpty() && hasQuorum(leader); count++) {
             committedCommands.add(proposals.remove());
             leader.deliverCommands(committedCommands, snapshot);
