@@ -2,10 +2,19 @@ package dev.gangway.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.log.service.PartitionService;
 import dev.gangway.protocol.admin.Timeliness;
+import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.simulatedruntime.SimulatedHost;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.MemoryRecords;
+import org.apache.kafka.common.record.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,6 +59,36 @@ class LogLinkFaultTest {
 
         assertThat(log.getShard().leaderEpoch()).isEqualTo(previousEpoch + 1);
         assertThat(log.getShard().leader()).isEqualTo(restarted.getName());
+    }
+
+    @Test
+    void leaderOfSeveralShardsWithoutFollowersBoundsTheirTotal() {
+        IntStream.range(0, 11).forEach(index -> fixture.createTopic("topic-" + index));
+        fixture.awaitReplication();
+        List<TopicInfo> topics = fixture.cluster.refreshTopology().topics().stream()
+                .filter(topic -> fixture.cluster.getShard(topic, 0).leader().equals("log-0"))
+                .toList();
+        assertThat(topics).hasSizeGreaterThanOrEqualTo(3);
+        fixture.getLogNode(1).pauseProcess();
+        fixture.getLogNode(2).pauseProcess();
+        ByteBuffer batch = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(0, new byte[1_000_000]))
+                .buffer();
+        int batchCount = 60;
+        List<PartitionService.ProduceResult> refusals = new ArrayList<>();
+
+        for (int index = 0; index < batchCount * topics.size(); index++) {
+            int topicId = topics.get(index % topics.size()).id();
+            var produced = new PartitionService.ProducedBatch(0, Unpooled.copiedBuffer(batch), refusals::add);
+            fixture.cluster
+                    .getLogEndpoint("log-0")
+                    .sendRequest(
+                            1_000,
+                            (service, reply) -> service.appendBatches(1, topicId, List.of(produced)),
+                            response -> {});
+            fixture.simulator.runFor(Duration.ofMillis(1));
+        }
+
+        assertThat(batchCount * topics.size() - refusals.size()).isBetween(128, 140);
     }
 
     /** The former leader has the most complete log, and its promises are small enough to pass. */

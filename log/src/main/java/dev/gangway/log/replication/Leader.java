@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class Leader {
     private static final long MAX_UNCOMMITTED_BYTES = 64 << 20;
 
+    /** Above this total, the shards of a node share one {@link #MAX_UNCOMMITTED_BYTES}, so those that commit continue. */
+    private static final long MAX_NODE_UNCOMMITTED_BYTES = 128 << 20;
+
     /** After this time without a majority, clients are refused so that they look for another leader. */
     private static final long QUORUM_TIMEOUT_MS = 2_000;
 
@@ -83,6 +86,7 @@ public final class Leader {
         createdNs = node.getNanoTime();
         flushes = new FlushScheduler(node.getLoop(), replica.getShard().kind(), this::flushEntries);
         ownLag = new LagTracker(createdNs);
+        node.getLeaders().add(this);
         applyReplicaSet();
     }
 
@@ -344,6 +348,7 @@ public final class Leader {
 
     void close() {
         phase = Phase.CLOSED;
+        node.getLeaders().remove(this);
         store.getLog().flushEntries();
         closeAdoption();
         links.forEach(FollowerLink::close);
@@ -378,8 +383,20 @@ public final class Leader {
 
     /** Whether the entries that only memory holds are within their limit. */
     public boolean hasCapacity() {
+        long byteCount = getUncommittedBytes();
+        List<Leader> leaders = node.getLeaders();
+        return byteCount * leaders.size() < MAX_UNCOMMITTED_BYTES
+                || (byteCount < MAX_UNCOMMITTED_BYTES
+                        && leaders.stream()
+                                        .mapToLong(Leader::getUncommittedBytes)
+                                        .sum()
+                                < MAX_NODE_UNCOMMITTED_BYTES);
+    }
+
+    /** Includes the unsynced ones. Before the election has ended, the commit position is unknown. */
+    private long getUncommittedBytes() {
         ShardLog log = store.getLog();
-        return log.getEndPosition() - Math.min(commitPosition, log.getSyncedPosition()) < MAX_UNCOMMITTED_BYTES;
+        return isElected() ? log.getEndPosition() - Math.min(commitPosition, log.getSyncedPosition()) : 0;
     }
 
     /** How long the election, or the oldest uncommitted entry, has waited. */

@@ -7,6 +7,7 @@ import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.EventLoop;
 import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -20,6 +21,7 @@ public final class LocalNode {
     private final BackgroundRate copyRate = BackgroundRate.createCopyRate();
     private final BackgroundRate scrubRate = BackgroundRate.createScrubRate();
     private final LoadPermits loadPermits;
+    private final List<Leader> leaders = new ArrayList<>();
     private LogTopology topology = new LogTopology("", -1, List.of(), List.of(), List.of());
 
     public LocalNode(String id, Environment environment) {
@@ -80,6 +82,11 @@ public final class LocalNode {
                         && !answeredIds.contains(replicaId)
                         && !shard.abandonedReplicas().contains(replicaId))
                 .toList();
+    }
+
+    /** The leaders of this node's shards. Each adds and removes itself. */
+    List<Leader> getLeaders() {
+        return leaders;
     }
 
     LoadPermits getLoadPermits() {
