@@ -183,10 +183,15 @@ class ShardLossTest {
         fixture.waitUntil(current -> current.shards().get(0).available());
     }
 
-    @Test
-    void abandoningTheLastMissingReplicaReportsTheLoss() {
+    @ParameterizedTest(name = "coordinatorsRestart={0}")
+    @ValueSource(booleans = {false, true})
+    void abandoningTheLastMissingReplicaReportsTheLoss(boolean coordinatorsRestart) {
         fixture.submitJob(JOB);
         loseNewestInput(false);
+        if (coordinatorsRestart) {
+            cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
+            fixture.runForSeconds(10);
+        }
         fixture.waitUntil(status -> status.shards().get(0).waitsFor() == Wait.REPLICAS);
         assertThat(fixture.readRefusal((service, id) -> service.acceptDataLoss(new AdminRequest.AcceptDataLoss(id))))
                 .contains("node abandon");

@@ -76,8 +76,8 @@ final class DataLossOperations {
     }
 
     /** Refuses a command that allocates ids, until the log has confirmed that they are unused. */
-    void requireConfirmedMetadata() {
-        if (!witnesses.isConfirmed()) {
+    void requireConfirmedMetadata(Transaction transaction) {
+        if (!witnesses.isConfirmed(transaction.getMetadata())) {
             throw new AdminException(Kind.UNAVAILABLE, "no shard has a majority of its log nodes registered");
         }
     }

@@ -117,7 +117,7 @@ final class RequestExecutor {
         }
         try {
             Transaction transaction = buildTrial(decision);
-            dataLossOperations.requireConfirmedMetadata();
+            dataLossOperations.requireConfirmedMetadata(transaction);
             return transaction;
         } catch (AdminException e) {
             if (e.getError().kind() == Kind.UNAVAILABLE) {
@@ -171,7 +171,7 @@ final class RequestExecutor {
 
     private void requireSafeIds(Transaction transaction) {
         if (transaction.getChanges().stream().anyMatch(this::allocatesIds)) {
-            dataLossOperations.requireConfirmedMetadata();
+            dataLossOperations.requireConfirmedMetadata(transaction);
         }
     }
 

@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -66,8 +67,18 @@ public final class LogWitnesses {
      */
     public boolean isConfirmed() {
         Collection<ShardInfo> shards = store.getCommitted().getShards();
-        confirmed = confirmed || shards.isEmpty() || shards.stream().anyMatch(this::hasRegisteredMajority);
+        confirmed =
+                confirmed || shards.isEmpty() || shards.stream().anyMatch(shard -> hasRegisteredMajority(shard, shard));
         return confirmed && findRollback() == null;
+    }
+
+    /** Like {@link #isConfirmed()}, but does not wait for the replicas that the uncommitted {@code next} abandons. */
+    public boolean isConfirmed(Metadata next) {
+        return isConfirmed()
+                || (findRollback() == null
+                        && store.getCommitted().getShards().stream()
+                                .anyMatch(shard -> hasRegisteredMajority(
+                                        shard, Objects.requireNonNullElse(next.findShard(shard.id()), shard))));
     }
 
     /** Whether running log nodes may not yet have presented their copies. */
@@ -115,10 +126,10 @@ public final class LogWitnesses {
         }
     }
 
-    private boolean hasRegisteredMajority(ShardInfo shard) {
+    private boolean hasRegisteredMajority(ShardInfo shard, ShardInfo next) {
         return shard.replicas().stream().filter(this::hasRegistered).count()
                 >= Math.min(
                         shard.countMajority(),
-                        shard.replicas().size() - shard.abandonedReplicas().size());
+                        shard.replicas().size() - next.abandonedReplicas().size());
     }
 }
