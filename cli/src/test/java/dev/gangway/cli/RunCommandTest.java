@@ -160,6 +160,28 @@ class RunCommandTest {
         assertThat(result.stderr()).containsPattern("\\b3\\b").contains(expectedMessage);
     }
 
+    @Test
+    void rowNeedsNoCellForTheEmptyNamesAtTheEndOfTheHeader() throws IOException {
+        assertThat(runJsonJob("user,time,,\nann,1000\n").stdout()).contains("\"count_2s\":1");
+    }
+
+    @Test
+    void refusesAFormattedNumberInAnAvroStringThatAConditionComparesAsANumber() throws IOException {
+        Files.writeString(directory.resolve("input.avsc"), """
+                {"type": "record", "name": "Login", "fields": [{"name": "time", "type": "long"},
+                  {"name": "user", "type": "string"}, {"name": "a", "type": ["null", "string"]}]}""");
+        Path job = Files.writeString(
+                directory.resolve("job.yaml"),
+                JSON_JOB.replace("format: json", "schema: input.avsc")
+                        .replace("emit: every_window", "where: a >= 500"));
+
+        assertThat(runJob(job, "time;user;a\n1000;u;1250.75\n1000;u;none\n").stdout())
+                .contains("\"count_2s\":1");
+        CommandResult result = runJob(job, "time;user;a\n1000;u;1\n1000;u;1,250.75\n");
+        assertThat(result.exitCode()).isEqualTo(2);
+        assertThat(result.stderr()).contains("line 3: field a: a condition compares it as a number");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"10_000", "10k"})
     void refusesMistypedNumberInACondition(String number) throws IOException {
@@ -256,6 +278,7 @@ class RunCommandTest {
                     user,time/ann,1/"bob,2         | line 3: invalid CSV
                     user,time/ann,1.77244E+12      | line 2: field time: the number is in scientific notation
                     user,time/"a/b",1//ann,soon    | line 5: field time: expected epoch milliseconds
+                    time,user,note/1,ann,x/2,an    | line 3: the row has 2 cells, but the header has 3
                     user,time/ann,1,500            | line 2: the row has 3 cells, but the header has 2
                     user,time/ann,2026-03-02 09:00 | line 2: field time: expected epoch milliseconds or ISO 8601 with an offset
                     /[{"user": 1, "time": 1}]      | line 2: expected one JSON object on each line

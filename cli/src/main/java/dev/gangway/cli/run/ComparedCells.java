@@ -20,9 +20,13 @@ import org.jspecify.annotations.Nullable;
  * Gives the cells of a CSV row the JSON types that the conditions of a job without a schema need.
  *
  * <p>A numeric cell is a string if a condition compares it with text, and otherwise a number. If the result of a
- * comparison could still differ from that of the same data as JSON, the row is refused.
+ * comparison could still differ from that of the same data as JSON, the row is refused. An Avro string keeps its
+ * type, and is refused only if it has digits and is compared as a number that it is not.
  */
 final class ComparedCells {
+    private static final String NUMBER_PROBLEM =
+            "compares it as a number; export it as in -1250.75, without separators, plus sign or unit";
+
     private static final Pattern JSON_NUMBER = Pattern.compile("-?(0|[1-9][0-9]*)(\\.[0-9]+)?([eE][+-]?[0-9]{1,3})?");
     private static final Pattern INTEGER_KEY = Pattern.compile("0|-?[1-9][0-9]{0,17}");
 
@@ -78,6 +82,9 @@ final class ComparedCells {
     /** Returns what a condition would misread, or null. */
     private @Nullable String convertCell(int index, String cell) {
         ColumnUses uses = columns.get(index).uses();
+        if (columns.get(index).isAvroString()) {
+            return isUnreadableNumber(uses, cell) ? NUMBER_PROBLEM : null;
+        }
         boolean isNamed = uses.isComparedWith(cell);
         if (!isNamed
                 && (uses.hasUse(Use.BOOLEAN) || uses.hasUse(Use.PAIRED))
@@ -95,10 +102,7 @@ final class ComparedCells {
         } else if (isNumeric && isComparedWithText(uses)) {
             object.setLiteral(index, '"' + cell + '"');
         }
-        boolean isMisread = !isNumeric
-                && !isNamed
-                && uses.hasUse(Use.NUMBER)
-                && cell.chars().anyMatch(Character::isDigit);
+        boolean isMisread = isUnreadableNumber(uses, cell);
         for (Comparison comparison : uses.getComparisons()) {
             String operand = findOperand(comparison);
             if (operand == null || operand.equals(cell)) {
@@ -116,9 +120,14 @@ final class ComparedCells {
                         + " to compare numbers, or use JSON Lines or an Avro schema to compare text";
             }
         }
-        return isMisread
-                ? "compares it as a number; export it as in -1250.75, without separators, plus sign or unit"
-                : null;
+        return isMisread ? NUMBER_PROBLEM : null;
+    }
+
+    private static boolean isUnreadableNumber(ColumnUses uses, String cell) {
+        return uses.hasUse(Use.NUMBER)
+                && !Expression.isNumber(cell)
+                && !uses.isComparedWith(cell)
+                && cell.chars().anyMatch(Character::isDigit);
     }
 
     /** Whether a comparison needs the cell as a JSON number, and none as a string. A key cannot have a fraction. */

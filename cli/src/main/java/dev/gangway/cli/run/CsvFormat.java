@@ -20,6 +20,7 @@ final class CsvFormat implements InputFormat {
             boolean keepsEmptyCell,
             boolean hasSpellings,
             boolean isUntyped,
+            boolean isAvroString,
             ColumnUses uses) {}
 
     private final CsvHeaderFinder.Header header;
@@ -49,7 +50,7 @@ final class CsvFormat implements InputFormat {
         Schema.Field field = schema == null ? null : schema.getField(name);
         ColumnUses uses = new ColumnUses(job, name);
         boolean isIdentifier = isKey || uses.hasUse(ColumnUses.Use.DISTINCT);
-        Schema type = schema == null || !isIdentifier ? null : AvroSchemas.findFieldType(schema, name);
+        Schema type = schema == null ? null : AvroSchemas.findFieldType(schema, name);
         return new Column(
                 name,
                 isIdentifier || isTime,
@@ -62,6 +63,7 @@ final class CsvFormat implements InputFormat {
                 // The conversion to a long gives every spelling the same value.
                 isIdentifier && (type == null || type.getType() != Schema.Type.LONG),
                 schema == null,
+                type != null && type.getType() == Schema.Type.STRING,
                 uses);
     }
 

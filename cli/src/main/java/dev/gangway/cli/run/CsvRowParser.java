@@ -83,6 +83,12 @@ final class CsvRowParser implements InputFormat.Parser {
     }
 
     private void convertRow(long line, byte[] text) throws IOException {
+        // The row may be truncated, or lack a cell in its middle.
+        for (int index = tokenizer.getCellCount(); index < columns.length; index++) {
+            if (headerCells[index].length > 0) {
+                throw describeCellCount(line);
+            }
+        }
         object.startRow();
         comparedCells.startRow();
         for (int index = 0; index < tokenizer.getCellCount(); index++) {
@@ -92,9 +98,7 @@ final class CsvRowParser implements InputFormat.Parser {
                 continue;
             }
             if (index >= columns.length) {
-                throw InputFileException.createForLine(
-                        line,
-                        "the row has " + tokenizer.getCellCount() + " cells, but the header has " + columns.length);
+                throw describeCellCount(line);
             }
             CsvFormat.Column column = columns[index];
             if (isAbsentValue(column, text, start, end)) {
@@ -105,7 +109,7 @@ final class CsvRowParser implements InputFormat.Parser {
             } else {
                 object.setCell(index, start, end);
             }
-            if (column.isUntyped() && column.uses().hasUse(Use.VALUE)) {
+            if ((column.isUntyped() || column.isAvroString()) && column.uses().hasUse(Use.VALUE)) {
                 comparedCells.addCell(index, Utf8Text.decodeText(text, start, end));
             }
         }
@@ -113,6 +117,11 @@ final class CsvRowParser implements InputFormat.Parser {
         ByteWriter json = object.finishRow(text);
         source.acceptRow(line, json.getArray(), 0, json.getLength());
         source.getSummary().requireValidRows();
+    }
+
+    private InputFileException describeCellCount(long line) {
+        return InputFileException.createForLine(
+                line, "the row has " + tokenizer.getCellCount() + " cells, but the header has " + columns.length);
     }
 
     private static boolean isAbsentValue(CsvFormat.Column column, byte[] text, int start, int end) {

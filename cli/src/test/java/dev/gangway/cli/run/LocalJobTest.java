@@ -120,12 +120,12 @@ class LocalJobTest {
     /** {@code first} replaces line 3000, and {@code second} line 5000. The character ÿ stands for an invalid byte. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            1,1,a,1,soon     | 1,1,a,1,1,n,n | line 3000: field time: expected epoch
-            1,1,ÿ,1,1        | 1,1,a,1,soon  | invalid UTF-8 in or after line 3000
-            1,9999.0,a,1,1   | 1,9999,a,1,1  | line 5000: field card: the number is that of line 3000 in another spelling
-            1,0.0,a,1,1      | 1,1,a,1,soon  | line 3000: field card: the number is that of line
-            1,1,a,1,soon     | 1,+0,a,1,1    | line 3000: field time: expected epoch
-            1,1,"a"b,1,1     | 1,1,"a,1,1    | line 3000: invalid CSV
+            1,1,a,1,soon,n   | 1,1,a,1,1,n,n  | line 3000: field time: expected epoch
+            1,1,ÿ,1,1,n      | 1,1,a,1,soon,n | invalid UTF-8 in or after line 3000
+            1,9999.0,a,1,1,n | 1,9999,a,1,1,n | line 5000: field card: the number is that of line 3000 in another spelling
+            1,0.0,a,1,1,n    | 1,1,a,1,soon,n | line 3000: field card: the number is that of line
+            1,1,a,1,soon,n   | 1,+0,a,1,1,n   | line 3000: field time: expected epoch
+            1,1,"a"b,1,1     | 1,1,"a,1,1     | line 3000: invalid CSV
             """)
     void reportsTheFirstErrorOfAnyChunk(String first, String second, String expected) throws IOException {
         List<String> lines = generateCsvLines();
