@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.log.fixture.EventPoller;
 import dev.gangway.log.fixture.FakeCoordinator;
+import dev.gangway.log.fixture.LimitedProducer;
 import dev.gangway.log.fixture.LogCluster;
 import dev.gangway.log.fixture.TestBatches;
 import dev.gangway.log.service.PartitionService;
@@ -205,6 +206,28 @@ class FaultEventsTest {
         cluster.getHost("log2").resumeProcess();
 
         assertThat(pollReports(300)).extracting(FaultReport::ongoing).containsExactly(Set.of(DELAY), Set.of());
+    }
+
+    /** log0 leads both shards, and only shard 2 needs log1. The producer sends one or two partitions per request. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void producerThatAnotherShardsStallBlocksIsADelayUntilItsResponse(boolean severalBatches) {
+        cluster.getCoordinator().updateShard(2, "log0", List.of("log0", "log1"), List.of());
+        LimitedProducer producer = new LimitedProducer(cluster);
+        pollReports(2_000);
+        long stallMs = getTimeMs();
+        cluster.getHost("log1").pauseProcess();
+        producer.sendRequests(6, severalBatches ? new Integer[] {2, 3} : new Integer[] {2});
+        for (int elapsedMs = 0; elapsedMs < 200; elapsedMs += 5) {
+            cluster.callService("log0", service -> appendRecord(service, 0));
+            cluster.runForMs(5);
+        }
+        cluster.getHost("log1").resumeProcess();
+        List<LogEvent> events = poller.pollEvents(300);
+
+        assertThat(decodeReports(events)).extracting(FaultReport::ongoing).containsExactly(Set.of(DELAY), Set.of());
+        assertThat(events.get(0).sinceMs()).isLessThan(stallMs + 50);
+        assertThat(events.get(1).timeMs()).isGreaterThanOrEqualTo(stallMs + 200);
     }
 
     private static void appendRecord(PartitionService service, int partition) {

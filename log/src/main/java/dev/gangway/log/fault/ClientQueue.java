@@ -35,6 +35,7 @@ public final class ClientQueue {
     private final Map<Integer, Map<Integer, Long>> batchTimesByTopicIdNs = new HashMap<>();
 
     private boolean exempt;
+    private boolean sendsSeveralBatches;
     private boolean atLimit;
     private int remainingBatchCount;
     /** The age of the last batch before the saturation, which includes the offset of the client's clock. */
@@ -42,6 +43,7 @@ public final class ClientQueue {
 
     private long lastRequestNs;
     private long saturationStartNs;
+    private long limitStartNs;
     private long limitEndNs;
     private long saturationDeadlineNs;
 
@@ -56,7 +58,8 @@ public final class ClientQueue {
      * @param timestampMs that of the batch's first record
      */
     public void recordBatch(int topicId, int partition, long timestampMs) {
-        if (exempt) {
+        if (exempt || sendsSeveralBatches) {
+            recordSeveralBatches(topicId);
             return;
         }
         Map<Integer, Long> batchTimesNs =
@@ -78,6 +81,15 @@ public final class ClientQueue {
         }
     }
 
+    /** Records each topic of a produce request with several batches. Such a client's next request empties its queue. */
+    public void recordSeveralBatches(int topicId) {
+        if (!sendsSeveralBatches) {
+            sendsSeveralBatches = true;
+            batchTimesByTopicIdNs.values().forEach(Map::clear);
+        }
+        batchTimesByTopicIdNs.putIfAbsent(topicId, Map.of());
+    }
+
     private static void removeOldBatches(Map<Integer, Long> batchTimesNs, long nowNs) {
         var oldestFirst = batchTimesNs.values().iterator();
         while (oldestFirst.hasNext() && nowNs - oldestFirst.next() > MEMORY_NS) {
@@ -85,7 +97,7 @@ public final class ClientQueue {
         }
     }
 
-    /** For a connection that has closed, has a higher limit, or has sent several partitions' batches in one request. */
+    /** For a connection that has closed, or has a higher limit. */
     public void stopTracking() {
         if (!exempt) {
             exempt = true;
@@ -104,6 +116,7 @@ public final class ClientQueue {
             saturationStartNs = nowNs;
             monitor.addQueue(this);
         }
+        limitStartNs = atLimit ? limitStartNs : nowNs;
         atLimit = reached;
         remainingBatchCount = DRAINED_BATCH_COUNT;
         limitEndNs = nowNs;
@@ -128,7 +141,14 @@ public final class ClientQueue {
 
     boolean writesSeveralPartitions(int topicId) {
         Map<Integer, Long> batchTimesNs = batchTimesByTopicIdNs.get(topicId);
-        return batchTimesNs != null && (batchTimesNs.size() > 1 || batchTimesByTopicIdNs.size() > 1);
+        return !sendsSeveralBatches
+                && batchTimesNs != null
+                && (batchTimesNs.size() > 1 || batchTimesByTopicIdNs.size() > 1);
+    }
+
+    /** For how long a client that writes to the topic has been at its limit without a response, or 0. */
+    long findBlockedNs(int topicId, long nowNs) {
+        return atLimit && batchTimesByTopicIdNs.containsKey(topicId) ? nowNs - limitStartNs : 0;
     }
 
     /** The longest time for which a record of the topic may have waited in the client, or 0. */

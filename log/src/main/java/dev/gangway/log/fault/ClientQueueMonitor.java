@@ -20,15 +20,28 @@ public final class ClientQueueMonitor {
 
     /** The longest time for which a record of the topic may have waited in a client for this node's responses, or 0. */
     public long findWaitMs(int topicId) {
+        return findLongestMs((queue, nowNs) -> queue.findWaitNs(topicId, nowNs));
+    }
+
+    /** The longest time for which a producer of the topic has been unable to send, for lack of any response, or 0. */
+    long findBlockedMs(int topicId) {
+        return findLongestMs((queue, nowNs) -> queue.findBlockedNs(topicId, nowNs));
+    }
+
+    private interface DurationFinder {
+        long findDurationNs(ClientQueue queue, long nowNs);
+    }
+
+    private long findLongestMs(DurationFinder finder) {
         if (queues.isEmpty()) {
             return 0;
         }
         long nowNs = getNanoTime();
-        long waitNs = 0;
+        long longestNs = 0;
         for (ClientQueue queue : queues) {
-            waitNs = Math.max(waitNs, queue.findWaitNs(topicId, nowNs));
+            longestNs = Math.max(longestNs, finder.findDurationNs(queue, nowNs));
         }
-        return TimeUnit.NANOSECONDS.toMillis(waitNs);
+        return TimeUnit.NANOSECONDS.toMillis(longestNs);
     }
 
     /** Whether the time of a commit limits how often a producer of the topic can write to each of its partitions. */

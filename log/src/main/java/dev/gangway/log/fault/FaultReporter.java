@@ -35,6 +35,7 @@ public final class FaultReporter {
     private long seenPauseMs;
     private long reportedSilenceStartMs;
     private boolean commitStalled;
+    private long delayReportMs;
 
     /** {@code clockAgeMs} is the time since the shard's last entry, or -1 for a new shard, which has delayed nobody. */
     public FaultReporter(FaultDetector detector, Leader leader, int topicId, long clockAgeMs) {
@@ -97,8 +98,10 @@ public final class FaultReporter {
         if (report.containsFault(Fault.DELAY) && !wasDelayed) {
             delayLimiter.recordOccurrence(detector.getTimeMs());
             if (report.ongoing().contains(Fault.DELAY)) {
-                // Each stall ends with the entries that it found, so that a slow disk cannot stop the watermark.
+                // Each stall ends with the entries and the blocked producers that it found, so that a slow disk cannot
+                // stop the watermark.
                 commitStalled = true;
+                delayReportMs = detector.getTimeMs();
                 leader.awaitCommit(committed -> commitStalled = false);
             }
         }
@@ -120,12 +123,15 @@ public final class FaultReporter {
             pauseMs = 0;
         }
         boolean wasDelayed = lastReport != null && lastReport.ongoing().contains(Fault.DELAY);
-        long stalledMs = leader.getStalledMs();
+        // Responses are in order, so another shard's stall also blocks a connection's records for this one.
+        long blockedMs = detector.getClientQueues().findBlockedMs(topicId);
+        long stalledMs = Math.max(leader.getStalledMs(), blockedMs);
+        boolean stallContinues = commitStalled || blockedMs > nowMs - delayReportMs;
         long unavailableMs = detector.getUnavailableMs(topicId);
         long silenceMs = detector.findSilenceMs(topic);
 
         Set<Fault> ongoing = EnumSet.noneOf(Fault.class);
-        addIf(ongoing, Fault.DELAY, wasDelayed ? commitStalled : stalledMs > Math.max(COMMIT_STALL_MS, minDelayMs));
+        addIf(ongoing, Fault.DELAY, wasDelayed ? stallContinues : stalledMs > Math.max(COMMIT_STALL_MS, minDelayMs));
         addIf(ongoing, Fault.UNAVAILABLE, unavailableMs > 0);
         addIf(ongoing, Fault.NO_SPACE, topic.lacksSpace(nowMs));
         addIf(ongoing, Fault.SILENT_NODE, silenceMs != NO_SILENCE);

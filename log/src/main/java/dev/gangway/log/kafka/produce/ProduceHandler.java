@@ -114,7 +114,7 @@ public final class ProduceHandler {
     private static void trackClientQueue(
             KafkaRequest<ProduceRequestData> request, int topicId, List<ProducedBatch> batches) {
         if (batches.size() > 1 || request.getBody().topicData().size() > 1) {
-            request.getClientQueue().stopTracking();
+            request.getClientQueue().recordSeveralBatches(topicId);
         } else if (!batches.isEmpty()) {
             ProducedBatch batch = batches.get(0);
             request.getClientQueue().recordBatch(topicId, batch.partition(), batch.getCreationTimeMs());
