@@ -3,3 +3,5 @@
 Found by model testers. The leadership transfer was tried once, and does nothing while no peer has caught up. The leader now repeats it every 500 ms, until its term ends or `node undrain`.
 
 **Test.** `CoordinatorFailoverTest.drainOfTheLeaderTakesEffectWhenItsPeersHaveReturned`.
+
+**On real processes** (three coordinators and log nodes, 1,500 events/s, one run): a drain that began while a peer was down ended once that peer had returned.

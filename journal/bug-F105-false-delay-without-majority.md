@@ -10,3 +10,5 @@ Raft committed that entry once the majority was back. My first guess was the suc
 **What failed.** The first fix reported `UNKNOWN` while a command had been waiting for over 250 ms. A model's review noticed that slow coordinator disks then hid every real delay.
 
 **Tests.** `JobStatusTest.lossOfTheCoordinatorsMajorityIsNoDelay` and `slowCommitsOfTheCoordinatorsNeitherHideNorInventADelay`.
+
+**On real processes** (three coordinators and log nodes, 1,500 events/s, one run): neither pausing nor killing both standbys for 15 s recorded a delay.

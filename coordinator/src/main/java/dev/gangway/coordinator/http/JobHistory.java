@@ -22,8 +22,14 @@ final class JobHistory {
             @Nullable Double recordsPerSecond) {}
 
     private final Deque<Sample> samples = new ArrayDeque<>();
+    private long submittedAtMs;
 
     void recordSample(JobStatus job, long timeMs) {
+        if (job.submittedAtMs() != submittedAtMs) {
+            // Another job has taken the name.
+            submittedAtMs = job.submittedAtMs();
+            samples.clear();
+        }
         JobMetrics metrics = job.metrics();
         JobMetrics.Latency latency = metrics == null ? null : metrics.outputLatency();
         Sample sample = new Sample(

@@ -166,7 +166,10 @@ final class MetricsPage {
 
     private static void addTimeliness(MetricCollector metrics, Labels labels, Timeliness timeliness) {
         metrics.addDuration(
-                "job_results_lag_seconds", "The log's clock minus the committed watermark", labels, timeliness.lagMs());
+                "job_results_lag_seconds",
+                "The log's clock minus the watermark of the rows",
+                labels,
+                timeliness.lagMs());
         if (timeliness.state() != Timeliness.State.UNKNOWN) {
             metrics.addDuration(
                     "job_results_delayed_seconds",

@@ -46,7 +46,7 @@ function renderTimeliness(job, ...extras) {
     UNKNOWN: UNKNOWN_HEADLINE,
     NO_DEADLINE: 'Results have no deadline',
   }[state];
-  const lag = lagMs === null ? '' : `Committed rows are ${formatDuration(lagMs)} behind the log's clock; `
+  const lag = lagMs === null ? '' : `Rows are ${formatDuration(lagMs)} behind the log's clock; `
     + `up to ${formatDuration(allowedLagMs)} is on time.`;
   const coverage = job.coverage.map(limit => createElement('p', {class: 'warning'}, `Coverage: ${limit.detail}.`));
   // A healthy job has short holds all the time.

@@ -168,7 +168,7 @@ final class StatusFixtures {
                 150,
                 75,
                 600,
-                0,
+                restartTimeMs - 60_000,
                 null,
                 List.of(),
                 new JobStatus.History(List.of(), List.of(), null, false, Map.of(), null),
