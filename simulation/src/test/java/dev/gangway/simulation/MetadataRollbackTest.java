@@ -23,6 +23,8 @@ import dev.gangway.simulation.client.History;
 import dev.gangway.simulation.cluster.ConsensusGroup;
 import dev.gangway.simulation.cluster.SimulatedCluster;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -453,6 +455,26 @@ class MetadataRollbackTest {
                 null,
                 List.of(createWindow(1, "card")),
                 "exceptions"));
+    }
+
+    @Test
+    void consentDoesNotStoreTheSchemaOfAnUnchangedTopicAgain() {
+        String schema = """
+{"type": "record", "name": "Event", "fields": [{"name": "note", "type": "string", "default": "%s"}]}""".formatted(
+                        new Random(1).longs(5_000).mapToObj(Long::toHexString).collect(Collectors.joining()));
+        fixture.callAdmin((service, id) -> service.createTopic(new AdminRequest.CreateTopic(
+                id, "declared", 1, null, null, new TopicSchema(JobSpec.Format.AVRO, schema))));
+        ConsensusGroup.Backup backup = cluster.getConsensus().takeBackup();
+        fixture.createTopic(NEW_TOPIC);
+        fixture.runForSeconds(1);
+        restoreCoordinators(backup);
+        awaitRollback();
+        long previousBytes = cluster.getConsensus().countCommittedBytes();
+
+        fixture.acceptDataLoss();
+
+        assertThat(cluster.getConsensus().countCommittedBytes() - previousBytes).isLessThan(schema.length() / 4);
+        assertThat(readSchema("declared").toString()).hasSizeGreaterThan(schema.length() / 2);
     }
 
     @Test

@@ -241,7 +241,11 @@ final class RollbackRecovery {
         Topic topic = known == null ? new Topic(info, jobId, null) : known.replaceInfo(info);
         TopicSchema schema =
                 info.kind() == TopicKind.OUTPUT ? findOutputSchema(info.id(), jobId) : findReaderSchema(topic);
-        transaction.addChange(new Change.PutTopic(schema == null ? topic : topic.replaceSchema(schema)));
+        Topic adopted = schema == null ? topic : topic.replaceSchema(schema);
+        // The change contains the schema, and all schemas together may be a large part of the heap.
+        if (!adopted.equals(known)) {
+            transaction.addChange(new Change.PutTopic(adopted));
+        }
     }
 
     /** The schema that the writer gave the topic when it was submitted or last updated. */

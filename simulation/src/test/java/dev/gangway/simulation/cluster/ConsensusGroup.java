@@ -97,6 +97,10 @@ public final class ConsensusGroup {
         return new Backup(List.copyOf(committedCommands), snapshot);
     }
 
+    public long countCommittedBytes() {
+        return committedCommands.stream().mapToLong(command -> command.length).sum();
+    }
+
     /** Kills every coordinator, and replaces the committed state. */
     public void restoreBackup(Backup backup) {
         replicas.values().forEach(replica -> replica.getHost().killProcess());
