@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.clock.RecentMaximum;
 import dev.gangway.coordinator.execution.AttemptDriver;
+import dev.gangway.coordinator.execution.AttemptFailure;
 import dev.gangway.coordinator.execution.Execution;
 import dev.gangway.coordinator.execution.JobExecutor;
 import dev.gangway.coordinator.membership.Exclusions;
@@ -75,7 +76,11 @@ public final class MovePlanner {
 
     /** A job's placement changes only with {@code lastAttempt}. */
     private record PlanInput(
-            long lastAttempt, List<JobSpec> specs, List<WorkerSlots> workers, Map<Long, Integer> allocation) {}
+            long lastAttempt,
+            List<JobSpec> specs,
+            List<WorkerSlots> workers,
+            Map<Long, Integer> allocation,
+            Set<Long> blockedIds) {}
 
     public MovePlanner(LeaderClock clock, MetadataStore store, Membership membership, JobExecutor executor) {
         this.clock = clock;
@@ -132,9 +137,13 @@ public final class MovePlanner {
         List<Job> runningJobs = metadata.getCopies().stream()
                 .filter(job -> job.state().occupiesSlots())
                 .toList();
+        Set<Long> blockedIds = runningJobs.stream()
+                .filter(this::isBlocked)
+                .map(Job::firstCopyId)
+                .collect(Collectors.toSet());
         if (membership.isIncomplete()
                 || runningJobs.isEmpty()
-                || !runningJobs.stream().allMatch(this::isSteady)) {
+                || !runningJobs.stream().allMatch(job -> blockedIds.contains(job.firstCopyId()) || isSteady(job))) {
             return;
         }
         List<WorkerSlots> workers = pool.listUsableWorkers(metadata);
@@ -153,7 +162,8 @@ public final class MovePlanner {
                         metadata.getLastAttempt(),
                         runningJobs.stream().map(Job::spec).toList(),
                         workers,
-                        allocation));
+                        allocation,
+                        blockedIds));
         if (stopDisplacedCopy(workers)) {
             return;
         }
@@ -194,7 +204,9 @@ public final class MovePlanner {
             balancedAttempts.clear();
             input.allocation().keySet().stream()
                     .map(metadata::getJob)
-                    .filter(job -> job.spec().replicas() == 1 && !plannedTargets.containsKey(job.id()))
+                    .filter(job -> job.spec().replicas() == 1
+                            && !plannedTargets.containsKey(job.id())
+                            && !input.blockedIds().contains(job.id()))
                     .forEach(job -> balancedAttempts.add(job.attempt().number()));
         }
         return plannedTargets;
@@ -206,6 +218,7 @@ public final class MovePlanner {
         movable.keySet().removeIf(jobId -> {
             Job job = metadata.getJob(jobId);
             return !job.state().occupiesSlots()
+                    || input.blockedIds().contains(job.firstCopyId())
                     || isSettled(job, input)
                     || (job.spec().replicas() > 1 && job.findCopyIndex() != copyIndex);
         });
@@ -235,7 +248,9 @@ public final class MovePlanner {
         parallelisms.keySet().removeIf(jobId -> {
             Job job = metadata.getJob(jobId);
             return !movable.containsKey(jobId)
-                    && (job.spec().replicas() > 1 || !job.state().occupiesSlots());
+                    && (job.spec().replicas() > 1
+                            || !job.state().occupiesSlots()
+                            || input.blockedIds().contains(jobId));
         });
         Map<Long, TaskGroup> targets =
                 GroupPlanner.planCopiesFirst(input.workers(), metadata.getCopies(), parallelisms);
@@ -299,6 +314,13 @@ public final class MovePlanner {
                 && balancedAttempts.contains(job.attempt().number())
                 && group.parallelism() == input.allocation().getOrDefault(job.id(), 0)
                 && findUnusableWorker(group, input.workers()) == null;
+    }
+
+    /** Such a job may not become steady for hours, so it stays where it is while the others move. */
+    private boolean isBlocked(Job job) {
+        Execution execution = executor.findExecution(job);
+        AttemptFailure failure = execution == null ? null : execution.getFailure();
+        return job.fence().defersSwitch() || (failure != null && failure.fatal());
     }
 
     private boolean isSteady(Job job) {
