@@ -398,6 +398,21 @@ class PendingRowsTest {
     }
 
     @Test
+    void stageThatIsAddedAgainHasItsRowsUpToTheCommittedWatermark() {
+        startJob(CARDS, MERCHANTS);
+        fixture.updateJob(createJob(MERCHANTS));
+        base.runForSeconds(3);
+        suspendJob();
+        long watermark = fixture.updateJob(createJob(CARDS, MERCHANTS)).committedWatermark();
+        List<String> expectedRows = fixture.recountRows("card", EARLIEST).stream()
+                .filter(row -> parseWindowEnd(row) <= watermark)
+                .toList();
+
+        assertThat(expectedRows).isNotEmpty();
+        assertThat(fixture.readRows("cards")).containsAll(expectedRows);
+    }
+
+    @Test
     void topicOfARemovedStageHasNoReaderUntilItsFillEnds() {
         throttleStage(2, 4);
         startJob(MERCHANTS);

@@ -78,7 +78,7 @@ final class JobStatusReader {
                         .mapToLong(copy -> copy.committed().epoch())
                         .max()
                         .orElseThrow(),
-                Watermarks.toReported(job.progress().visibleWatermark()),
+                Watermarks.toReported(findCommittedWatermark(job)),
                 copyStatuses.stream().mapToInt(JobStatus.Copy::runningTasks).sum(),
                 leading.parallelism(),
                 spec.parallelism(),
@@ -234,5 +234,13 @@ final class JobStatusReader {
                     metrics == null ? null : metrics.computeRowsPerSecond(window.stageId())));
         }
         return stages;
+    }
+
+    /** A stage that is added again lacks rows below the watermark that the job has published in its absence. */
+    private long findCommittedWatermark(Job job) {
+        long watermark = job.progress().visibleWatermark();
+        return job.state().hasEnded()
+                ? watermark
+                : job.limitToFilledRows(watermark, store.getCommitted().findFill(job));
     }
 }

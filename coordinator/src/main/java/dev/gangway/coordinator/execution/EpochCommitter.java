@@ -4,7 +4,6 @@ import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.membership.Session;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Job;
-import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.Topic;
@@ -158,13 +157,8 @@ final class EpochCommitter {
 
     private void proposeCommit(Job job, Change.CommitEpoch commit) {
         long visibleWatermark = findEmittedWatermark(commit);
-        Job fill = store.getProposed().findFill(job);
-        for (JobDefinition definition : List.of(job.definition(), job.findRunningDefinition())) {
-            for (JobDefinition.Stage stage : definition.listFillingStages()) {
-                long startMs = definition.findWindow(stage.stageId()).findRowTime(stage.historyStart());
-                visibleWatermark = Math.min(visibleWatermark, Math.max(startMs, Job.findFilledWatermark(fill, stage)));
-            }
-        }
+        visibleWatermark =
+                job.limitToFilledRows(visibleWatermark, store.getProposed().findFill(job));
         pendingCommitCount++;
         store.proposeChanges(
                 List.of(commit, new Change.PublishWatermark(job.id(), visibleWatermark)), () -> pendingCommitCount--);

@@ -171,6 +171,18 @@ public record Job(
         return fill != null && isInFill(fill, stage) ? fill.findEmittedWatermark() : Watermarks.MIN;
     }
 
+    /** Returns at most {@code watermark}, and less if a stage that {@code fill} or a later one computes lacks rows up to it. */
+    public long limitToFilledRows(long watermark, @Nullable Job fill) {
+        long limit = watermark;
+        for (JobDefinition version : List.of(definition, findRunningDefinition())) {
+            for (JobDefinition.Stage stage : version.listFillingStages()) {
+                long startMs = version.findWindow(stage.stageId()).findRowTime(stage.historyStart());
+                limit = Math.min(limit, Math.max(startMs, findFilledWatermark(fill, stage)));
+            }
+        }
+        return limit;
+    }
+
     /** Where this fill stops, or {@link Watermarks#MAX}. It writes with its parent's fence, and its own holds only this. */
     public long findFillEndWatermark() {
         return definition.parentId() == 0 || fence.endWatermark() == null ? Watermarks.MAX : fence.endWatermark();
