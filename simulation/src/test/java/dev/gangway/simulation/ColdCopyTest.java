@@ -9,6 +9,7 @@ import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.ShardStatus;
 import dev.gangway.simulatedruntime.SimulatedDisk;
 import dev.gangway.simulatedruntime.SimulatedHost;
+import dev.gangway.simulation.client.History;
 import dev.gangway.simulation.cluster.ConsensusGroup;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -68,6 +69,31 @@ class ColdCopyTest {
         original.verifyRecords();
         assertThat(listLeaderEpochs(original.getStatus())).isEqualTo(leaderEpochs);
         assertThat(original.getJob(JOB).attempt()).isEqualTo(job.attempt());
+    }
+
+    @Test
+    void workersThatRunThroughTheRestoreDiscardTheAbandonedHistory() {
+        for (int count = 0; count < 6; count++) {
+            original.cluster.getWorkers().forEach(SimulatedHost::restartProcess);
+            original.awaitJobProgress();
+        }
+        original.produceRecords(TOPIC, 1, new History());
+        original.awaitJobProgress();
+        original.cluster.getCoordinators().forEach(SimulatedHost::killProcess);
+        original.cluster.getLogNodes().forEach(SimulatedHost::killProcess);
+        original.cluster.getConsensus().restoreBackup(backup);
+        IntStream.range(0, 3)
+                .forEach(index -> original.getLogNode(index).getDisk().restoreSnapshot(disks.get(index)));
+
+        original.cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
+        original.cluster.getLogNodes().forEach(SimulatedHost::restartProcess);
+        original.awaitReplication();
+        original.produceRecords(TOPIC, 1);
+        original.awaitJobProgress();
+
+        assertThat(original.getJob(JOB).recentRestarts())
+                .noneMatch(restart -> restart.cause().contains("did not prepare"));
+        original.verifyRecords();
     }
 
     @Test

@@ -60,6 +60,10 @@ final class DataLoop {
         services.log().updateTopology(topology);
     }
 
+    void resetTopologyVersion() {
+        services.log().resetTopologyVersion();
+    }
+
     void prepareAttempt(Deployment deployment) {
         List<Deployment.Member> members = deployment.members();
         int memberIndex = IntStream.range(0, members.size())

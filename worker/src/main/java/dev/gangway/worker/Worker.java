@@ -38,12 +38,12 @@ public final class Worker implements CoordinatorSession.Listener {
     private final WorkerConfig config;
     private final EventLoop loop;
     private final CoordinatorClient session;
-    private final long incarnation;
     private final List<DataLoop> dataLoops = new ArrayList<>();
     private final List<ProgressProbe> probes = new ArrayList<>();
     private final Map<Long, AssignedAttempt> attemptsByJobId = new TreeMap<>();
     private EventLoop.@Nullable Timer heartbeatTimer;
     private @Nullable SampleWarmUp warmUp;
+    private long incarnation;
     private long heartbeatCount;
     private @Nullable String clusterId;
     private long topologyVersion = -1;
@@ -132,7 +132,18 @@ public final class Worker implements CoordinatorSession.Listener {
             findAttempt(abort.attempt()).ifPresent(assigned -> abortAttempt(assigned, abort.keepState()));
         } else if (message instanceof CoordinatorMessage.Preload preload) {
             startPreload(preload);
+        } else if (message instanceof CoordinatorMessage.DiscardHistory) {
+            discardHistory();
         }
+    }
+
+    private void discardHistory() {
+        LOG.warn(
+                "Discarding all state, because the cluster was restored to before topologyVersion={}", topologyVersion);
+        List.copyOf(attemptsByJobId.values()).forEach(assigned -> abortAttempt(assigned, false));
+        dataLoops.forEach(dataLoop -> dataLoop.executeTask(DataLoop::resetTopologyVersion));
+        topologyVersion = -1;
+        incarnation = loop.getRandom().nextLong();
     }
 
     private void prepareAttempt(Deployment deployment) {

@@ -24,7 +24,6 @@ import org.slf4j.LoggerFactory;
 final class ReplicaSupervisor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaSupervisor.class);
     private static final long POLL_INTERVAL_MS = 100;
-    private static final long RESTART_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** A consent that has not taken effect by then must not apply to a later, unrelated outage. */
     private static final long CONSENT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
@@ -36,10 +35,10 @@ final class ReplicaSupervisor implements AutoCloseable {
             1, task -> new Thread(task, "consensus-supervisor"), new ThreadPoolExecutor.DiscardPolicy());
     private final PeerStatusPoller monitor;
     private final Set<Consent> consents = new CopyOnWriteArraySet<>();
+    private final RestartBackoff backoff = new RestartBackoff();
     private long consentNs;
     private @Nullable Running running;
     private ReplicaStatus.Role role = ReplicaStatus.Role.RECOVERING;
-    private long restartNs;
     private volatile @Nullable String recoveryStatus = "starting";
     private volatile List<String> healthyReplicas = List.of();
 
@@ -77,7 +76,7 @@ final class ReplicaSupervisor implements AutoCloseable {
             return;
         }
         try {
-            if (running == null && System.nanoTime() - restartNs >= 0) {
+            if (running == null && backoff.isRestartDue(System.nanoTime(), hasLeadingPeer())) {
                 monitor.resetObservations();
                 Incarnation next = new Incarnation(config, store, relay, consents);
                 running = superviseIncarnation(next);
@@ -88,7 +87,7 @@ final class ReplicaSupervisor implements AutoCloseable {
         } catch (IOException | RuntimeException e) {
             LOG.debug("The metadata replica failed", e);
             retireIncarnation("restarting the replica after an error: " + e);
-            restartNs = System.nanoTime() + RESTART_DELAY_NS;
+            backoff.recordFailure(System.nanoTime());
         }
     }
 
@@ -152,6 +151,10 @@ final class ReplicaSupervisor implements AutoCloseable {
         return RecoveryPolicy.findLedGroup(incarnation.getStatus(), findReachablePeers()) != null;
     }
 
+    private boolean hasLeadingPeer() {
+        return findReachablePeers().stream().anyMatch(peer -> peer.status().role() == ReplicaStatus.Role.LEADER);
+    }
+
     private List<PeerObservation> findReachablePeers() {
         return RecoveryPolicy.selectReachable(monitor.getObservations(), System.nanoTime());
     }
@@ -159,7 +162,6 @@ final class ReplicaSupervisor implements AutoCloseable {
     private void retireIncarnation(String reason) {
         publishRecoveryStatus(reason);
         closeIncarnation();
-        restartNs = System.nanoTime();
     }
 
     private void closeIncarnation() {

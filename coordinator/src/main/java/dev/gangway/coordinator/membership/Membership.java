@@ -195,6 +195,13 @@ public final class Membership {
             connection.closeLater();
             return;
         }
+        if (registration instanceof NodeMessage.RegisterWorker worker
+                && worker.topologyVersion() > store.getProposed().getTopologyVersion()) {
+            connection.closeLater();
+            // The commit proves that no later leader has sent that topology.
+            store.proposeChanges(List.of(), () -> session.sendMessage(new CoordinatorMessage.DiscardHistory()));
+            return;
+        }
 
         if (previous != null) {
             removeSession(previous);

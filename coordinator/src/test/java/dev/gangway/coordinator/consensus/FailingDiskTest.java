@@ -86,6 +86,16 @@ class FailingDiskTest {
         cluster.waitUntilConverged();
     }
 
+    @Test
+    void repeatedFailuresLengthenTheDelayOfTheRestart() {
+        for (int count = 0; count < 2; count++) {
+            replicaRestartsAfterAFailedWriteToItsLog();
+        }
+
+        assertThat(readField(follower, "supervisor.backoff.delayNs", Long.class))
+                .isGreaterThanOrEqualTo(Duration.ofSeconds(1).toNanos());
+    }
+
     private static <T> T readField(TestReplica replica, String path, Class<T> type) {
         return FieldSupport.extraction().fieldValue(path, type, replica.getLog());
     }

@@ -32,7 +32,8 @@ public sealed interface CoordinatorMessage {
                     Reply.class,
                     Refused.class,
                     Schemas.class,
-                    Relocated.class));
+                    Relocated.class,
+                    DiscardHistory.class));
 
     /** Ends the session. */
     record NotLeader(@Nullable Address leaderAddress) implements CoordinatorMessage {}
@@ -43,6 +44,12 @@ public sealed interface CoordinatorMessage {
      * @param replaced another process has used the node id, so a log node's replicas may lack what it acknowledged
      */
     record Refused(String reason, boolean replaced) implements CoordinatorMessage {}
+
+    /**
+     * Answers a worker whose topology the metadata never had, as after the restore of a cold copy. Attempts and versions
+     * are then used again, so the worker drops everything, and registers as a new process.
+     */
+    record DiscardHistory() implements CoordinatorMessage {}
 
     /**
      * Begins a session, and keeps an otherwise silent one open.

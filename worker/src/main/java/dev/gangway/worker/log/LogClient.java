@@ -73,6 +73,11 @@ public final class LogClient {
         queuesByShardId.values().forEach(ShardQueue::followLeader);
     }
 
+    /** The next topology replaces the current one, whatever its version. */
+    public void resetTopologyVersion() {
+        topologyVersion = -1;
+    }
+
     public long getTopologyVersion() {
         return topologyVersion;
     }
