@@ -24,15 +24,15 @@ A majority of the topology alone was rejected: dead nodes stay in it until they 
 | action | needs |
 |---|---|
 | delete by time | clocks of most log nodes of the topology within 30 s of the log's. Otherwise only the time since the start counts |
-| store a time in an input shard, which moves watermarks | that majority, or a producer's timestamp that agrees with it |
+| store a time in an input shard, which moves watermarks | that majority, or a producer's timestamp or the coordinator's clock that agrees with it |
 
 The earliest clock stands in meanwhile. Producers confirm the time of most nodes that answer: at once if the earliest clock agrees, or is before the shard's stored time; otherwise by the rule for a step.
 
 **Rejected.** Serving by the nodes that answer, and only stopping retention: an idle shard stores the wrong time, and records are `expired` for two days.
 Recording the downtime as a step: an idle shard's last time is arbitrarily old, and the step would outlast the majority's return.
 
-**Cost.** After a start with half or more of the topology down, watermarks wait for a batch with a current timestamp, and records stay for up to one more retention period. `node remove` ends both.
+**Cost.** After a start with half or more of the topology down, records stay for up to one more retention period. If the coordinator's clock is wrong too, the log waits for a batch with a current timestamp. `node remove` ends both.
 
-**Limit.** Producers that share the wrong time confirm it. Nothing is deleted then, and the rest is [K2](bug-K2-reversed-shared-clock-step.md).
+**Limit.** A producer or coordinator that shares the wrong time confirms it. Nothing is deleted then, and the rest is [K2](bug-K2-reversed-shared-clock-step.md).
 
-**Tests.** `ClockStepTest.minorityWithAWrongClockDeletesNothingBeforeNodesWithoutDataStart`, and the four tests after it.
+**Tests.** `ClockStepTest.minorityWithAWrongClockDeletesNothingBeforeNodesWithoutDataStart`, and the tests after it.

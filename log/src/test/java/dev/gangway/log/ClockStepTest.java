@@ -285,6 +285,32 @@ class ClockStepTest {
         assertThat(cluster.readValues(INPUT_TOPIC, 0)).hasSize(100);
     }
 
+    /** The oldest batch of a producer's queue blocks those with current timestamps. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, -48})
+    void backlogIsAcceptedWhileHalfOfTheNodesAreDown(int errorHours) {
+        LogCluster cluster = createCluster(6);
+        loseAllButThreeNodes(cluster);
+        List<String> survivorIds = cluster.getNodeIds().subList(0, 3);
+        survivorIds.forEach(nodeId -> cluster.getHost(nodeId).killProcess());
+        cluster.runForMs(50_000);
+        survivorIds.forEach(
+                nodeId -> restartNode(cluster, nodeId, Duration.ofHours(nodeId.equals("log1") ? errorHours : 0)));
+        cluster.runForMs(5_000);
+
+        assertThat(produceBatch(cluster, Duration.ofSeconds(-55)).status()).isEqualTo(Status.OK);
+        assertAppendTimes(cluster, Duration.ZERO, 2);
+    }
+
+    @Test
+    void coordinatorThatSharesAMinoritysWrongClockLetsItDeleteNothing() {
+        LogCluster cluster = restartNodesWithData(7, 3);
+        cluster.getHost("coordinator").setClockOffset(STEP);
+        cluster.runForMs(15_000);
+
+        assertThat(cluster.readValues(INPUT_TOPIC, 0)).hasSize(100);
+    }
+
     @Test
     void retentionWithoutAMajorityCountsTheTimeSinceTheStart() {
         LogCluster cluster = restartNodesWithData(7, 0);

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * lasted {@link #MIN_STEP_DURATION_MS}, if the producers' timestamps share it and none contradicts it. Adoption cannot be
  * undone, because append times never decrease.
  *
- * <p>After a start, a time that neither most log nodes nor a producer agree with enters no input shard. Until most log
+ * <p>After a start, a time that neither most log nodes, a producer nor the coordinator agree with enters no input shard. Until most log
  * nodes agree, retention counts only the time since the start.
  */
 final class LogClock {
@@ -45,6 +45,8 @@ final class LogClock {
     /** The latest time that the earliest clock gave, while it stands in. */
     private @Nullable Long unconfirmedTimeMs;
 
+    private long coordinatorTimeMs;
+    private long coordinatorReceivedNs;
     private @Nullable Long readySinceNs;
     private boolean producerAgreed;
     private boolean majorityAgreed;
@@ -140,6 +142,15 @@ final class LogClock {
         adoptedSteps.addSteps(report.adoptedSteps(), getTimeMs());
     }
 
+    /** The coordinator may share a wrong clock's host, so its time counts like a producer's and is no vote. */
+    void recordCoordinatorTime(long timeMs) {
+        coordinatorTimeMs = timeMs;
+        coordinatorReceivedNs = node.getNanoTime();
+        if (isReady() && !node.getTopology().shards().isEmpty()) {
+            confirmByTimestamp(timeMs, 0);
+        }
+    }
+
     /**
      * From now on, the error that the wall clock had at the start counts as a step. The estimate may be off by half of a
      * round trip, so it replaces only a steady clock that is a step away.
@@ -223,6 +234,8 @@ final class LogClock {
     boolean admitTimestamp(long timestampMs, long storedClockMs) {
         if (!medianClock.isConfirmed()) {
             confirmByTimestamp(timestampMs, storedClockMs);
+            // The first batch of a backlog agrees with no clock, and blocks those that would.
+            confirmByTimestamp(coordinatorTimeMs + node.getElapsedMs(coordinatorReceivedNs), storedClockMs);
         }
         boolean admitted = admitDuringStep(timestampMs)
                 && (medianClock.isConfirmed() || isWithin(timestampMs, getTimeMs(), TOLERANCE_MS));
@@ -235,7 +248,7 @@ final class LogClock {
      * a step like any other, unless the shard proves that clock wrong.
      */
     private void confirmByTimestamp(long timestampMs, long storedClockMs) {
-        Long agreedMs = medianClock.findAgreedTimeMs();
+        Long agreedMs = medianClock.isConfirmed() ? null : medianClock.findAgreedTimeMs();
         long earliestMs = getTimeMs();
         if (agreedMs != null
                 && isWithin(timestampMs, agreedMs, TOLERANCE_MS)

@@ -123,6 +123,8 @@ public final class LogService implements CoordinatorSession.Listener {
     public void onMessage(CoordinatorMessage message) {
         if (message instanceof CoordinatorMessage.LogAssignment assignment) {
             applyAssignment(assignment);
+        } else if (message instanceof CoordinatorMessage.Heartbeat heartbeat) {
+            services.clock().recordCoordinatorTime(heartbeat.wallClockMs());
         } else if (message instanceof CoordinatorMessage.Relocated relocation) {
             services.faults().recordRelocation(relocation.previous());
         } else if (message instanceof CoordinatorMessage.Reply reply) {
