@@ -274,6 +274,29 @@ class KafkaEndpointFaultTest {
     }
 
     @Test
+    void commitSucceedsWhileAnotherClientKeepsCommittingItsPartition() throws Exception {
+        int nodeIndex = findGroupNode(0);
+        Client waiting = new Client(nodeIndex);
+        Client busy = new Client(nodeIndex);
+        commitOffset(busy, 0);
+        fixture.runForSeconds(1);
+        waiting.sendRequest(createCommit(1));
+        for (int offset = 2; waiting.response == null; offset++) {
+            assertThat(offset).isLessThan(100_000);
+            commitOffset(busy, offset);
+        }
+
+        short errorCode = ((OffsetCommitResponseData) waiting.response)
+                .topics()
+                .get(0)
+                .partitions()
+                .get(0)
+                .errorCode();
+        KnownIssue.expectFailure(
+                "F2", "error code", () -> assertThat(errorCode).as("error code").isEqualTo(Errors.NONE.code()));
+    }
+
+    @Test
     void commitThatArrivesAfterItsRepetitionDoesNotReplaceALaterOne() {
         int nodeIndex = findGroupNode(0);
         Client delayed = new Client(nodeIndex);
