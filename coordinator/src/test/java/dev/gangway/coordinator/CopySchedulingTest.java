@@ -89,6 +89,27 @@ class CopySchedulingTest {
     }
 
     @Test
+    void eachWorkerCanBeDrainedIfTheJobsUseAllSlots() {
+        cluster = new SimulatedCluster(1, 4, 8, 1);
+        int[] parallelisms = {1, 4, 2, 2, 2};
+        for (int index = 0; index < parallelisms.length; index++) {
+            JobSpec spec = JobSpecs.createSpec("job" + index, parallelisms[index]);
+            cluster.submitJob(
+                    spec.replaceStages(spec.name(), null, spec.windows().subList(0, 1))
+                            .replaceReplicas(index < 2 ? 2 : 1));
+        }
+        for (String workerId : List.of("worker-1", "worker-0", "worker-2", "worker-3")) {
+            cluster.runForMs(4_000);
+            cluster.changeNode(workerId, AdminService::drainNode);
+            cluster.waitUntil(() -> cluster.getNode(workerId).safeToStop(), 30);
+            assertThat(cluster.callAdmin(AdminService::listJobs))
+                    .noneMatch(job -> job.state() == JobState.WAITING_FOR_SLOTS);
+            cluster.changeNode(workerId, AdminService::undrainNode);
+            cluster.waitUntil(() -> cluster.countRunningTasks() == 32, 30);
+        }
+    }
+
+    @Test
     void drainStopsACopyThatHasNoOtherWorker() {
         cluster = new SimulatedCluster(1, 2, 16, 1);
         String workerId = getFirstWorker(cluster.submitJob(createSpec(2)), 0);

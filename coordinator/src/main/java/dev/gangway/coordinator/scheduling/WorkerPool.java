@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -72,11 +73,15 @@ public final class WorkerPool {
         Map<Long, Integer> best = allocateSlots(
                 metadata, Stream.concat(usable.stream(), reserves.stream()).toList());
         for (WorkerSlots reserve : reserves) {
-            if (runsSameJobs(allocation, best)) {
-                break;
+            WorkerRecord worker = metadata.findWorker(reserve.id());
+            boolean isDrained = worker == null || worker.mode() != NodeMode.ACTIVE;
+            // A drain may stop one of two copies, but a suspicion may not.
+            LongUnaryOperator toUnitId =
+                    copyId -> isDrained ? metadata.getJob(copyId).firstCopyId() : copyId;
+            if (!listRunningIds(allocation, toUnitId).containsAll(listRunningIds(best, toUnitId))) {
+                usable.add(reserve);
+                allocation = allocateSlots(metadata, usable);
             }
-            usable.add(reserve);
-            allocation = allocateSlots(metadata, usable);
         }
         return usable;
     }
@@ -108,9 +113,11 @@ public final class WorkerPool {
         return SlotAllocator.allocateSlots(metadata.getCopies(), WorkerSlots.countSlots(workers), intactParallelisms);
     }
 
-    private static boolean runsSameJobs(Map<Long, Integer> allocation, Map<Long, Integer> best) {
-        return best.entrySet().stream()
-                .allMatch(entry -> entry.getValue() == 0 || allocation.getOrDefault(entry.getKey(), 0) > 0);
+    private static Set<Long> listRunningIds(Map<Long, Integer> allocation, LongUnaryOperator toUnitId) {
+        return allocation.entrySet().stream()
+                .filter(entry -> entry.getValue() > 0)
+                .map(entry -> toUnitId.applyAsLong(entry.getKey()))
+                .collect(Collectors.toSet());
     }
 
     private List<WorkerSlots> listLiveWorkers(Predicate<WorkerSession> condition) {
