@@ -412,6 +412,27 @@ class PendingRowsTest {
         assertThat(fixture.readRows("cards")).containsAll(expectedRows);
     }
 
+    /** The update also removes a stage that the job itself computes. */
+    @Test
+    void jobLeavesADrainedWorkerWhileItsSwitchIsDeferred() {
+        throttleStage(3, 4);
+        startJob(MERCHANTS, createWindow("card", "removed"));
+        fixture.updateJob(createJob(MERCHANTS, createWindow("card", "removed"), CARDS));
+        base.runForSeconds(9);
+        long updateMs = fixture.getTimeMs();
+        String workerId = fixture.updateJob(createJob(MERCHANTS)).workers().get(0);
+        base.callAdmin((service, requestId) -> service.drainNode(new AdminRequest.ChangeNode(requestId, workerId)));
+        base.runForSeconds(3);
+
+        assertThat(base.getJob("job").workers()).doesNotContain(workerId);
+        assertThat(base.getJob("job").coverage())
+                .anyMatch(limit -> limit.detail().contains("the update takes effect when"));
+        fixture.stopSending("job");
+        fixture.assertRows("merchants", "merchant", EARLIEST);
+        assertThat(assertContiguousRows("cards")).isGreaterThan(updateMs - 1_000);
+        assertThat(assertContiguousRows("removed")).isGreaterThan(updateMs - 1_000);
+    }
+
     @Test
     void topicOfARemovedStageHasNoReaderUntilItsFillEnds() {
         throttleStage(2, 4);

@@ -13,7 +13,6 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 
 /** Builds what workers are told about an attempt. */
 final class Deployments {
@@ -86,10 +85,8 @@ final class Deployments {
                 !fence.boundsAttempts() || fence.endWatermark() == null ? Watermarks.MAX : fence.endWatermark());
     }
 
-    /** A group that was planned during a switch has no tasks for a removed stage. */
     private static Deployment.Stage buildStage(JobDefinition.Stage stage, TaskGroup group) {
-        TaskGroup.Stage tasks =
-                Objects.requireNonNullElse(group.findStage(stage.stageId()), findFirstKeyedStage(group));
+        TaskGroup.Stage tasks = group.getStageTasks(stage.stageId());
         return new Deployment.Stage(
                 stage.stageId(),
                 stage.outputTopicId(),

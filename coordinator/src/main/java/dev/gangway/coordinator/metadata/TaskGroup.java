@@ -43,6 +43,12 @@ public record TaskGroup(int parallelism, List<Member> members, List<Stage> stage
                 && definition.stages().stream().allMatch(stage -> findStage(stage.stageId()) != null);
     }
 
+    /** A group that was planned during a switch has no tasks for a removed stage, so those of the first keyed one run it. */
+    public Stage getStageTasks(int stageId) {
+        Stage stage = findStage(stageId);
+        return stage == null ? stages.get(1) : stage;
+    }
+
     public int countTasks() {
         return parallelism * stages.size();
     }

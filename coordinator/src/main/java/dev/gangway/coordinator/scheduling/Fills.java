@@ -1,7 +1,6 @@
 package dev.gangway.coordinator.scheduling;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Fence;
@@ -318,13 +317,11 @@ public final class Fills {
             transaction.addChange(new Change.BeginAttempt(fill.id(), JobState.SUSPENDED, "", null, null));
             return;
         }
-        // A group that was planned during a switch has no tasks for a removed stage.
         List<TaskGroup.Stage> stages = Stream.concat(
                         Stream.of(TaskGroup.SOURCE_STAGE_ID),
                         fill.definition().stages().stream().map(JobDefinition.Stage::stageId))
                 .map(stageId -> {
-                    TaskGroup.Stage tasks = requireNonNullElse(
-                            group.findStage(stageId), group.stages().get(1));
+                    TaskGroup.Stage tasks = group.getStageTasks(stageId);
                     return new TaskGroup.Stage(stageId, tasks.taskCounts(), tasks.owners(), List.of());
                 })
                 .toList();

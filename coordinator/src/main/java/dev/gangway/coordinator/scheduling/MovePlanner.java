@@ -137,8 +137,9 @@ public final class MovePlanner {
         List<Job> runningJobs = metadata.getCopies().stream()
                 .filter(job -> job.state().occupiesSlots())
                 .toList();
+        List<WorkerSlots> workers = pool.listUsableWorkers(metadata);
         Set<Long> blockedIds = runningJobs.stream()
-                .filter(this::isBlocked)
+                .filter(job -> isBlocked(job, workers))
                 .map(Job::firstCopyId)
                 .collect(Collectors.toSet());
         if (membership.isIncomplete()
@@ -146,7 +147,6 @@ public final class MovePlanner {
                 || !runningJobs.stream().allMatch(job -> blockedIds.contains(job.firstCopyId()) || isSteady(job))) {
             return;
         }
-        List<WorkerSlots> workers = pool.listUsableWorkers(metadata);
         recentWorkerCounts.addValue(workers.size());
         Map<Long, Integer> allocation = WorkerPool.allocateSlots(metadata, workers);
         if (metadata.getJobs().stream()
@@ -316,17 +316,18 @@ public final class MovePlanner {
                 && findUnusableWorker(group, input.workers()) == null;
     }
 
-    /** Such a job may not become steady for hours, so it stays where it is while the others move. */
-    private boolean isBlocked(Job job) {
+    /** Such a job may not become steady for hours, so it stays where it is while the others move. A deferred switch does not keep it on a drained or excluded worker. */
+    private boolean isBlocked(Job job, List<WorkerSlots> workers) {
         Execution execution = executor.findExecution(job);
         AttemptFailure failure = execution == null ? null : execution.getFailure();
-        return job.fence().defersSwitch() || (failure != null && failure.fatal());
+        boolean leavesWorker = store.getProposed().listCopies(job).stream().anyMatch(copy -> mustMove(copy, workers));
+        return (job.fence().defersSwitch() && !leavesWorker) || (failure != null && failure.fatal());
     }
 
     private boolean isSteady(Job job) {
         Execution execution = executor.findExecution(job);
         return job.state() == JobState.RUNNING
-                && job.fence().pendingSwitch() == null
+                && !job.fence().boundsAttempts()
                 && execution != null
                 && execution.findError() == null;
     }

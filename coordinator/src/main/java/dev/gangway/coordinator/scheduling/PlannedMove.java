@@ -1,7 +1,5 @@
 package dev.gangway.coordinator.scheduling;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.gangway.coordinator.execution.AttemptDriver;
 import dev.gangway.coordinator.membership.Session;
 import dev.gangway.coordinator.membership.WorkerSession;
@@ -35,10 +33,8 @@ final class PlannedMove {
         startWatermark = job.findEmittedWatermark();
         TaskGroup current = driver.getGroup();
         for (Deployment.Stage stage : driver.buildCurrentDeployment().stages()) {
-            List<Integer> oldOwners =
-                    requireNonNull(current.findStage(stage.stageId())).owners();
-            List<Integer> newOwners =
-                    requireNonNull(target.findStage(stage.stageId())).owners();
+            List<Integer> oldOwners = current.getStageTasks(stage.stageId()).owners();
+            List<Integer> newOwners = target.getStageTasks(stage.stageId()).owners();
             for (int keyGroup = 0; keyGroup < newOwners.size(); keyGroup++) {
                 TaskGroup.Member owner = target.members().get(newOwners.get(keyGroup));
                 if (!owner.equals(current.members().get(oldOwners.get(keyGroup)))) {
