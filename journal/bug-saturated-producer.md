@@ -14,9 +14,13 @@ A connection that has ever sent two batches in one request is exempt.
 |---|---|
 | `delay` events, chosen by the batches' timestamps | timestamps that are ahead hide the wait, and a hold cannot begin before its event |
 | ending the wait after ten requests below the limit, or 50 ms | 1% late. A saturated client is often below its limit for that long. Old batches now prolong the wait, and its timeout grows with it |
+| waiting for the least recently served partition alone | a second tester got a median latency of 1.16 s from partitions that rarely have a record. The wait is now at most three times the longest of the recent batches |
+| twice that wait | 13 late records in one of three runs, which were not traced |
+| taking a partition for empty once another was served twice | not tried: in a trace, librdkafka skipped a partition with records for six rounds |
 | noting a batch before its append | 0.4% late: the batch stored a read clock after its own records |
 
-**Open.** The read clock trails by at most 1 s, since readers of a backlog rely on that. With commits of 20 to 40 ms, one partition waited for 1.07 s, and 26 records were late. A longer limit would buffer more in every backlog,
-and a partition without traffic would delay results by all of it.
+**Result.** On an overloaded host, that command had 34 late records of 152,430. 24 had waited in batches over 1 s old, and 10 of one batch were not traced. Earlier versions of the bound were exact in three of four runs, with a P99 of 0.3 to 0.7 s. Two Java producers with `linger.ms=0` had a P99 of 119 ms before and after, and the standard load 127 ms after.
 
-**Tests.** `ReadClockTest.batchThatWaitedBehindOtherPartitionsStoresATimeOfItsCreation`, and the four after it. `tools/known-issues/run saturated-producer` has the open part.
+**Open.** The read clock trails by at most 1 s, since readers of a backlog rely on that. With commits of 20 to 40 ms, one partition waited for 1.07 s, and 26 records were late. A longer limit would buffer more in every backlog.
+
+**Tests.** `ReadClockTest.batchThatWaitedBehindOtherPartitionsStoresATimeOfItsCreation`, and the five after it. `tools/known-issues/run saturated-producer` has the open part.

@@ -7,4 +7,6 @@
 **Fix.** Both are reported as a `refusal`, which holds at the batch's creation time. A producer that a full table refuses also counts as irregular, since no reader knows it.
 `no_space` was rejected for that table: it names the disks, and suspends every other wait.
 
-**Tests.** `FaultEventsTest.refusalOfABatchAfterASequenceGapIsReported` and `refusalByAFullProducerTableIsReported`.
+**What failed.** A model tester found that aiokafka continues behind a gap that is final. Each of its batches was reported, so all rows were 2.4 s late for as long as it ran. Those refusals are no longer reported.
+
+**Tests.** `FaultEventsTest.refusalOfABatchAfterASequenceGapIsReported`, `refusalOfABatchAfterAFinalSequenceGapIsNoFault` and `refusalByAFullProducerTableIsReported`.

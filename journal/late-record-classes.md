@@ -15,6 +15,11 @@ A late record is in class 1 if some node had evidence in time. That is a bug. It
 | a paused producer's event times are mostly in the future | those times | [fixed](bug-F71-steady-producer-behind.md) |
 | a continuous producer slows down | its batches in other partitions | [open](bug-F71-steady-producer-behind.md): the attempt broke the latency promise |
 | a client waits at its limit of five requests | the unanswered requests | [fixed](bug-K6-unexplained-late-records.md), but not for a lower limit or a slow handshake |
+| an idempotent librdkafka producer stays at that limit | the same, and its batches' ages | [fixed](bug-saturated-producer.md) for waits of up to 1 s |
+| another shard's stall blocks a producer's connection | the same | [fixed](bug-stalled-shard-blocks-connection.md) |
+| a removed leader's host shuts down | unanswered connection attempts | [fixed](bug-removed-host-shutdown.md) |
+| a batch is refused for a sequence gap or a full table | the refusal | [fixed](bug-unreported-refusals.md) |
+| short-lived producers write beside steady ones during a fault | the fault, and their earlier starts | [fixed](bug-short-lived-producers.md), except for the first such producer |
 | all log processes are killed during a partition that they have detected | the silence in their last report | no bug: `FaultEventsTest` shows the hold |
 | a producer pauses within its first 2 MiB in its only partition of a shard | it falls silent, and continues on no other node | open. Its leader cannot tell it from a sticky producer that moves on, and [a lower threshold](bug-sticky-producer-stalls.md) stalled jobs. Comparing producer ids between nodes was not tried |
 
@@ -42,4 +47,7 @@ A larger `max_out_of_orderness` covers a delay up to that size, and delays every
 
 ## Not classified
 
-The late records of K12, and those of K7 in `sparse-30k`, have not been traced.
+The late records of K12, and those of K7 in `sparse-30k`, have not been traced. On five shared cores, `--seed 1` had 2 unexplained records in `sticky-1k`, and 1,188 of 3M in `sparse-30k`. `producer-pause` and `log-failover` passed.
+
+The fault matrix ran `kill pause-0.3 pause-5 partition-20 drain rolling-restart cluster-restart` with 30 default producers, 2,000 events/s and the default `max_out_of_orderness`. librdkafka had one late record of 935,416, the first of an idle
+producer. Java had 863 of 964,344, all before the first fault. Of 267 sampled ones, 256 left a slow client late, and 11 left late after a response that had taken over 20 ms.

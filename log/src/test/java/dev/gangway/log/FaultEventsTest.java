@@ -393,6 +393,20 @@ class FaultEventsTest {
     }
 
     @Test
+    void refusalOfABatchAfterAFinalSequenceGapIsNoFault() {
+        for (int sequence : new int[] {0, 2, 2}) {
+            cluster.produceBatch(5, 0, TestBatches.createBatch(5, 0, sequence, 1, 0, 0, 0));
+        }
+        pollReports(300);
+        cluster.produceBatch(5, 0, TestBatches.createBatch(5, 0, 3, 1, 0, 0, 0));
+        assertThat(pollReports(200)).isEmpty();
+
+        cluster.produceBatch(5, 0, TestBatches.createBatch(5, 0, 1, 1, 0, 0, 0));
+        cluster.produceBatch(5, 0, TestBatches.createBatch(5, 0, 3, 1, 0, 0, 0));
+        assertThat(collectFaults(pollReports(100))).containsExactly(REFUSAL);
+    }
+
+    @Test
     void refusalByAFullProducerTableIsReported() {
         LogCluster fullCluster =
                 new LogCluster(2, 3, config -> config.withSegmentBytes(64 << 20).withCacheBytes(32 << 20));

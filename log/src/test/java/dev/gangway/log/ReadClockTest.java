@@ -146,6 +146,22 @@ class ReadClockTest {
                 "saturated-producer", "less than", () -> assertThat(storedMs).isLessThan(creationMs + 5));
     }
 
+    /** The producer keeps reaching its limit with batches of partition 0 that have hardly waited. */
+    @Test
+    void partitionWithoutRecordsDoesNotHoldTheReadClockOfASaturatedProducer() {
+        LimitedProducer producer = new LimitedProducer(cluster);
+        producer.setResponseHandlingMs(0);
+        queueBatchBehindOtherPartition(producer, 0);
+        for (int index = 0; index < 70; index++) {
+            cluster.runForMs(10);
+            producer.sendRequests(10, 0);
+        }
+        long arrivalMs = getTimeMs();
+        sendBatch();
+
+        assertThat(readStoredClockMs(2)).isGreaterThan(arrivalMs - 100);
+    }
+
     /** A Java client's next request has every partition's records. */
     @Test
     void clientThatSendsSeveralPartitionsPerRequestHoldsOnlyUntilItsNextRequest() {

@@ -12,7 +12,8 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>The connection is <em>saturated</em> from reaching the limit until it has sent {@link #DRAINED_BATCH_COUNT} prompt batches
  * below it, or no old one for as long as its records may have waited. A queued record is younger than the saturation, and than
- * the last batch of its partition. The application chooses the timestamps, so they can only prolong a saturation.
+ * the last batch of its partition. A partition may simply have no record, but one that has is served like any other. So the
+ * bound is at most three times the longest wait of the recent batches. Only differences of the client's timestamps count, not their offset.
  */
 public final class ClientQueue {
     /** The Java client's default, and the maximum of every idempotent producer. */
@@ -41,6 +42,13 @@ public final class ClientQueue {
     /** The age of the last batch before the saturation, which includes the offset of the client's clock. */
     private long promptAgeMs;
 
+    /** The lowest age of a batch since the last one before the saturation. */
+    private long minAgeMs;
+    /** The longest waits of the batches since {@link #periodStartNs}, and in the period before. */
+    private long longestWaitNs;
+
+    private long previousLongestWaitNs;
+    private long periodStartNs;
     private long lastRequestNs;
     private long saturationStartNs;
     private long limitStartNs;
@@ -50,6 +58,7 @@ public final class ClientQueue {
     ClientQueue(ClientQueueMonitor monitor) {
         this.monitor = monitor;
         lastRequestNs = monitor.getNanoTime();
+        periodStartNs = lastRequestNs;
     }
 
     /**
@@ -74,11 +83,25 @@ public final class ClientQueue {
         long ageMs = monitor.getCurrentTimeMs() - Math.max(0, timestampMs);
         if (!saturated) {
             promptAgeMs = ageMs;
-        } else if (ageMs > promptAgeMs + AGE_TOLERANCE_MS) {
+            minAgeMs = ageMs;
+            return;
+        }
+        minAgeMs = Math.min(minAgeMs, ageMs);
+        recordWait(Math.min(nowNs - saturationStartNs, TimeUnit.MILLISECONDS.toNanos(ageMs - minAgeMs)), nowNs);
+        if (ageMs > promptAgeMs + AGE_TOLERANCE_MS) {
             extendSaturation(nowNs);
         } else {
             remainingBatchCount--;
         }
+    }
+
+    private void recordWait(long waitNs, long nowNs) {
+        if (nowNs - periodStartNs > MEMORY_NS / 2) {
+            periodStartNs = nowNs;
+            previousLongestWaitNs = longestWaitNs;
+            longestWaitNs = 0;
+        }
+        longestWaitNs = Math.max(longestWaitNs, waitNs);
     }
 
     /** Records each topic of a produce request with several batches. Such a client's next request empties its queue. */
@@ -159,9 +182,14 @@ public final class ClientQueue {
     }
 
     private long computeWaitNs(Map<Integer, Long> batchTimesNs, long nowNs) {
-        long saturatedNs = nowNs - saturationStartNs;
+        // The records that are served next have also waited since the last request.
+        long expectedNs = 3 * Math.max(longestWaitNs, previousLongestWaitNs)
+                + TimeUnit.MILLISECONDS.toNanos(AGE_TOLERANCE_MS)
+                + nowNs
+                - lastRequestNs;
+        long waitNs = Math.min(nowNs - saturationStartNs, expectedNs);
         return batchTimesNs.isEmpty()
-                ? saturatedNs
-                : Math.min(saturatedNs, nowNs - batchTimesNs.values().iterator().next());
+                ? waitNs
+                : Math.min(waitNs, nowNs - batchTimesNs.values().iterator().next());
     }
 }

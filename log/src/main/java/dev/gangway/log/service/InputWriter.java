@@ -166,7 +166,9 @@ final class InputWriter {
 
     /** The watermark waits for the retry as after any {@code REFUSAL}, since the disks have space. */
     private Answer requestRetry(ProducedBatch batch, Status status) {
-        services.reportRefusal(topicId, List.of(batch), Status.NOT_LEADER);
+        if (!sequenceGaps.followsFinalGap(batch.partition(), batch.data())) {
+            services.reportRefusal(topicId, List.of(batch), Status.NOT_LEADER);
+        }
         return new Answer(batch.callback(), createRefusal(status));
     }
 

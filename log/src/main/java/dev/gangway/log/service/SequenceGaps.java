@@ -4,7 +4,9 @@ import dev.gangway.log.partition.ProducerTable.Verdict;
 import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.ByteBuf;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Decides whether a gap before a batch is final. The missing batch may still be on its way, or may have been refused
@@ -18,33 +20,51 @@ final class SequenceGaps {
 
     private final Map<Key, Integer> lowestRefusedSequences = new LinkedHashMap<>();
 
+    /** The partitions in which a producer has had no batch accepted since a final gap. */
+    private final Set<Key> finalGaps = new LinkedHashSet<>();
+
     private record Key(long producerId, short producerEpoch, int partition) {}
 
     /** Returns whether the batch, with the table's {@code verdict}, must be refused retriably. */
     boolean requiresRetry(int partition, ByteBuf batch, Verdict verdict) {
         boolean followsGap = verdict == Verdict.OUT_OF_ORDER || verdict == Verdict.UNKNOWN_PRODUCER;
-        if (!followsGap && lowestRefusedSequences.isEmpty()) {
+        if (!followsGap && lowestRefusedSequences.isEmpty() && finalGaps.isEmpty()) {
             return false;
         }
-        int index = batch.readerIndex();
-        Key key = new Key(
-                batch.getLong(index + RecordBatches.PRODUCER_ID_OFFSET),
-                batch.getShort(index + RecordBatches.PRODUCER_EPOCH_OFFSET),
-                partition);
+        Key key = createKey(partition, batch);
         if (!followsGap) {
             lowestRefusedSequences.remove(key);
+            finalGaps.remove(key);
             return false;
         }
-        int sequence = batch.getInt(index + RecordBatches.BASE_SEQUENCE_OFFSET);
+        int sequence = batch.getInt(batch.readerIndex() + RecordBatches.BASE_SEQUENCE_OFFSET);
         if (lowestRefusedSequences.remove(key, sequence)) {
+            finalGaps.add(key);
+            removeOldest(finalGaps);
             return false;
         }
         lowestRefusedSequences.merge(key, sequence, Math::min);
-        if (lowestRefusedSequences.size() > MAX_ENTRY_COUNT) {
-            lowestRefusedSequences.remove(
-                    lowestRefusedSequences.keySet().iterator().next());
-        }
+        removeOldest(lowestRefusedSequences.keySet());
         return true;
+    }
+
+    /** Whether the batch follows a gap that was already final, so that its retry will not be appended either. */
+    boolean followsFinalGap(int partition, ByteBuf batch) {
+        return finalGaps.contains(createKey(partition, batch));
+    }
+
+    private static Key createKey(int partition, ByteBuf batch) {
+        int index = batch.readerIndex();
+        return new Key(
+                batch.getLong(index + RecordBatches.PRODUCER_ID_OFFSET),
+                batch.getShort(index + RecordBatches.PRODUCER_EPOCH_OFFSET),
+                partition);
+    }
+
+    private static void removeOldest(Set<Key> keys) {
+        if (keys.size() > MAX_ENTRY_COUNT) {
+            keys.remove(keys.iterator().next());
+        }
     }
 
     /** The shard has refused batches unseen, one of which may precede a retry. */
