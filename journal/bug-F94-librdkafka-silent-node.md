@@ -22,6 +22,9 @@ That left a consumer that fetches from no other node, and, as another model test
 **Fix.** A commit without an id counts as that of the dynamic member that owns its partitions, if its generation is still the current one. No other process can have owned them in that generation. The member then leaves.
 In the tester's case no record repeats, and the longest time without one is 3.5 s.
 
+That first assumed that generations are never reused, but a group that had been empty for 30 s began at 1 again. A model tester paused a consumer for that long; its last commit then replaced its
+successor's, and 2,252 records repeated. A group without members now begins at a random generation below 2^30 (`WireProtocolTest.groupThatWasEmptyDoesNotReuseAGeneration`). Storing the last one would not cover a deleted group.
+
 **What stays open.** The client still loses its partitions, by its own timer. Until then it sends group requests only to the silent node. With 2.13 and one partition, its debug log has no commit to,
 and no query of, another node for the whole session. 2.3 refreshes its metadata, but that does not make it ask for the group's node again. So no live node has a request to answer that would help.
 Placing a group away from its partitions' leaders cannot work once its members read from every node.

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A copy of all data directories runs on other addresses, beside the original. */
 class ColdCopyTest {
@@ -71,14 +73,18 @@ class ColdCopyTest {
         assertThat(original.getJob(JOB).attempt()).isEqualTo(job.attempt());
     }
 
-    @Test
-    void workersThatRunThroughTheRestoreDiscardTheAbandonedHistory() {
+    @ParameterizedTest(name = "returnLate={0}")
+    @ValueSource(booleans = {false, true})
+    void workersThatRunThroughTheRestoreDiscardTheAbandonedHistory(boolean returnLate) {
         for (int count = 0; count < 6; count++) {
             original.cluster.getWorkers().forEach(SimulatedHost::restartProcess);
             original.awaitJobProgress();
         }
         original.produceRecords(TOPIC, 1, new History());
         original.awaitJobProgress();
+        if (returnLate) {
+            original.cluster.getWorkers().forEach(SimulatedHost::pauseProcess);
+        }
         original.cluster.getCoordinators().forEach(SimulatedHost::killProcess);
         original.cluster.getLogNodes().forEach(SimulatedHost::killProcess);
         original.cluster.getConsensus().restoreBackup(backup);
@@ -88,6 +94,11 @@ class ColdCopyTest {
         original.cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
         original.cluster.getLogNodes().forEach(SimulatedHost::restartProcess);
         original.awaitReplication();
+        if (returnLate) {
+            // The restored topology version passes the workers'.
+            IntStream.range(0, 30).forEach(index -> original.createTopic("topic-" + index));
+            original.cluster.getWorkers().forEach(SimulatedHost::resumeProcess);
+        }
         original.produceRecords(TOPIC, 1);
         original.awaitJobProgress();
 

@@ -2,6 +2,7 @@ package dev.gangway.worker;
 
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.MemberMetrics;
+import dev.gangway.protocol.cluster.MetadataPosition;
 import dev.gangway.protocol.control.CoordinatorClient;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.CoordinatorSession;
@@ -47,6 +48,7 @@ public final class Worker implements CoordinatorSession.Listener {
     private long heartbeatCount;
     private @Nullable String clusterId;
     private long topologyVersion = -1;
+    private MetadataPosition position = MetadataPosition.INITIAL;
 
     /** The worker starts {@code warmUp}, and stops it as soon as it has real work. */
     public Worker(
@@ -103,6 +105,7 @@ public final class Worker implements CoordinatorSession.Listener {
                 config.memoryLimitBytes(),
                 clusterId,
                 topologyVersion,
+                position,
                 attempts));
         attemptsByJobId
                 .values()
@@ -118,7 +121,10 @@ public final class Worker implements CoordinatorSession.Listener {
             dataLoops.forEach(dataLoop -> dataLoop.executeTask(self -> self.advancePreload(advance)));
         } else if (message instanceof CoordinatorMessage.Topology topology) {
             clusterId = topology.topology().clusterId();
-            topologyVersion = Math.max(topologyVersion, topology.topology().version());
+            if (topology.topology().version() > topologyVersion) {
+                topologyVersion = topology.topology().version();
+                position = topology.position();
+            }
             dataLoops.forEach(dataLoop -> dataLoop.executeTask(self -> self.updateTopology(topology.topology())));
         } else if (message instanceof CoordinatorMessage.Prepare prepare) {
             prepareAttempt(prepare.deployment());
@@ -143,6 +149,7 @@ public final class Worker implements CoordinatorSession.Listener {
         List.copyOf(attemptsByJobId.values()).forEach(assigned -> abortAttempt(assigned, false));
         dataLoops.forEach(dataLoop -> dataLoop.executeTask(DataLoop::resetTopologyVersion));
         topologyVersion = -1;
+        position = MetadataPosition.INITIAL;
         incarnation = loop.getRandom().nextLong();
     }
 

@@ -196,7 +196,7 @@ public final class Membership {
             return;
         }
         if (registration instanceof NodeMessage.RegisterWorker worker
-                && worker.topologyVersion() > store.getProposed().getTopologyVersion()) {
+                && !store.getProposed().getLossRecords().getHistory().containsPosition(worker.position())) {
             connection.closeLater();
             // The commit proves that no later leader has sent that topology.
             store.proposeChanges(List.of(), () -> session.sendMessage(new CoordinatorMessage.DiscardHistory()));

@@ -59,7 +59,11 @@ public final class TopologyPublisher {
     private void sendTopology(Collection<? extends Session> workers) {
         String clusterId = store.getCommitted().getClusterId();
         if (clusterId != null && clusterId.equals(store.getProposed().getClusterId())) {
-            Session.broadcastMessage(workers, new CoordinatorMessage.Topology(buildTopology()));
+            Session.broadcastMessage(
+                    workers,
+                    new CoordinatorMessage.Topology(
+                            buildTopology(),
+                            store.getCommitted().getLossRecords().getPosition()));
         }
     }
 

@@ -526,13 +526,14 @@ class WireProtocolTest {
     @Test
     void keepsAStaticMemberThatMissesARebalanceUntilItsSessionExpires() {
         RawClient first = connectClient();
-        String firstId = sendAndReceive(first, createJoin().setGroupInstanceId("a"), 9, JoinGroupResponseData.class)
-                .memberId();
-        sendAndReceive(first, createSync(firstId, 1), 5, SyncGroupResponseData.class);
+        JoinGroupResponseData firstJoin =
+                sendAndReceive(first, createJoin().setGroupInstanceId("a"), 9, JoinGroupResponseData.class);
+        String firstId = firstJoin.memberId();
+        sendAndReceive(first, createSync(firstId, firstJoin.generationId()), 5, SyncGroupResponseData.class);
         RawClient second = connectClient();
         second.sendRequest(createJoin().setGroupInstanceId("b"), 9);
         for (int index = 0; index < 4; index++) {
-            sendAndReceive(first, createHeartbeat(firstId, 1), 4, HeartbeatResponseData.class);
+            sendAndReceive(first, createHeartbeat(firstId, firstJoin.generationId()), 4, HeartbeatResponseData.class);
             simulator.runFor(Duration.ofSeconds(2));
         }
         JoinGroupResponseData join = second.takeResponse(JoinGroupResponseData.class);
@@ -540,7 +541,8 @@ class WireProtocolTest {
         assertThat(join.members())
                 .extracting(member -> member.groupInstanceId())
                 .containsExactly("b", "a");
-        HeartbeatRequestData impostor = createHeartbeat(firstId, 2).setGroupInstanceId("b");
+        HeartbeatRequestData impostor =
+                createHeartbeat(firstId, join.generationId()).setGroupInstanceId("b");
         assertThat(sendAndReceive(first, impostor, 4, HeartbeatResponseData.class)
                         .errorCode())
                 .isEqualTo(Errors.FENCED_INSTANCE_ID.code());
@@ -571,7 +573,8 @@ class WireProtocolTest {
     void rebalancesWithoutAMemberWhoseSessionExpires() {
         RawClient first = connectClient();
         JoinGroupResponseData firstJoin = sendAndReceive(first, createJoin(), 3, JoinGroupResponseData.class);
-        sendAndReceive(first, createSync(firstJoin.memberId(), 1), 2, SyncGroupResponseData.class);
+        sendAndReceive(
+                first, createSync(firstJoin.memberId(), firstJoin.generationId()), 2, SyncGroupResponseData.class);
         RawClient second = connectClient();
         second.sendRequest(createJoin(), 3);
         simulator.runFor(Duration.ofSeconds(5));
@@ -580,20 +583,39 @@ class WireProtocolTest {
         JoinGroupResponseData secondJoin = second.takeResponse(JoinGroupResponseData.class);
         assertThat(secondJoin.members()).hasSize(1);
         assertThat(secondJoin.leader()).isEqualTo(secondJoin.memberId());
-        assertThat(sendAndReceive(first, createHeartbeat(firstJoin.memberId(), 1), 2, HeartbeatResponseData.class)
+        assertThat(sendAndReceive(
+                                first,
+                                createHeartbeat(firstJoin.memberId(), firstJoin.generationId()),
+                                2,
+                                HeartbeatResponseData.class)
                         .errorCode())
                 .isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());
     }
 
+    @Test
+    void groupThatWasEmptyDoesNotReuseAGeneration() {
+        RawClient client = connectClient();
+        JoinGroupResponseData first = sendAndReceive(client, createJoin(), 3, JoinGroupResponseData.class);
+        sendAndReceive(client, createSync(first.memberId(), first.generationId()), 2, SyncGroupResponseData.class);
+
+        simulator.runFor(Duration.ofSeconds(60));
+
+        assertThat(sendAndReceive(connectClient(), createJoin(), 3, JoinGroupResponseData.class)
+                        .generationId())
+                .isPositive()
+                .isNotEqualTo(first.generationId());
+    }
+
     @ParameterizedTest
-    @CsvSource({"1, 0, , true", "0, 0, , false", "1, 1, , false", "1, 0, instance, false"})
+    @CsvSource({"0, 0, , true", "1, 0, , false", "0, 1, , false", "0, 0, instance, false"})
     void commitWithoutAMemberIdCountsOnlyAsTheLastOneOfADynamicOwner(
-            int generation, int partition, String instanceId, boolean accepted) {
+            int generationLag, int partition, String instanceId, boolean accepted) {
         RawClient client = connectClient();
         JoinGroupRequestData join = createJoin().setGroupInstanceId(instanceId);
-        String memberId = sendAndReceive(client, join, instanceId == null ? 3 : 5, JoinGroupResponseData.class)
-                .memberId();
-        SyncGroupRequestData sync = createSync(memberId, 1);
+        JoinGroupResponseData joined =
+                sendAndReceive(client, join, instanceId == null ? 3 : 5, JoinGroupResponseData.class);
+        String memberId = joined.memberId();
+        SyncGroupRequestData sync = createSync(memberId, joined.generationId());
         sync.assignments()
                 .add(new SyncGroupRequestData.SyncGroupRequestAssignment()
                         .setMemberId(memberId)
@@ -602,7 +624,7 @@ class WireProtocolTest {
         sendAndReceive(client, sync, 2, SyncGroupResponseData.class);
         OffsetCommitRequestData commit = new OffsetCommitRequestData()
                 .setGroupId("group")
-                .setGenerationIdOrMemberEpoch(generation)
+                .setGenerationIdOrMemberEpoch(joined.generationId() - generationLag)
                 .setTopics(List.of(new OffsetCommitRequestData.OffsetCommitRequestTopic()
                         .setName("events")
                         .setPartitions(List.of(new OffsetCommitRequestData.OffsetCommitRequestPartition()
@@ -612,7 +634,11 @@ class WireProtocolTest {
 
         assertThat(response.topics().get(0).partitions().get(0).errorCode())
                 .isEqualTo((accepted ? Errors.NONE : Errors.UNKNOWN_MEMBER_ID).code());
-        assertThat(sendAndReceive(client, createHeartbeat(memberId, 1), 2, HeartbeatResponseData.class)
+        assertThat(sendAndReceive(
+                                client,
+                                createHeartbeat(memberId, joined.generationId()),
+                                2,
+                                HeartbeatResponseData.class)
                         .errorCode())
                 .isEqualTo((accepted ? Errors.UNKNOWN_MEMBER_ID : Errors.NONE).code());
     }

@@ -46,7 +46,7 @@ public sealed interface CoordinatorMessage {
     record Refused(String reason, boolean replaced) implements CoordinatorMessage {}
 
     /**
-     * Answers a worker whose topology the metadata never had, as after the restore of a cold copy. Attempts and versions
+     * Answers a worker whose position the metadata never had, as after the restore of a cold copy. Attempts and versions
      * are then used again, so the worker drops everything, and registers as a new process.
      */
     record DiscardHistory() implements CoordinatorMessage {}
@@ -62,7 +62,7 @@ public sealed interface CoordinatorMessage {
     record Probe(long timeNs) implements CoordinatorMessage {}
 
     /** To workers, at registration and on each change. */
-    record Topology(LogTopology topology) implements CoordinatorMessage {}
+    record Topology(LogTopology topology, MetadataPosition position) implements CoordinatorMessage {}
 
     /**
      * To log nodes, at registration, on each change of the topology or of an attempt, and once a second for the pins.

@@ -6,6 +6,7 @@ import dev.gangway.protocol.cluster.EmitPosition;
 import dev.gangway.protocol.cluster.InputEnd;
 import dev.gangway.protocol.cluster.MemberMetrics;
 import dev.gangway.protocol.cluster.MetadataCopy;
+import dev.gangway.protocol.cluster.MetadataPosition;
 import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
@@ -53,6 +54,7 @@ public sealed interface NodeMessage {
      * @param loopAddresses the shuffle address of each data loop
      * @param clusterId of the worker's topology; null if it has none. A different cluster refuses the worker
      * @param topologyVersion of the newest topology that the worker has, or -1
+     * @param position at which that topology was sent
      * @param attempts the attempts that the worker holds; the coordinator aborts the outdated ones
      */
     record RegisterWorker(
@@ -65,6 +67,7 @@ public sealed interface NodeMessage {
             long memoryLimitBytes,
             @Nullable String clusterId,
             long topologyVersion,
+            MetadataPosition position,
             List<Long> attempts)
             implements Registration {}
 

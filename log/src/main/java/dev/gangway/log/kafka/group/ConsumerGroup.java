@@ -81,6 +81,9 @@ final class ConsumerGroup {
             protocolName = stored.protocolName();
             stored.members()
                     .forEach(member -> members.put(member.id(), new ConsumerGroupMember(member, stateChangeNs)));
+        } else {
+            // An empty group is forgotten, but a former member may still commit with its generation and no id.
+            generation = loop.getRandom().nextInt(Integer.MAX_VALUE / 2);
         }
     }
 
