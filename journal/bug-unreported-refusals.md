@@ -8,5 +8,6 @@
 `no_space` was rejected for that table: it names the disks, and suspends every other wait.
 
 **What failed.** A model tester found that aiokafka continues behind a gap that is final. Each of its batches was reported, so all rows were 2.4 s late for as long as it ran. Those refusals are no longer reported.
+With old timestamps, recurring refusals also passed one start on without end. Their reported age now stays below the maximum, so they delay results by about 35 s at most.
 
 **Tests.** `FaultEventsTest.refusalOfABatchAfterASequenceGapIsReported`, `refusalOfABatchAfterAFinalSequenceGapIsNoFault` and `refusalByAFullProducerTableIsReported`.

@@ -389,7 +389,9 @@ class FaultEventsTest {
                 .status();
 
         assertThat(status).isEqualTo(PartitionService.Status.NOT_LEADER);
-        assertThat(collectFaults(pollReports(100))).containsExactly(REFUSAL);
+        List<FaultReport> reports = pollReports(100);
+        assertThat(collectFaults(reports)).containsExactly(REFUSAL);
+        assertThat(getLast(reports).delayMs()).isLessThan(FaultReport.MAX_DELAY_MS);
     }
 
     @Test

@@ -167,7 +167,8 @@ final class InputWriter {
     /** The watermark waits for the retry as after any {@code REFUSAL}, since the disks have space. */
     private Answer requestRetry(ProducedBatch batch, Status status) {
         if (!sequenceGaps.followsFinalGap(batch.partition(), batch.data())) {
-            services.reportRefusal(topicId, List.of(batch), Status.NOT_LEADER);
+            // With MAX_DELAY_MS, each hold would inherit the previous start, and the watermark would stop.
+            services.reportRefusal(topicId, List.of(batch), Status.NOT_LEADER, FaultReport.MAX_DELAY_MS - 1);
         }
         return new Answer(batch.callback(), createRefusal(status));
     }

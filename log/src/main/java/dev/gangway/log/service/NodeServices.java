@@ -44,10 +44,14 @@ record NodeServices(
 
     /** Tells every leader of the topic at once, since their watermarks are about to pass the refused records. */
     void reportRefusal(int topicId, List<ProducedBatch> batches, Status status) {
+        reportRefusal(topicId, batches, status, FaultReport.MAX_DELAY_MS);
+    }
+
+    void reportRefusal(int topicId, List<ProducedBatch> batches, Status status, long maxAgeMs) {
         long nowMs = node.getLoop().getCurrentTimeMs();
         long createdMs =
                 batches.stream().mapToLong(ProducedBatch::getCreationTimeMs).reduce(nowMs, Math::min);
-        long ageMs = Math.min(nowMs - Math.max(0, createdMs), FaultReport.MAX_DELAY_MS);
+        long ageMs = Math.min(nowMs - Math.max(0, createdMs), maxAgeMs);
         NodeReport.Refusal refusal = new NodeReport.Refusal(topicId, status == Status.NO_SPACE, ageMs);
         if (faults.recordRefusal(refusal)) {
             peers.pingPeers(refusal);
