@@ -21,6 +21,8 @@ A connection that has ever sent two batches in one request is exempt.
 
 **Result.** On an overloaded host, that command had 34 late records of 152,430. 24 had waited in batches over 1 s old, and 10 of one batch were not traced. Earlier versions of the bound were exact in three of four runs, with a P99 of 0.3 to 0.7 s. Two Java producers with `linger.ms=0` had a P99 of 119 ms before and after, and the standard load 127 ms after.
 
+**Cost.** The second tester's case now has a median of 293 to 681 ms in four runs on a busy host, and exceeded its limit of 500 ms in one. With twice the wait it had 172 and 189 ms. The larger factor was kept, since the smaller one had late records.
+
 **Open.** The read clock trails by at most 1 s, since readers of a backlog rely on that. With commits of 20 to 40 ms, one partition waited for 1.07 s, and 26 records were late. A longer limit would buffer more in every backlog.
 
 **Tests.** `ReadClockTest.batchThatWaitedBehindOtherPartitionsStoresATimeOfItsCreation`, and the five after it. `tools/known-issues/run saturated-producer` has the open part.
