@@ -87,6 +87,9 @@ class KcatTest {
         runKcat(0, LINES, "-P -t events");
         assertThat(runKcat(0, "", consume)).isEqualTo(LINES);
         runKcat(0, "next\n", "-P -t events -X acks=0");
+        // With acks=0, kcat may exit before the node has read the record.
+        assertThat(runKcat(0, "", "-C -t events -o 5000 -c 1 -q -X fetch.wait.max.ms=10"))
+                .isEqualTo("next\n");
         fixture.stopNode(0);
         // If the first bootstrap server refuses before librdkafka has added the others, kcat exits unless it has -E.
         assertThat(runKcat(0, "", "-E " + consume)).endsWith("next\n").doesNotContain("line");
