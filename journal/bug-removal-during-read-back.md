@@ -1,4 +1,4 @@
-# A stage that was removed during its read-back lost its last rows (partly open)
+# A stage that was removed during its read-back lost its last rows
 
 A model tester found it on real processes. After a change of `sizes` and a removal 1.5 s later, every row between the two updates was missing.
 
@@ -10,6 +10,4 @@ A model tester found it on real processes. After a change of `sizes` and a remov
 
 **Test.** `PendingRowsTest.stageThatIsRemovedDuringItsReadBackWritesItsRowsUpToTheSwitch`.
 
-**Open (queued-stage-removal).** A job has one fill at a time. A stage that is added and removed while another fill writes rows gets none. The fix above cannot
-replace that fill, whose input may be deleted, and the job takes a fill over only at the end of a switch. It needs several fills for each job, or a stored end for each stage.
-Adding the stage again writes the rows. `PendingRowsTest.stageThatIsRemovedWhileItWaitsForAnotherFillWritesItsRowsUpToTheSwitch` is an expected failure.
+A stage that waits for another fill had [the same loss](bug-queued-stage-removal.md).

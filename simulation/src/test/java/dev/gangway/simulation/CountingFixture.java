@@ -56,8 +56,18 @@ final class CountingFixture {
     }
 
     static JobSpec.Window createWindow(String keyField, String outputTopic) {
+        return createWindow(keyField, WINDOW_MS / 1_000, outputTopic);
+    }
+
+    static JobSpec.Window createWindow(String keyField, long sizeSeconds, String outputTopic) {
         return new JobSpec.Window(
-                0, keyField, List.of(WINDOW_MS), List.of("count_4s"), 1, JobSpec.Emit.ON_EVENT, outputTopic);
+                0,
+                keyField,
+                List.of(sizeSeconds * 1_000),
+                List.of("count_" + sizeSeconds + "s"),
+                1,
+                JobSpec.Emit.ON_EVENT,
+                outputTopic);
     }
 
     static JobSpec createJob(
@@ -131,6 +141,10 @@ final class CountingFixture {
             events.add(event);
             appendValue(partition, encodeEvent(event), encodeEvent(event));
         }
+    }
+
+    Event getLastEvent() {
+        return events.get(events.size() - 1);
     }
 
     void sendCopy(Event event) {
@@ -218,18 +232,23 @@ final class CountingFixture {
 
     /** The rows of the events from {@code fromMs} on, by the plain recount of all events. */
     List<String> recountRows(String keyField, long fromMs) {
+        return recountRows(keyField, WINDOW_MS / 1_000, fromMs);
+    }
+
+    List<String> recountRows(String keyField, long sizeSeconds, long fromMs) {
         ToIntFunction<Event> key = keyField.equals("card") ? Event::card : Event::merchant;
         return events.stream()
                 .filter(event -> event.timeMs() >= fromMs)
-                .map(event -> "{\"%s\":%d,\"window_end\":%d,\"count_4s\":%d}"
+                .map(event -> "{\"%s\":%d,\"window_end\":%d,\"count_%ds\":%d}"
                         .formatted(
                                 keyField,
                                 key.applyAsInt(event),
                                 event.timeMs() + 1,
+                                sizeSeconds,
                                 events.stream()
                                         .filter(other -> key.applyAsInt(other) == key.applyAsInt(event)
                                                 && other.timeMs() <= event.timeMs()
-                                                && other.timeMs() > event.timeMs() - WINDOW_MS)
+                                                && other.timeMs() > event.timeMs() - sizeSeconds * 1_000)
                                         .count()))
                 .sorted()
                 .toList();

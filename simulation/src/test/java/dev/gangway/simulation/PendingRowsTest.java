@@ -33,14 +33,7 @@ class PendingRowsTest {
     private final RecoveryFixture base = fixture.base;
 
     private static JobSpec.Window createCards(int sizeSeconds) {
-        return new JobSpec.Window(
-                0,
-                "card",
-                List.of(sizeSeconds * 1_000L),
-                List.of("count_" + sizeSeconds + "s"),
-                1,
-                JobSpec.Emit.ON_EVENT,
-                "cards");
+        return createWindow("card", sizeSeconds, "cards");
     }
 
     private static JobSpec createJob(JobSpec.Window... windows) {
@@ -322,23 +315,32 @@ class PendingRowsTest {
         assertThat(base.getJob("job").coverage()).isEmpty();
     }
 
-    @Test
-    void stageThatIsRemovedWhileItWaitsForAnotherFillWritesItsRowsUpToTheSwitch() throws Exception {
+    /** If the update that adds the stage also removes the one that is being filled, its switch is still deferred. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stageThatIsRemovedWhileItWaitsForAnotherFillWritesItsRowsUpToTheSwitch(boolean isDeferred) {
+        JobSpec.Window added = createWindow("card", "added");
         throttleStage(2, 4);
         startJob(MERCHANTS);
         fixture.updateJob(createJob(MERCHANTS, CARDS));
+        base.runForSeconds(6);
+        long additionMs = fixture.getTimeMs();
+        fixture.updateJob(isDeferred ? createJob(MERCHANTS, added) : createJob(MERCHANTS, CARDS, added));
         base.runForSeconds(3);
-        fixture.updateJob(createJob(MERCHANTS, CARDS, createWindow("card", "added")));
+        long removalMs = fixture.getTimeMs();
+        fixture.updateJob(isDeferred ? createJob(MERCHANTS) : createJob(MERCHANTS, CARDS));
+        long returnMs = fixture.getTimeMs();
         base.runForSeconds(3);
-        fixture.updateJob(createJob(MERCHANTS, CARDS));
+
+        assertThat(fixture.readRows("added")).as("rows of added").isNotEmpty();
         base.cluster.removeSlowKeyGroup();
         base.runForSeconds(3);
         fixture.stopSending("job");
-
-        KnownIssue.expectFailure(
-                "queued-stage-removal",
-                "rows of added",
-                () -> assertThat(fixture.readRows("added")).as("rows of added").isNotEmpty());
+        assertThat(findFirstRowTime(fixture.readRows("added"))).isLessThan(additionMs);
+        assertThat(assertContiguousRows("added")).isBetween(removalMs - 1_000, returnMs);
+        assertThat(assertContiguousRows("cards")).isGreaterThan(isDeferred ? additionMs - 1_000 : returnMs + 5_000);
+        fixture.assertRows("merchants", "merchant", EARLIEST);
+        assertThat(base.getJob("job").coverage()).isEmpty();
     }
 
     /** One key group of the first size lags when the job loses its state, in its own stage or in a fill. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
+import dev.gangway.coordinator.scheduling.Fills;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.JobSpec;
@@ -14,14 +15,14 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /** Says which rows of a job are incomplete, missing or still being computed. */
 final class JobCoverage {
     private JobCoverage() {}
 
-    static List<JobStatus.Coverage> describeCoverage(Job job, @Nullable Job fill) {
+    static List<JobStatus.Coverage> describeCoverage(Job job, List<Job> fills) {
         List<JobStatus.Coverage> limits = new ArrayList<>();
         long watermark = job.committed().watermark();
         long deletedThroughMs = job.progress().inputDeletedThroughMs();
@@ -57,7 +58,7 @@ final class JobCoverage {
                         topic + " gets its first row at window_end " + formatTime(firstRowMs)
                                 + ", because the input of earlier windows is not available"));
             } else if (stage.filling()) {
-                long filledMs = Job.findFilledWatermark(fill, stage);
+                long filledMs = Job.findFilledWatermark(fills, stage);
                 limits.add(new JobStatus.Coverage(
                         topic,
                         watermark,
@@ -65,13 +66,17 @@ final class JobCoverage {
                                 + " on; that has reached " + formatTime(filledMs)));
             }
         }
-        if (fill != null && job.fence().defersSwitch()) {
+        OptionalLong removedStageWatermark = fills.stream()
+                .filter(fill -> Fills.hasRemovedStage(job, fill))
+                .mapToLong(Job::findEmittedWatermark)
+                .min();
+        if (removedStageWatermark.isPresent() && job.fence().defersSwitch()) {
             limits.add(new JobStatus.Coverage(
                     null,
                     watermark,
                     "the update takes effect when a stage that it removes or resizes has caught up. That stage is"
                             + " being computed from retained input, and has reached "
-                            + formatTime(fill.findEmittedWatermark())));
+                            + formatTime(removedStageWatermark.getAsLong())));
         }
         return limits;
     }

@@ -203,12 +203,15 @@ final class JobOperations {
         boolean changesRows = rulesChanged || !spec.windows().equals(job.spec().windows());
         if (changesRows) {
             // A fill with rows continues, since retention may have deleted the input that it has read.
-            Job fill = metadata.findFill(job);
-            if (fill != null && !(Fills.mayHaveRows(fill) && JobSwitches.hasStarted(job))) {
-                Fills.deleteFill(transaction, job);
+            for (Job fill : metadata.listFills(job)) {
+                if (!(Fills.mayHaveRows(fill) && JobSwitches.hasStarted(job))) {
+                    Fills.deleteFill(transaction, fill);
+                }
             }
             if (JobSwitches.mayHaveRows(job)) {
-                JobSwitches.beginSwitch(transaction, job, null, "updating", clock.getWallClockMs());
+                JobSwitches.retainInterimStages(transaction, job, spec);
+                JobSwitches.beginSwitch(
+                        transaction, metadata.getJob(job.id()), null, "updating", clock.getWallClockMs());
             }
         }
         JobDefinition definition = JobDefinitions.redefineJob(transaction, metadata.getJob(job.id()), spec);

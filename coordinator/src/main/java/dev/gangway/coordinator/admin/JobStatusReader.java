@@ -91,7 +91,7 @@ final class JobStatusReader {
                 job.definition().startMs() == Watermarks.MIN
                         ? null
                         : job.definition().startMs(),
-                JobCoverage.describeCoverage(job, store.getCommitted().findFill(job)),
+                JobCoverage.describeCoverage(job, store.getCommitted().listFills(job)),
                 JobCoverage.describeHistory(job),
                 spec.source().topic(),
                 describeStages(spec, metrics),
@@ -241,6 +241,6 @@ final class JobStatusReader {
         long watermark = job.progress().visibleWatermark();
         return job.state().hasEnded()
                 ? watermark
-                : job.limitToFilledRows(watermark, store.getCommitted().findFill(job));
+                : job.limitToFilledRows(watermark, store.getCommitted().listFills(job));
     }
 }

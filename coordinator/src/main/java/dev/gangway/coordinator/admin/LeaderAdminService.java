@@ -337,11 +337,11 @@ public final class LeaderAdminService implements AdminService {
     /** The status must say when an added stage has its first row, which its fill's first commit decides. */
     private Optional<JobStatus> findUpdatedJob(String name) {
         Job job = JobOperations.requireJob(store.getCommitted(), name);
-        Job fill = store.getCommitted().findFill(job);
         boolean undecided = job.fence().boundsAttempts()
                 || movePlanner.isRescaling(job)
                 || (!job.definition().listFillingStages().isEmpty()
-                        && (fill == null || (!Fills.hasStarted(fill) && fill.state() != JobState.FAILED)));
+                        && store.getCommitted().listFills(job).stream()
+                                .noneMatch(fill -> Fills.hasStarted(fill) || fill.state() == JobState.FAILED));
         return Optional.of(describeJob(name))
                 .filter(status -> status.state() != JobState.RECOVERING
                         && !(undecided && status.state().occupiesSlots()));

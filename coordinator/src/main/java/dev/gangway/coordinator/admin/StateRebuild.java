@@ -22,7 +22,7 @@ final class StateRebuild {
     private StateRebuild() {}
 
     static void rebuildState(Transaction transaction, Job job) {
-        Fills.deleteFill(transaction, job);
+        Fills.deleteFills(transaction, job);
         Map<Integer, Integer> changelogIds = new TreeMap<>();
         for (JobDefinition.Stage stage : job.listAllStages()) {
             // The new topic comes first, because the deletion of a shard's last topic deletes the shard.

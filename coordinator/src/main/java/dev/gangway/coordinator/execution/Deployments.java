@@ -36,7 +36,7 @@ final class Deployments {
                 .filter(stage -> !stage.filling())
                 .map(stage -> buildStage(stage, group))
                 .toList();
-        JobSpec spec = definition.spec();
+        JobSpec spec = definition.buildTaskSpec();
         Fence fence = metadata.findFence(job);
         return new Deployment(
                 job.id(),

@@ -158,7 +158,7 @@ final class EpochCommitter {
     private void proposeCommit(Job job, Change.CommitEpoch commit) {
         long visibleWatermark = findEmittedWatermark(commit);
         visibleWatermark =
-                job.limitToFilledRows(visibleWatermark, store.getProposed().findFill(job));
+                job.limitToFilledRows(visibleWatermark, store.getProposed().listFills(job));
         pendingCommitCount++;
         store.proposeChanges(
                 List.of(commit, new Change.PublishWatermark(job.id(), visibleWatermark)), () -> pendingCommitCount--);

@@ -161,23 +161,27 @@ public record Job(
         return watermark;
     }
 
-    /** Whether {@code fill} computes {@code stage}. A stage that is added during a fill waits for the next one. */
-    public static boolean isInFill(@Nullable Job fill, JobDefinition.Stage stage) {
-        return fill != null && fill.definition.findStage(stage.stageId()) != null;
+    /** The one of {@code fills} that computes {@code stage}. A stage that is added during a fill waits for the next one. */
+    public static @Nullable Job findFill(List<Job> fills, JobDefinition.Stage stage) {
+        return fills.stream()
+                .filter(fill -> fill.definition.findStage(stage.stageId()) != null)
+                .findFirst()
+                .orElse(null);
     }
 
-    /** The watermark up to which {@code fill} has committed the rows of {@code stage}, or {@link Watermarks#MIN}. */
-    public static long findFilledWatermark(@Nullable Job fill, JobDefinition.Stage stage) {
-        return fill != null && isInFill(fill, stage) ? fill.findEmittedWatermark() : Watermarks.MIN;
+    /** The watermark up to which {@code fills} have committed the rows of {@code stage}, or {@link Watermarks#MIN}. */
+    public static long findFilledWatermark(List<Job> fills, JobDefinition.Stage stage) {
+        Job fill = findFill(fills, stage);
+        return fill != null ? fill.findEmittedWatermark() : Watermarks.MIN;
     }
 
-    /** Returns at most {@code watermark}, and less if a stage that {@code fill} or a later one computes lacks rows up to it. */
-    public long limitToFilledRows(long watermark, @Nullable Job fill) {
+    /** Returns at most {@code watermark}, and less if a stage that {@code fills} or later ones compute lacks rows up to it. */
+    public long limitToFilledRows(long watermark, List<Job> fills) {
         long limit = watermark;
         for (JobDefinition version : List.of(definition, findRunningDefinition())) {
             for (JobDefinition.Stage stage : version.listFillingStages()) {
                 long startMs = version.findWindow(stage.stageId()).findRowTime(stage.historyStart());
-                limit = Math.min(limit, Math.max(startMs, findFilledWatermark(fill, stage)));
+                limit = Math.min(limit, Math.max(startMs, findFilledWatermark(fills, stage)));
             }
         }
         return limit;

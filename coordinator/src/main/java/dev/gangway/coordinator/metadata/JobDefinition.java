@@ -83,6 +83,26 @@ public record JobDefinition(
                 .orElseThrow();
     }
 
+    /**
+     * Adds an <b>interim</b> stage to the definition before a pending switch: one that updates have added and removed since.
+     * Only a fill runs it. Its id stays above {@code lastStageId}.
+     */
+    public JobDefinition addInterimStage(JobSpec.Window window, Stage stage) {
+        return replaceStageLists(
+                replaceWindows(Stream.concat(spec.windows().stream(), Stream.of(window))),
+                Stream.concat(stages.stream(), Stream.of(stage)).toList(),
+                removedStages);
+    }
+
+    /** Omits interim stages, so that the job's tasks write the same exception rows as before. */
+    public JobSpec buildTaskSpec() {
+        return replaceWindows(spec.windows().stream().filter(window -> window.stageId() <= lastStageId));
+    }
+
+    private JobSpec replaceWindows(Stream<JobSpec.Window> windows) {
+        return spec.replaceStages(spec.name(), spec.deduplicate(), windows.toList());
+    }
+
     public List<Stage> listFillingStages() {
         return stages.stream().filter(Stage::filling).toList();
     }

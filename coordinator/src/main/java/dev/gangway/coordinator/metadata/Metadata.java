@@ -228,11 +228,11 @@ public final class Metadata {
         return Collections.unmodifiableCollection(jobs.values());
     }
 
-    public @Nullable Job findFill(Job parent) {
+    /** A job has several fills only during a switch, and no stage is in more than one. */
+    public List<Job> listFills(Job parent) {
         return jobs.values().stream()
                 .filter(job -> job.definition().parentId() == parent.firstCopyId())
-                .findFirst()
-                .orElse(null);
+                .toList();
     }
 
     /** The stored answers of the job's registry. A fill shares those of its parent. */

@@ -30,16 +30,19 @@ public final class Fills {
     private Fills() {}
 
     /**
-     * The stages for the next fill of {@code parent}, which has none. During a switch at {@code endWatermark}, those are the
+     * The stages for the next fill of {@code parent}, among those that {@code fills} lack. During a switch at {@code endWatermark}, those are the
      * removed stages that owe rows. One with new sizes owes none, since its successor writes them, unless a rebuild may
      * have left its partitions at different positions.
      */
-    static List<JobDefinition.Stage> listDueStages(Job parent, long endWatermark) {
+    static List<JobDefinition.Stage> listDueStages(Job parent, List<Job> fills, long endWatermark) {
         JobDefinition running = parent.findRunningDefinition();
+        List<JobDefinition.Stage> queuedStages = running.listFillingStages().stream()
+                .filter(stage -> Job.findFill(fills, stage) == null)
+                .toList();
         if (parent.fence().pendingSwitch() == null) {
-            return running.listFillingStages();
+            return queuedStages;
         }
-        return running.listFillingStages().stream()
+        return queuedStages.stream()
                 .filter(stage -> parent.definition().findStage(stage.stageId()) == null
                         && running.findWindow(stage.stageId()).findRowTime(stage.historyStart()) < endWatermark
                         && (running.rebuilt()
@@ -51,7 +54,8 @@ public final class Fills {
     /** Creates and starts a fill for the {@link #listDueStages due stages}, if there are any. */
     static void createFill(
             Transaction transaction, Job parent, JobDefinition.ReadBack readBack, long endWatermark, long timeMs) {
-        List<JobDefinition.Stage> dueStages = listDueStages(parent, endWatermark);
+        List<JobDefinition.Stage> dueStages =
+                listDueStages(parent, transaction.getMetadata().listFills(parent), endWatermark);
         if (dueStages.isEmpty()) {
             return;
         }
@@ -102,7 +106,7 @@ public final class Fills {
                 definition.inputPartitionCount(),
                 Deployment.NO_TOPIC,
                 List.copyOf(stages),
-                definition.lastStageId(),
+                parent.definition().lastStageId(),
                 definition.outputShardIds(),
                 definition.changelogShardIds(),
                 startMs,
@@ -112,7 +116,7 @@ public final class Fills {
                 readBack);
         transaction.addChange(new Change.DefineJob(fillId, fill, timeMs));
         transaction.addChange(new Change.InheritCheckpoints(fillId, parent.id()));
-        setEndWatermark(transaction, parent, endWatermark);
+        setEndWatermark(transaction, parent, transaction.getMetadata().getJob(fillId), endWatermark);
         restartFill(transaction, parent, transaction.getMetadata().getJob(fillId));
     }
 
@@ -132,15 +136,15 @@ public final class Fills {
         return hasStarted(fill) && !fill.checksStart();
     }
 
-    /** Does nothing if the job has no fill. */
-    public static void deleteFill(Transaction transaction, Job parent) {
-        Job fill = transaction.getMetadata().findFill(parent);
-        if (fill != null) {
-            transaction.addChange(new Change.DeleteJob(fill.id()));
-            JobDefinition.Stage ids = fill.definition().findStage(JobSpec.DEDUPLICATE_STAGE_ID);
-            if (ids != null) {
-                transaction.addChange(new Change.DeleteTopic(ids.changelogTopicId()));
-            }
+    public static void deleteFills(Transaction transaction, Job parent) {
+        transaction.getMetadata().listFills(parent).forEach(fill -> deleteFill(transaction, fill));
+    }
+
+    public static void deleteFill(Transaction transaction, Job fill) {
+        transaction.addChange(new Change.DeleteJob(fill.id()));
+        JobDefinition.Stage ids = fill.definition().findStage(JobSpec.DEDUPLICATE_STAGE_ID);
+        if (ids != null) {
+            transaction.addChange(new Change.DeleteTopic(ids.changelogTopicId()));
         }
     }
 
@@ -164,7 +168,7 @@ public final class Fills {
     }
 
     /** Whether an update of {@code parent} removes or resizes a stage of the fill. */
-    static boolean hasRemovedStage(Job parent, Job fill) {
+    public static boolean hasRemovedStage(Job parent, Job fill) {
         return fill.definition().stages().stream()
                 .anyMatch(stage -> parent.definition().findStage(stage.stageId()) == null);
     }
@@ -173,9 +177,8 @@ public final class Fills {
      * Makes a fill with a removed stage stop at {@code watermark}, unless it already has an end. The parent's switch may
      * come later, and a fill that is slower than its input would never reach that.
      */
-    static void setEndWatermark(Transaction transaction, Job parent, long watermark) {
-        Job fill = transaction.getMetadata().findFill(parent);
-        if (fill != null && hasRemovedStage(parent, fill) && fill.findFillEndWatermark() == Watermarks.MAX) {
+    static void setEndWatermark(Transaction transaction, Job parent, Job fill, long watermark) {
+        if (hasRemovedStage(parent, fill) && fill.findFillEndWatermark() == Watermarks.MAX) {
             transaction.addChange(new Change.UpdateFence(fill.id(), watermark, null));
         }
     }
@@ -186,28 +189,23 @@ public final class Fills {
     }
 
     /**
-     * Whether the fill still has to write rows below {@code watermark} for a stage that an update of {@code parent} removes
+     * Whether a fill still has to write rows below {@code watermark} for a stage that an update of {@code parent} removes
      * or resizes. Removing the stage is the remedy for a failed fill, so such a fill is not awaited.
      */
     static boolean hasPendingRows(Metadata metadata, Job parent, long watermark) {
-        Job fill = metadata.findFill(parent);
-        return fill != null
-                && fill.state() != JobState.FAILED
-                && !hasReached(fill, Math.min(watermark, fill.findFillEndWatermark()))
-                && hasRemovedStage(parent, fill);
+        return metadata.listFills(parent).stream()
+                .anyMatch(fill -> fill.state() != JobState.FAILED
+                        && !hasReached(fill, Math.min(watermark, fill.findFillEndWatermark()))
+                        && hasRemovedStage(parent, fill));
     }
 
     /** Gives the fill its parent's settings, and removes the stages that the parent no longer has. It keeps its commit. */
-    static void updateFill(Transaction transaction, Job parent, long timeMs) {
-        Job fill = transaction.getMetadata().findFill(parent);
-        if (fill == null) {
-            return;
-        }
+    static void updateFill(Transaction transaction, Job parent, Job fill, long timeMs) {
         List<JobSpec.Window> windows = fill.spec().windows().stream()
                 .filter(window -> parent.definition().findStage(window.stageId()) != null)
                 .toList();
         if (windows.isEmpty()) {
-            deleteFill(transaction, parent);
+            deleteFill(transaction, fill);
             return;
         }
         JobDefinition definition = fill.definition()
@@ -250,7 +248,7 @@ public final class Fills {
         }
         for (Job job : List.of(parent, fill)) {
             JobDefinition definition = job.definition()
-                    .replaceStages(stage -> stage.filling() && Job.isInFill(fill, stage)
+                    .replaceStages(stage -> stage.filling() && fill.definition().findStage(stage.stageId()) != null
                             ? stage.replaceHistory(
                                     Math.max(stage.historyStart(), historyStart), job.id() == parent.id())
                             : stage);
@@ -282,26 +280,28 @@ public final class Fills {
         transaction.addChange(new Change.BeginAttempt(fill.id(), JobState.FAILED, cause, null, null));
     }
 
-    /** Returns why the added stages of {@code parent} wait, or null unless its fill has failed. */
+    /** Returns why the added stages of {@code parent} wait, or null unless a fill has failed. */
     public static @Nullable String describeFailure(Metadata metadata, Job parent) {
-        Job fill = metadata.findFill(parent);
-        return fill == null || fill.state() != JobState.FAILED
-                ? null
-                : "the added stages have failed, and only the others have rows: "
-                        + fill.attempt().reason();
+        return metadata.listFills(parent).stream()
+                .filter(fill -> fill.state() == JobState.FAILED)
+                .map(fill -> "the added stages have failed, and only the others have rows: "
+                        + fill.attempt().reason())
+                .findFirst()
+                .orElse(null);
     }
 
-    /** Does nothing unless the fill of {@code parent} has failed. */
+    /** Restarts each failed fill of {@code parent}. */
     public static void resumeFill(Transaction transaction, Job parent) {
-        Job fill = transaction.getMetadata().findFill(parent);
-        if (fill != null && fill.state() == JobState.FAILED) {
-            restartFill(transaction, parent, fill);
+        for (Job fill : transaction.getMetadata().listFills(parent)) {
+            if (fill.state() == JobState.FAILED) {
+                restartFill(transaction, parent, fill);
+            }
         }
     }
 
     /** The stages start empty instead, and emit only the windows that they see completely. */
     private static void abandonFill(Transaction transaction, Job parent, long timeMs) {
-        deleteFill(transaction, parent);
+        deleteFills(transaction, parent);
         JobSwitches.beginSwitch(transaction, parent, null, "starting the added stages", timeMs);
         JobDefinition definition = parent.definition()
                 .replaceStages(stage ->

@@ -10,6 +10,7 @@ import dev.gangway.protocol.job.Watermarks;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Builds the changes by which a job reads the records that follow lost ones. The job's rows may be any
@@ -46,7 +47,7 @@ public final class InputLosses {
     }
 
     private static List<Job> listReaders(Transaction transaction, Job job) {
-        Job fill = transaction.getMetadata().findFill(job);
-        return fill == null ? List.of(job) : List.of(job, fill);
+        return Stream.concat(Stream.of(job), transaction.getMetadata().listFills(job).stream())
+                .toList();
     }
 }

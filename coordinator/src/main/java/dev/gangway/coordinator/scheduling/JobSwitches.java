@@ -7,12 +7,15 @@ import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.job.Decoding;
+import dev.gangway.protocol.job.InvalidJobException;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.JobSpecValidator;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,18 +50,49 @@ public final class JobSwitches {
     public static void beginSwitch(
             Transaction transaction, Job job, @Nullable JobState stopState, String reason, long timeMs) {
         Fence.Switch pending = job.fence().pendingSwitch();
-        Job fill = transaction.getMetadata().findFill(job);
         if (pending == null) {
             fenceJob(transaction, job, new Fence.Switch(job.definition(), stopState, timeMs), reason);
         } else if (stopState == null
                 && !pending.definition().listFillingStages().isEmpty()) {
-            if (fill != null) {
-                Fills.clearEndWatermark(transaction, fill);
-            }
+            transaction.getMetadata().listFills(job).forEach(fill -> Fills.clearEndWatermark(transaction, fill));
             fenceJob(transaction, job, pending, reason);
         } else if (stopState != null && pending.stopState() != JobState.CANCELED) {
             transaction.addChange(new Change.UpdateFence(
                     job.id(), job.fence().endWatermark(), new Fence.Switch(pending.definition(), stopState, timeMs)));
+        }
+    }
+
+    /** A stage that was added during the pending switch owes rows since then, also if {@code update} removes it. */
+    public static void retainInterimStages(Transaction transaction, Job job, JobSpec update) {
+        Fence.Switch pending =
+                transaction.getMetadata().getJob(job.id()).fence().pendingSwitch();
+        if (pending == null) {
+            return;
+        }
+        JobDefinition running = pending.definition();
+        for (JobDefinition.Stage stage : job.definition().listFillingStages()) {
+            JobSpec.Window window = job.definition().findWindow(stage.stageId());
+            if (Stream.concat(running.spec().windows().stream(), update.windows().stream())
+                            .noneMatch(other -> other.outputTopic().equals(window.outputTopic()))
+                    && canComputeWindow(running.spec(), window)) {
+                running = running.addInterimStage(window, stage);
+            }
+        }
+        if (!running.equals(pending.definition())) {
+            transaction.addChange(new Change.UpdateFence(
+                    job.id(),
+                    job.fence().endWatermark(),
+                    new Fence.Switch(running, pending.stopState(), pending.timeMs())));
+        }
+    }
+
+    /** False if {@code window} needs a newer schema. The job has then stalled since its addition, so it owes no rows. */
+    private static boolean canComputeWindow(JobSpec spec, JobSpec.Window window) {
+        try {
+            JobSpecValidator.validateSpec(spec.replaceStages(spec.name(), spec.deduplicate(), List.of(window)));
+            return true;
+        } catch (InvalidJobException e) {
+            return false;
         }
     }
 
@@ -81,11 +115,11 @@ public final class JobSwitches {
      */
     static void endSwitch(Transaction transaction, Job job, boolean reached, long timeMs) {
         long watermark = job.committed().watermark();
-        Job fill = transaction.getMetadata().findFill(job);
-        Job completeFill = fill != null && Fills.canTakeOver(job, fill, watermark) ? fill : null;
-        if (completeFill != null) {
-            Fills.deleteFill(transaction, job);
-        }
+        List<Job> fills = transaction.getMetadata().listFills(job);
+        List<Job> completeFills = fills.stream()
+                .filter(fill -> Fills.canTakeOver(job, fill, watermark))
+                .toList();
+        completeFills.forEach(fill -> Fills.deleteFill(transaction, fill));
         job.listAllStages().stream()
                 .filter(stage -> job.definition().findStage(stage.stageId()) == null)
                 .forEach(stage -> transaction.addChange(new Change.DeleteTopic(stage.changelogTopicId())));
@@ -94,7 +128,7 @@ public final class JobSwitches {
                         ? new Change.UpdateFence(job.id(), job.fence().endWatermark(), null)
                         : new Change.FenceJob(job.id(), null));
 
-        Map<Integer, Long> endsByTopicId = reached ? findRemovedStageEnds(job, fill) : Map.of();
+        Map<Integer, Long> endsByTopicId = reached ? findRemovedStageEnds(job, fills) : Map.of();
         JobDefinition old = job.definition();
         List<JobDefinition.Stage> stages = old.stages().stream()
                 .map(stage -> {
@@ -107,7 +141,7 @@ public final class JobSwitches {
                             : old.findWindow(stage.stageId()).findWindowStart(endWatermark);
                     return stage.replaceHistory(
                             Math.max(stage.historyStart(), historyStart),
-                            stage.filling() && !Job.isInFill(completeFill, stage));
+                            stage.filling() && Job.findFill(completeFills, stage) == null);
                 })
                 .toList();
         List<JobDefinition.RemovedStage> removedStages = old.removedStages().stream()
@@ -132,15 +166,15 @@ public final class JobSwitches {
     }
 
     /** By output topic, the watermark up to which a removed stage has written every row. A later stage begins there. */
-    private static Map<Integer, Long> findRemovedStageEnds(Job job, @Nullable Job fill) {
+    private static Map<Integer, Long> findRemovedStageEnds(Job job, List<Job> fills) {
         Map<Integer, Long> endsByTopicId = new HashMap<>();
         long watermark = job.committed().watermark();
-        long fillEnd = fill == null ? watermark : Math.min(watermark, fill.findFillEndWatermark());
-        Job endedFill = fill != null && Fills.hasReached(fill, fillEnd) ? fill : null;
         for (JobDefinition.Stage stage : job.findRunningDefinition().stages()) {
+            Job fill = Job.findFill(fills, stage);
+            long endWatermark = fill == null ? watermark : Math.min(watermark, fill.findFillEndWatermark());
             if (job.definition().findStage(stage.stageId()) == null
-                    && (!stage.filling() || Job.isInFill(endedFill, stage))) {
-                endsByTopicId.put(stage.outputTopicId(), stage.filling() ? fillEnd : watermark);
+                    && (!stage.filling() || (fill != null && Fills.hasReached(fill, endWatermark)))) {
+                endsByTopicId.put(stage.outputTopicId(), endWatermark);
             }
         }
         return endsByTopicId;
@@ -165,7 +199,9 @@ public final class JobSwitches {
         if (!definition.equals(old)) {
             transaction.addChange(new Change.DefineJob(jobId, definition, timeMs));
         }
-        Fills.updateFill(transaction, transaction.getMetadata().getJob(jobId), timeMs);
+        for (Job fill : transaction.getMetadata().listFills(job)) {
+            Fills.updateFill(transaction, transaction.getMetadata().getJob(jobId), fill, timeMs);
+        }
     }
 
     /**

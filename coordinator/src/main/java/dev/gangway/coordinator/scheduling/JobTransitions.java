@@ -26,7 +26,7 @@ public final class JobTransitions {
                 .listCopies(job)
                 .forEach(copy -> transaction.addChange(new Change.BeginAttempt(copy.id(), state, reason, null, null)));
         if (state.hasEnded()) {
-            Fills.deleteFill(transaction, job);
+            Fills.deleteFills(transaction, job);
             job.listAllStages()
                     .forEach(stage -> transaction.addChange(new Change.DeleteTopic(stage.changelogTopicId())));
             if (job.fence().pendingSwitch() != null) {
@@ -51,8 +51,7 @@ public final class JobTransitions {
         } else {
             stopJob(transaction, job, job.state(), job.attempt().reason());
         }
-        Job fill = transaction.getMetadata().findFill(job);
-        if (fill != null) {
+        for (Job fill : transaction.getMetadata().listFills(job)) {
             Fills.restartFill(transaction, transaction.getMetadata().getJob(job.id()), fill);
         }
     }

@@ -69,7 +69,11 @@ public final class SwitchSupervisor {
     private void superviseJob(long jobId) {
         proposeStep(jobId, "fence", this::superviseFence);
         proposeStep(jobId, "switch", this::superviseSwitch);
-        proposeStep(jobId, "fill", this::superviseFill);
+        List<Job> fills = store.getProposed().listFills(store.getProposed().getJob(jobId));
+        fills.forEach(fill -> proposeStep(jobId, "fill", job -> superviseFill(job, fill.id())));
+        if (fills.isEmpty()) {
+            proposeStep(jobId, "fill", this::superviseQueuedStages);
+        }
     }
 
     /** {@code decision} gets the newest copy, since its commit is where the next attempts start. */
@@ -83,10 +87,9 @@ public final class SwitchSupervisor {
         Fence fence = job.fence();
         boolean outdated = fence.number() == 0;
         boolean confirmed = true;
-        Job fill = store.getProposed().findFill(job);
-        long endWatermark = Math.max(
-                job.committed().watermark(),
-                fill == null ? Watermarks.MIN : fill.committed().watermark());
+        long endWatermark = store.getProposed().listFills(job).stream()
+                .mapToLong(fill -> fill.committed().watermark())
+                .reduce(job.committed().watermark(), Math::max);
         for (int shardId : job.definition().listShardIds()) {
             ShardInfo shard = store.getProposed().findShard(shardId);
             ShardReport report = shard == null ? null : health.findServingReport(shard);
@@ -109,7 +112,7 @@ public final class SwitchSupervisor {
 
     private void confirmFence(Transaction transaction, Job fencedJob, long endWatermark) {
         Metadata metadata = transaction.getMetadata();
-        if (fencedJob.fence().pendingSwitch() != null && metadata.findFill(fencedJob) == null) {
+        if (fencedJob.fence().pendingSwitch() != null) {
             Fills.createFill(
                     transaction, fencedJob, JobDefinition.ReadBack.CHECKED, endWatermark, clock.getWallClockMs());
         }
@@ -119,7 +122,7 @@ public final class SwitchSupervisor {
         boolean deferred = shouldDefer(metadata, job, 2 * MAX_FILL_LAG_MS);
         transaction.addChange(new Change.UpdateFence(
                 job.id(), deferred ? Fence.DEFERRED : endWatermark, job.fence().pendingSwitch()));
-        Fills.setEndWatermark(transaction, job, endWatermark);
+        metadata.listFills(job).forEach(fill -> Fills.setEndWatermark(transaction, job, fill, endWatermark));
         InputLosses.completeLosses(transaction, job, endWatermark);
         if (job.fence().pendingSwitch() == null) {
             JobSwitches.completeHistory(transaction, job.id(), endWatermark, estimateLogTimeMs());
@@ -205,12 +208,11 @@ public final class SwitchSupervisor {
     }
 
     private boolean isFillAlmostComplete(Job job) {
-        Job fill = store.getProposed().findFill(job);
         long watermark = job.committed().watermark();
-        return fill != null
-                && fill.findFillEndWatermark() >= watermark
-                && Fills.hasReached(fill, watermark - 2 * MAX_FILL_LAG_MS)
-                && !Fills.hasReached(fill, watermark);
+        return store.getProposed().listFills(job).stream()
+                .anyMatch(fill -> fill.findFillEndWatermark() >= watermark
+                        && Fills.hasReached(fill, watermark - 2 * MAX_FILL_LAG_MS)
+                        && !Fills.hasReached(fill, watermark));
     }
 
     private void stopJob(Transaction transaction, Job job, JobState state, boolean reached) {
@@ -232,24 +234,28 @@ public final class SwitchSupervisor {
                 JobTransitions.describeOperatorStop(state, endsTogether));
     }
 
-    private @Nullable Consumer<Transaction> superviseFill(Job job) {
-        Job fill = store.getProposed().findFill(job);
+    private @Nullable Consumer<Transaction> superviseQueuedStages(Job job) {
+        // The fill copies the job's updated settings, whose start is known only once the fence is confirmed.
+        boolean due = store.getProposed().findActiveCopy(job) != null
+                && JobSwitches.hasStarted(job)
+                && job.fence().endWatermark() != null
+                && job.fence().pendingSwitch() == null
+                && !job.definition().listFillingStages().isEmpty();
+        return due
+                ? transaction -> Fills.createFill(
+                        transaction, job, JobDefinition.ReadBack.CHECKED, Watermarks.MAX, clock.getWallClockMs())
+                : null;
+    }
+
+    private @Nullable Consumer<Transaction> superviseFill(Job job, long fillId) {
+        Job fill = store.getProposed().findJob(fillId);
+        if (fill == null) {
+            return null;
+        }
         long nowMs = clock.getWallClockMs();
         List<Job> copies = store.getProposed().listCopies(job);
         boolean steady = copies.stream().anyMatch(copy -> copy.state() == JobState.RUNNING)
                 && job.fence().pendingSwitch() == null;
-        if (fill == null) {
-            // The fill copies the job's updated settings, whose start is known only once the fence is confirmed.
-            boolean due = store.getProposed().findActiveCopy(job) != null
-                    && JobSwitches.hasStarted(job)
-                    && job.fence().endWatermark() != null
-                    && job.fence().pendingSwitch() == null
-                    && !job.definition().listFillingStages().isEmpty();
-            return due
-                    ? transaction ->
-                            Fills.createFill(transaction, job, JobDefinition.ReadBack.CHECKED, Watermarks.MAX, nowMs)
-                    : null;
-        }
         if (fill.state() == JobState.FAILED && Fills.hasRemovedStage(job, fill)) {
             // The switch would wait for a new attempt, and its next fence would start another.
             return null;
@@ -266,7 +272,7 @@ public final class SwitchSupervisor {
                     "The added stages of job {} read all retained input",
                     job.spec().name());
             return transaction -> {
-                Fills.deleteFill(transaction, job);
+                Fills.deleteFill(transaction, fill);
                 Fills.createFill(transaction, job, JobDefinition.ReadBack.ALL, fill.findFillEndWatermark(), nowMs);
             };
         } else if (copies.stream()

@@ -7,7 +7,6 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Computes what a job still needs of its input and its changelogs. */
 public final class RetentionPins {
@@ -17,8 +16,8 @@ public final class RetentionPins {
     private RetentionPins() {}
 
     /** A restore or preload of {@code job} may start from any watermark of at least {@code restoreWatermark}. An
-     * added stage pins all retained input until {@code fill} computes it, and so does a job or fill that may have to read it again. */
-    public static List<RetentionPin> computePins(Job job, @Nullable Job fill, long restoreWatermark) {
+     * added stage pins all retained input until one of {@code fills} computes it, and so does a job or fill that may have to read it again. */
+    public static List<RetentionPin> computePins(Job job, List<Job> fills, long restoreWatermark) {
         if (job.state().hasEnded()) {
             return List.of();
         }
@@ -31,7 +30,7 @@ public final class RetentionPins {
         if (!mayReadAgain
                 && job.listAllStages().stream()
                         .filter(JobDefinition.Stage::filling)
-                        .allMatch(stage -> job.definition().parentId() != 0 || Job.isInFill(fill, stage))) {
+                        .allMatch(stage -> job.definition().parentId() != 0 || Job.findFill(fills, stage) != null)) {
             job.committed().checkpoints().forEach(checkpoint -> offsets[checkpoint.partition()] = checkpoint.offset());
         }
         List<RetentionPin> pins = new ArrayList<>();

@@ -78,7 +78,7 @@ public final class TopologyPublisher {
         List<RetentionPin> pins = new ArrayList<>();
         for (Job job : store.getCommitted().getCopiesAndFills()) {
             pins.addAll(RetentionPins.computePins(
-                    job, store.getCommitted().findFill(job), restoreWatermarks.applyAsLong(job)));
+                    job, store.getCommitted().listFills(job), restoreWatermarks.applyAsLong(job)));
         }
         LossRecords records = store.getCommitted().getLossRecords();
         Session.broadcastMessage(
