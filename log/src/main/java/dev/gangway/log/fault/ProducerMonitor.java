@@ -81,6 +81,8 @@ public final class ProducerMonitor {
         final byte[] runReturnCounts;
 
         final RateLimiter pauseLimiter = new RateLimiter(1000, 5);
+        /** A busy producer exceeds these 250 batches per second. */
+        final RateLimiter batchLimiter = new RateLimiter(4, 250);
         /** A lower bound of {@link #appendTimesMs}, so that most batches need no scan. */
         long oldestAppendMs;
 
@@ -132,6 +134,7 @@ public final class ProducerMonitor {
                 resumeMs = timeMs;
                 pauseLimiter.recordOccurrence(timeMs);
             }
+            batchLimiter.recordOccurrence(timeMs);
             long gapMs = timeMs - appendTimesMs[partitionIndex];
             if (appendTimesMs[partitionIndex] >= resumeMs && gapMs > REGULAR_GAP_MS && gapMs <= LONG_GAP_MS) {
                 firstIdleGapMs = timeMs - lastIdleGapMs < IDLE_GAP_MEMORY_MS ? firstIdleGapMs : timeMs;
@@ -162,6 +165,11 @@ public final class ProducerMonitor {
                     && lastIdleGapMs - firstIdleGapMs >= LONG_GAP_MS
                     && timeMs - oldestAppendMs <= KNOWN_PRODUCER_GRACE_MS
                     && pauseLimiter.isWithinLimit(timeMs);
+        }
+
+        /** A producer that sends short bursts has no idle gap between two pauses. */
+        boolean isBusy(long timeMs) {
+            return !batchLimiter.isWithinLimit(timeMs) && timeMs - lastIdleGapMs <= KNOWN_PRODUCER_GRACE_MS;
         }
 
         private boolean checkAllPartitions(long timeMs) {
@@ -219,6 +227,7 @@ public final class ProducerMonitor {
                 | RecordBatches.READ_CLOCK_FLAG
                 | RecordBatches.IGNORES_FUTURE_TIMES_FLAG
                 | (covering || dedicated ? RecordBatches.ALL_PARTITIONS_FLAG : 0)
+                | (producer.isBusy(timeMs) ? RecordBatches.BUSY_PRODUCER_FLAG : 0)
                 | (continuous && producer.continuous ? RecordBatches.CONTINUOUS_PRODUCER_FLAG : 0);
     }
 

@@ -83,6 +83,20 @@ class ProducerMonitorTest {
                 "F108", "to be greater than", () -> assertThat(flaggedCount).isGreaterThan(1_300));
     }
 
+    /** The producer appends to 60 partitions in turn, and starts a round every {@code roundMs}. */
+    @ParameterizedTest
+    @CsvSource({"2, 120, true", "3, 180, true", "0, 100, false", "5, 300, false"})
+    void flagsABusyProducerUnlessItSendsBursts(long batchIntervalMs, long roundMs, boolean expectedBusy) {
+        ProducerMonitor monitor =
+                new ProducerMonitor(new TopicInfo(1, "input", TopicKind.INPUT, 60, List.of(1), 0, 0), 1);
+        int flags = 0;
+        for (int index = 0; index < 3000; index++) {
+            long timeMs = START_MS + index / 60 * roundMs + index % 60 * batchIntervalMs;
+            flags = monitor.recordAppend(7, 1, 1, index % 60, 100, timeMs);
+        }
+        assertThat((flags & RecordBatches.BUSY_PRODUCER_FLAG) != 0).isEqualTo(expectedBusy);
+    }
+
     @Test
     void flagsProducerThatAlternatesBetweenSomePartitions() {
         assertThat(countFlaggedBatches(100, 100).subList(40, 100)).containsOnly(1);

@@ -9,7 +9,8 @@ import dev.gangway.protocol.log.RecordBatches;
 
 /**
  * Decides from its gaps in one partition whether a producer is steady. Regular time earns credit, and a gap in which
- * it had nothing to send costs a second. A gap before an old batch is a pause, and costs nothing.
+ * it had nothing to send costs a second. A gap before an old batch is a pause, and costs nothing. For a {@linkplain
+ * RecordBatches#BUSY_PRODUCER_FLAG busy} producer, gaps of up to {@code LONG_GAP_MS} are regular.
  */
 final class ProducerCadence {
     /** One second, less the first and the last gap. */
@@ -46,7 +47,10 @@ final class ProducerCadence {
         long delayMs = batch.getDelayMs();
         long idleMs = gapMs - delayMs;
         long earnedMs = batch.hasFlag(RecordBatches.ALL_PARTITIONS_FLAG) ? gapMs : 0;
-        if (gapMs <= (waited ? LONG_GAP_MS : REGULAR_GAP_MS)) {
+        boolean busy = batch.hasFlag(RecordBatches.BUSY_PRODUCER_FLAG)
+                && batch.hasFlag(RecordBatches.IGNORES_FUTURE_TIMES_FLAG)
+                && earnedMs > 0;
+        if (gapMs <= (waited || busy ? LONG_GAP_MS : REGULAR_GAP_MS)) {
             creditMs = Math.min(MAX_CREDIT_MS, creditMs + earnedMs);
         } else if (gapMs <= LONG_GAP_MS && earnedMs > 0 && batch.hasFlag(RecordBatches.CONTINUOUS_PRODUCER_FLAG)) {
             // The log reports this producer's pauses. No surplus, so that the first idle gap without the flag counts.
@@ -54,7 +58,7 @@ final class ProducerCadence {
         } else if (duringFault && isSteady()) {
             return;
         } else if (idleMs > LONG_GAP_MS) {
-            creditMs = 0;
+            creditMs = busy ? Math.max(0, creditMs - GAP_PENALTY_MS) : 0;
         } else if (delayMs <= REGULAR_GAP_MS && (idleMs > REGULAR_GAP_MS || !isSteady())) {
             creditMs = Math.max(0, creditMs - GAP_PENALTY_MS);
         }

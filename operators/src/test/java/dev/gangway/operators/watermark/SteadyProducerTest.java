@@ -1,7 +1,9 @@
 package dev.gangway.operators.watermark;
 
 import static dev.gangway.protocol.log.RecordBatches.ALL_PARTITIONS_FLAG;
+import static dev.gangway.protocol.log.RecordBatches.BUSY_PRODUCER_FLAG;
 import static dev.gangway.protocol.log.RecordBatches.CONTINUOUS_PRODUCER_FLAG;
+import static dev.gangway.protocol.log.RecordBatches.IGNORES_FUTURE_TIMES_FLAG;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.operators.watermark.TrafficModel.Fault;
@@ -42,6 +44,20 @@ class SteadyProducerTest extends PartitionDriver {
     void idleGapsEndTheSteadiness(long steadyMs, long idleMs, long gapMs) {
         produceFreshEvents(steadyMs, 10);
         produceFreshEvents(idleMs, gapMs);
+        advanceTime(100);
+        assertFollowsClock();
+    }
+
+    @Test
+    void busyProducerStaysSteadyAfterOneLongIdleGapButNotAfterASeries() {
+        flags = ALL_PARTITIONS_FLAG | BUSY_PRODUCER_FLAG | IGNORES_FUTURE_TIMES_FLAG;
+        produceFreshEvents(4000, 80);
+        produceFreshEvents(250, 250);
+        produceFreshEvents(400, 80);
+        advanceTime(100);
+        assertHeldByProducer();
+
+        produceFreshEvents(3000, 250);
         advanceTime(100);
         assertFollowsClock();
     }
@@ -117,15 +133,34 @@ class SteadyProducerTest extends PartitionDriver {
         assertThat(model.runTraffic(5000).lateShare()).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"30000, 150, 4, 60", "30000, 150, 4, 150", "2500, 48, 1, 100"})
+    void frequentPausesOfABusyProducerMakeNothingLate(
+            int eventsPerSecond, int partitionCount, int producerCount, int pauseMs) {
+        TrafficModel model = new TrafficModel(
+                Partitioner.HASH, eventsPerSecond, partitionCount, producerCount, Fault.FREQUENT_PAUSES, pauseMs);
+        assertThat(model.runTraffic(10_000).lateShare()).isZero();
+    }
+
+    /** Each producer sends fewer than 250 batches per second to a shard. */
+    @Test
+    void frequentPausesOfAContinuousProducerMakeNothingLate() throws Exception {
+        TrafficModel model = new TrafficModel(Partitioner.HASH, 2400, 12, 4, Fault.FREQUENT_PAUSES, 100);
+        expectLateRecords("K7", model);
+    }
+
+    private static void expectLateRecords(String issueId, TrafficModel model) throws Exception {
+        double lateShare = model.runTraffic(10_000).lateShare();
+        KnownIssue.expectFailure(
+                issueId,
+                "lateShare",
+                () -> assertThat(lateShare).as("lateShare").isZero());
+    }
+
     @Test
     void slowdownOfAContinuousProducerMakesNothingLate() throws Exception {
         TrafficModel model = new TrafficModel(Partitioner.HASH, 2500, 48, 1, Fault.SLOWDOWN, 1000);
-        KnownIssue.expectFailure(
-                "F71",
-                "lateShare",
-                () -> assertThat(model.runTraffic(10_000).lateShare())
-                        .as("lateShare")
-                        .isZero());
+        expectLateRecords("F71", model);
     }
 
     @ParameterizedTest

@@ -44,6 +44,8 @@ record TrafficModel(
     enum Fault {
         /** Producer 0 sends nothing. */
         PAUSE,
+        /** Producer 0 sends nothing for a quarter of the time, as a JVM with a full heap does. */
+        FREQUENT_PAUSES,
         /** Producer 0 sends at half its rate. */
         SLOWDOWN,
         /** No shard has a leader. Producer 0 returns to the new leaders 500 ms after the others. */
@@ -79,7 +81,8 @@ record TrafficModel(
 
     private boolean isFaultActive(Fault kind, long nowMs, int extraMs) {
         long elapsedMs = nowMs - START_MS;
-        return fault == kind && elapsedMs >= FAULT_PERIOD_MS && elapsedMs % FAULT_PERIOD_MS < faultMs + extraMs;
+        long periodMs = kind == Fault.FREQUENT_PAUSES ? 4L * faultMs : FAULT_PERIOD_MS;
+        return fault == kind && elapsedMs >= FAULT_PERIOD_MS && elapsedMs % periodMs < faultMs + extraMs;
     }
 
     private final class Run {
@@ -182,7 +185,10 @@ record TrafficModel(
         }
 
         void sendEvents(long nowMs) {
-            if (id == 0 && (isFaultActive(Fault.PAUSE, nowMs, 0) || isFaultActive(Fault.FAILOVER, nowMs, 500))) {
+            if (id == 0
+                    && (isFaultActive(Fault.PAUSE, nowMs, 0)
+                            || isFaultActive(Fault.FREQUENT_PAUSES, nowMs, 0)
+                            || isFaultActive(Fault.FAILOVER, nowMs, 500))) {
                 return;
             }
             boolean slow = id == 0 && isFaultActive(Fault.SLOWDOWN, nowMs, 0);

@@ -58,8 +58,15 @@ public final class RecordBatches {
      */
     public static final int IGNORES_FUTURE_TIMES_FLAG = 0x1000;
 
+    /**
+     * Set since release 0.5.0, and valid only with {@link #IGNORES_FUTURE_TIMES_FLAG}: the batch's producer has gaps of 50 to
+     * 200 ms in single partitions, but appends to the shard so often that it has no gap of {@link ProducerGaps#PAUSE_MS}
+     * by chance. Unlike {@link #CONTINUOUS_PRODUCER_FLAG}, it does not depend on how often the producer pauses.
+     */
+    public static final int BUSY_PRODUCER_FLAG = 0x0100;
+
     /** The attribute bits that only the leader sets. Releases 0.1.0 and 0.2.0 gave 0x2000 and 0x1000 other meanings. */
-    public static final int LEADER_FLAGS = 0x7c00;
+    public static final int LEADER_FLAGS = 0x7d00;
 
     private RecordBatches() {}
 
