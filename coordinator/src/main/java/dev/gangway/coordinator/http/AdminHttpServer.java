@@ -4,6 +4,7 @@ import dev.gangway.coordinator.consensus.RatisMetadataLog;
 import dev.gangway.coordinator.consensus.RecoveryControl;
 import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.runtime.Address;
+import dev.gangway.runtime.netty.Transport;
 import dev.gangway.runtime.tls.TlsCredentials;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -13,9 +14,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
@@ -38,8 +37,9 @@ public final class AdminHttpServer implements AutoCloseable {
     private final AdminApi api;
     private final Dashboard dashboard;
     private final MetricsPage metricsPage;
-    private final EventLoopGroup thread =
-            new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("admin-http"), NioIoHandler.newFactory());
+    private final Transport transport = Transport.selectAvailable();
+    private final EventLoopGroup thread = new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory("admin-http"), transport.createIoHandlerFactory());
     private int connectionCount;
 
     /** The connections that have sent no complete request, oldest first. At the limit they give way to new ones. */
@@ -66,7 +66,7 @@ public final class AdminHttpServer implements AutoCloseable {
                 credentials == null ? null : credentials.createListenerContext(credentials.getTrustManager());
         ChannelFuture bound = new ServerBootstrap()
                 .group(thread)
-                .channel(NioServerSocketChannel.class)
+                .channelFactory(transport::createServerChannel)
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {

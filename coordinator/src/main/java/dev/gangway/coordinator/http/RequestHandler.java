@@ -85,8 +85,14 @@ final class RequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> 
             throw new HttpException(HttpResponseStatus.BAD_REQUEST, "malformed percent-encoding in the URI");
         }
         if (path.startsWith("/api/")) {
+            HttpMethod method = request.method();
+            byte[] body = ByteBufUtil.getBytes(request.content());
             return encodeJson(
-                    context, api.callEndpoint(request.method(), path, ByteBufUtil.getBytes(request.content())));
+                    context,
+                    method.equals(HttpMethod.POST)
+                            ? ResponseProbe.confirmClientWaits(context.channel())
+                                    .thenCompose(channel -> api.callEndpoint(method, path, body))
+                            : api.callEndpoint(method, path, body));
         }
         if (!request.method().equals(HttpMethod.GET)) {
             throw new HttpException(HttpResponseStatus.METHOD_NOT_ALLOWED, "this path accepts only GET");

@@ -1,7 +1,11 @@
 package dev.gangway.coordinator.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
+import dev.gangway.protocol.admin.AdminRequest;
+import dev.gangway.runtime.netty.Transport;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -80,6 +84,29 @@ class AdminHttpServerTest {
 
         assertThat(response).startsWith("HTTP/1.1 400").contains(expectedMessage);
         assertThat(coordinator.calls).isEmpty();
+    }
+
+    @Test
+    void ignoresCommandWhoseClientHasLeft() throws IOException {
+        assumeThat(Transport.selectAvailable()).isEqualTo(Transport.EPOLL);
+        String head =
+                CANCEL + "Host: localhost\nContent-Type: application/json\nContent-Length: " + VALID_BODY.length();
+        // The interceptor runs on the server's thread, so the server reads the request after its client's close.
+        coordinator.interceptor = call -> {
+            coordinator.interceptor = laterCall -> null;
+            assertThatCode(() -> coordinator
+                            .sendText(head, VALID_BODY.replace("job", "old"))
+                            .close())
+                    .doesNotThrowAnyException();
+            return null;
+        };
+
+        assertThat(coordinator.exchangeText(head, VALID_BODY)).startsWith("HTTP/1.1 200");
+        assertThat(coordinator.exchangeText(head, VALID_BODY)).startsWith("HTTP/1.1 200");
+
+        assertThat(coordinator.calls)
+                .extracting(call -> ((AdminRequest.ChangeJob) call.argument()).name())
+                .containsExactly("job", "job");
     }
 
     @Test

@@ -115,11 +115,16 @@ final class FakeCoordinator implements RecoveryControl, AutoCloseable {
 
     /** Sends {@code head} and {@code body} as they are, and returns the whole response. */
     String exchangeText(String head, String body) throws IOException {
-        try (Socket socket = new Socket(address.host(), address.port())) {
-            socket.getOutputStream()
-                    .write((head.replace("\n", "\r\n") + "\r\n\r\n" + body).getBytes(StandardCharsets.UTF_8));
+        try (Socket socket = sendText(head, body)) {
             return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         }
+    }
+
+    Socket sendText(String head, String body) throws IOException {
+        Socket socket = new Socket(address.host(), address.port());
+        socket.getOutputStream()
+                .write((head.replace("\n", "\r\n") + "\r\n\r\n" + body).getBytes(StandardCharsets.UTF_8));
+        return socket;
     }
 
     @Override

@@ -9,8 +9,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.NotSslRecordException;
@@ -41,10 +39,6 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
     private static final long MAX_UNDELIVERED_BYTES = 4 << 20;
     private static final int FRAME_OVERHEAD_BYTES = 64;
     private static final long CLOSE_TIMEOUT_MS = 1_000;
-    private static final int TCP_ESTABLISHED = 1;
-
-    /** Also the coarsest resolution of the times in {@code TCP_INFO}. */
-    private static final long PROBE_POLL_INTERVAL_MS = 10;
 
     private final NettyEventLoop loop;
     private final Channel channel;
@@ -110,36 +104,17 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
     }
 
     boolean reportsAcknowledgements() {
-        return channel instanceof EpollSocketChannel;
+        return AcknowledgementPoller.isSupported(channel);
     }
 
     /** Writes a zero byte. {@code onAcknowledged} runs on the event loop, unless the channel closes first. */
     void writeProbe(Runnable onAcknowledged) {
         long startNs = System.nanoTime();
         writeBuffers(List.of(Unpooled.wrappedBuffer(new byte[1])));
-        loop.executeOn(channel.eventLoop(), () -> pollAcknowledgement(startNs, onAcknowledged));
-    }
-
-    private void pollAcknowledgement(long startNs, Runnable onAcknowledged) {
-        if (!channel.isActive()) {
-            return;
-        }
-        long maxAgeMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs) + PROBE_POLL_INTERVAL_MS;
-        EpollTcpInfo info = ((EpollSocketChannel) channel).tcpInfo();
-        // A byte that a closed window or a local firewall holds back is not counted as unacknowledged.
-        if (queuedWriteCount == 0
-                && info.state() == TCP_ESTABLISHED
-                && info.unacked() == 0
-                && info.lastDataSent() <= maxAgeMs
-                && info.lastAckRecv() <= info.lastDataSent()) {
-            loop.executeTask(onAcknowledged);
-        } else {
-            channel.eventLoop()
-                    .schedule(
-                            () -> pollAcknowledgement(startNs, onAcknowledged),
-                            PROBE_POLL_INTERVAL_MS,
-                            TimeUnit.MILLISECONDS);
-        }
+        loop.executeOn(
+                channel.eventLoop(),
+                () -> AcknowledgementPoller.pollAcknowledgement(
+                        channel, startNs, () -> queuedWriteCount == 0, () -> loop.executeTask(onAcknowledged)));
     }
 
     long getWrittenBytes() {

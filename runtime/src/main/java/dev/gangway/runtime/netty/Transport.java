@@ -15,18 +15,18 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 
 /** The socket implementation. Timers have microsecond resolution with epoll, and millisecond resolution with NIO. */
-enum Transport {
+public enum Transport {
     EPOLL,
     NIO;
 
     private static final int KEEPALIVE_IDLE_SECONDS = 30;
     private static final int KEEPALIVE_INTERVAL_SECONDS = 5;
 
-    static Transport selectAvailable() {
+    public static Transport selectAvailable() {
         return Epoll.isAvailable() ? EPOLL : NIO;
     }
 
-    IoHandlerFactory createIoHandlerFactory() {
+    public IoHandlerFactory createIoHandlerFactory() {
         return this == EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 
@@ -34,7 +34,7 @@ enum Transport {
         return this == EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
     }
 
-    ServerChannel createServerChannel() {
+    public ServerChannel createServerChannel() {
         return this == EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
     }
 
