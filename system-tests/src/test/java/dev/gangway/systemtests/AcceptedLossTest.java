@@ -4,9 +4,9 @@ import static dev.gangway.systemtests.support.TestJob.INPUT;
 import static dev.gangway.systemtests.support.TestJob.UNIQUE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.systemtests.support.Command;
 import dev.gangway.systemtests.support.Event;
 import dev.gangway.systemtests.support.EventProducer;
+import dev.gangway.systemtests.support.ShardBackup;
 import dev.gangway.systemtests.support.TestCluster;
 import dev.gangway.systemtests.support.TestJob;
 import dev.gangway.systemtests.support.Waiting;
@@ -35,8 +35,7 @@ class AcceptedLossTest {
         TestJob job = cluster.createJob("lossy", 2)
                 .setField("/source/reconnect_timeout", "2s")
                 .submitJob();
-        Path shards = cluster.getDirectory().resolve("data/log-0/shards");
-        Path oldShards = directory.resolve("shards");
+        ShardBackup backup = new ShardBackup(cluster, directory.resolve("shards"));
         List<String> locations = new ArrayList<>();
         try (KafkaConsumer<byte[], byte[]> consumer =
                 cluster.getClients().createConsumer(Map.of("auto.offset.reset", "none"))) {
@@ -47,22 +46,10 @@ class AcceptedLossTest {
             consumer.assign(partitions);
             consumer.seekToBeginning(partitions);
             sendAndConsumeEvents(job, EVENT_COUNT, consumer, locations);
-            cluster.killNode("log-0");
-            copyDirectory(shards, oldShards);
-            cluster.startNode("log-0");
+            backup.saveShards();
             sendAndConsumeEvents(job, EVENT_COUNT, consumer, locations);
             job.waitForCommit();
-            cluster.killNode("log-0");
-            TestCluster.deleteDirectory(shards);
-            copyDirectory(oldShards, shards);
-            cluster.startNode("log-0");
-            Waiting.waitUntil(
-                    () -> {
-                        cluster.runCommand("cluster force-recovery --accept-data-loss");
-                        return cluster.queryJson("cluster status");
-                    },
-                    status -> status.hasNonNull("last_data_loss")
-                            && status.path("unavailable_shard_count").asInt(-1) == 0);
+            backup.restoreShards();
             consumer.poll(Duration.ofSeconds(1));
 
             sendAndConsumeEvents(job, 2 * EVENT_COUNT, consumer, locations);
@@ -70,10 +57,6 @@ class AcceptedLossTest {
 
         assertThat(locations).hasSize(8 * EVENT_COUNT).doesNotHaveDuplicates();
         assertThat(job.readTopic(UNIQUE)).hasSize(3 * EVENT_COUNT);
-    }
-
-    private static void copyDirectory(Path source, Path target) throws Exception {
-        Command.runProgram("cp", "-a", source.toString(), target.toString()).requireExitCode(0);
     }
 
     /** Each event is one input record and one unique row. */

@@ -72,7 +72,7 @@ final class Exporter {
                 String.valueOf(config.get(ProducerConfig.BATCH_SIZE_CONFIG)).strip());
         KafkaProducer<byte[], byte[]> producer =
                 new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
-        try (SourceReader reader = new SourceReader(source, sourceTopic, options)) {
+        try (SourceReader reader = new SourceReader(source, sourceTopic, options, /* usesFingerprints= */ true)) {
             try (KafkaConsumer<byte[], byte[]> consumer = target.createConsumer()) {
                 Sessions.waitUntilQuiet(consumer, positionPartitions);
                 SourcePosition stored = takeOverPosition(producer, consumer, exportId, MARKER_TIMEOUT, options);
@@ -81,8 +81,10 @@ final class Exporter {
             commitRecords(producer, batchBytes, ConsumerRecords.empty(), targetTopic, exportId, reader.getPosition());
             Sessions.printStatus("copying " + source + " to " + target);
             while (true) {
+                SourcePosition previous = reader.getPosition().copyPosition();
                 ConsumerRecords<byte[], byte[]> records = reader.pollRecords(POLL_TIMEOUT);
-                if (!records.isEmpty()) {
+                // An accepted loss changes the position without a record.
+                if (!reader.getPosition().equals(previous)) {
                     records.forEach(retention::checkRecord);
                     commitRecords(producer, batchBytes, records, targetTopic, exportId, reader.getPosition());
                 }
@@ -174,7 +176,8 @@ final class Exporter {
                 }
             }
         }
-        producer.send(new ProducerRecord<>(exportId, 0, POSITION_KEY, new byte[0], List.of(position.formatHeader())));
+        producer.send(
+                new ProducerRecord<>(exportId, 0, POSITION_KEY, new byte[0], position.formatHeadersWithFingerprints()));
         producer.commitTransaction();
     }
 

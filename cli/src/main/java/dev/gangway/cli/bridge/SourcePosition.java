@@ -21,14 +21,22 @@ import org.apache.kafka.common.header.internals.RecordHeader;
  * How far a source topic has been copied. It is stored in the target, atomically with the copied records, as the header
  * {@value #HEADER}: the topic id, then {@code PARTITION:OFFSET@EPOCH} for each partition, separated by spaces. The epoch, if there
  * is one, is that of the leader that wrote the record before the offset. With it the source detects a truncation.
+ *
+ * @param fingerprints of the record before each offset. Only an export has them, since Gangway's records have no epochs. The
+ *     header {@value #FINGERPRINT_HEADER} is repeated, with {@code PARTITION:TIMESTAMP:CHECKSUM}
  */
-record SourcePosition(Uuid topicId, Map<Integer, OffsetAndMetadata> nextOffsets) {
+record SourcePosition(
+        Uuid topicId, Map<Integer, OffsetAndMetadata> nextOffsets, Map<Integer, RecordFingerprint> fingerprints) {
     static final String HEADER = "gangway.position";
+    private static final String FINGERPRINT_HEADER = "gangway.fingerprint";
+
+    SourcePosition(Uuid topicId, Map<Integer, OffsetAndMetadata> nextOffsets) {
+        this(topicId, nextOffsets, Map.of());
+    }
 
     /** {@code record} must have the header. */
     static SourcePosition parseHeader(ConsumerRecord<?, ?> record) {
-        String text = new String(
-                Objects.requireNonNullElse(record.headers().lastHeader(HEADER).value(), new byte[0]), US_ASCII);
+        String text = readText(record.headers().lastHeader(HEADER));
         try {
             String[] fields = text.split("[ :]", -1);
             Map<Integer, OffsetAndMetadata> nextOffsets = new TreeMap<>();
@@ -38,11 +46,26 @@ record SourcePosition(Uuid topicId, Map<Integer, OffsetAndMetadata> nextOffsets)
                 nextOffsets.put(
                         Integer.valueOf(fields[index]), new OffsetAndMetadata(Long.parseLong(parts[0]), epoch, ""));
             }
-            return new SourcePosition(Uuid.fromString(fields[0]), nextOffsets);
+            Map<Integer, RecordFingerprint> fingerprints = new TreeMap<>();
+            for (Header header : record.headers().headers(FINGERPRINT_HEADER)) {
+                String[] parts = readText(header).split(":", -1);
+                fingerprints.put(
+                        Integer.valueOf(parts[0]),
+                        new RecordFingerprint(Long.parseLong(parts[1]), Long.parseLong(parts[2])));
+            }
+            return new SourcePosition(Uuid.fromString(fields[0]), nextOffsets, fingerprints);
         } catch (IllegalArgumentException | IndexOutOfBoundsException error) {
             throw CommandException.createFailure("topic=" + record.topic() + " partition=" + record.partition()
                     + " offset=" + record.offset() + " has an invalid header " + HEADER);
         }
+    }
+
+    private static String readText(Header header) {
+        return new String(Objects.requireNonNullElse(header.value(), new byte[0]), US_ASCII);
+    }
+
+    SourcePosition copyPosition() {
+        return new SourcePosition(topicId, new TreeMap<>(nextOffsets), new TreeMap<>(fingerprints));
     }
 
     /** 0 for a partition that the position lacks. */
@@ -60,11 +83,21 @@ record SourcePosition(Uuid topicId, Map<Integer, OffsetAndMetadata> nextOffsets)
         return new RecordHeader(HEADER, text.toString().getBytes(US_ASCII));
     }
 
+    List<Header> formatHeadersWithFingerprints() {
+        List<Header> headers = new ArrayList<>(List.of(formatHeader()));
+        fingerprints.forEach((partition, fingerprint) -> headers.add(new RecordHeader(
+                FINGERPRINT_HEADER,
+                (partition + ":" + fingerprint.timestampMs() + ":" + fingerprint.checksum()).getBytes(US_ASCII))));
+        return headers;
+    }
+
     /** The headers of {@code record}, without those that an earlier bridge has added. */
     static List<Header> copyHeaders(ConsumerRecord<?, ?> record) {
         List<Header> headers = new ArrayList<>();
         for (Header header : record.headers()) {
-            if (!header.key().equals(HEADER) && !header.key().equals(ProgressHeader.NAME)) {
+            if (!header.key().equals(HEADER)
+                    && !header.key().equals(FINGERPRINT_HEADER)
+                    && !header.key().equals(ProgressHeader.NAME)) {
                 headers.add(header);
             }
         }

@@ -1,10 +1,15 @@
 package dev.gangway.cli.bridge;
 
+import static dev.gangway.cli.bridge.RecordFingerprint.computeFingerprint;
+
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
@@ -12,11 +17,14 @@ import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -28,14 +36,31 @@ final class SourceReader implements AutoCloseable {
     private final TopicDescription topic;
     private final BridgeOptions options;
     private final KafkaConsumer<byte[], byte[]> consumer;
+    private final Metric connectionCountMetric;
     private final Map<Integer, OffsetAndMetadata> nextOffsets = new TreeMap<>();
+    private final boolean usesFingerprints;
+    private final Map<Integer, RecordFingerprint> fingerprints = new TreeMap<>();
+
+    /** The partitions in which the consumer stands before the last copied record, to compare its fingerprint. */
+    private final Set<TopicPartition> unverifiedPartitions = new HashSet<>();
+
+    private long connectionCount;
     private long lastCheckNs = System.nanoTime();
 
     SourceReader(Endpoint source, TopicDescription topic, BridgeOptions options) {
+        this(source, topic, options, false);
+    }
+
+    SourceReader(Endpoint source, TopicDescription topic, BridgeOptions options, boolean usesFingerprints) {
+        this.usesFingerprints = usesFingerprints;
         this.source = source;
         this.topic = topic;
         this.options = options;
         consumer = source.createConsumer();
+        connectionCountMetric = consumer.metrics().values().stream()
+                .filter(metric -> metric.metricName().name().equals("connection-creation-total"))
+                .findFirst()
+                .orElseThrow();
     }
 
     /**
@@ -64,6 +89,19 @@ final class SourceReader implements AutoCloseable {
                 next = latest ? latestOffsets.get(partition) : earliestOffsets.get(partition);
             }
             nextOffsets.put(partition.partition(), Objects.requireNonNull(next));
+            if (stored != null && sameTopic && stored.fingerprints().containsKey(partition.partition())) {
+                fingerprints.put(partition.partition(), stored.fingerprints().get(partition.partition()));
+            }
+            seekPartition(partition);
+        }
+    }
+
+    private void seekPartition(TopicPartition partition) {
+        OffsetAndMetadata next = Objects.requireNonNull(nextOffsets.get(partition.partition()));
+        if (fingerprints.containsKey(partition.partition())) {
+            unverifiedPartitions.add(partition);
+            consumer.seek(partition, next.offset() - 1);
+        } else {
             consumer.seek(partition, next);
         }
     }
@@ -76,12 +114,78 @@ final class SourceReader implements AutoCloseable {
         }
         try {
             ConsumerRecords<byte[], byte[]> records = consumer.poll(timeout);
+            if (usesFingerprints) {
+                records = rewindAfterReconnect() ? ConsumerRecords.empty() : verifyRecords(records);
+            }
             records.nextOffsets().forEach((partition, next) -> nextOffsets.put(partition.partition(), next));
             return records;
         } catch (OffsetOutOfRangeException error) {
             error.partitions().forEach(this::skipLostRecords);
             return ConsumerRecords.empty();
         }
+    }
+
+    /** The consumer reconnects without an error, and a new connection may lead to a restored cluster. */
+    private boolean rewindAfterReconnect() {
+        long previousCount = connectionCount;
+        connectionCount = ((Number) connectionCountMetric.metricValue()).longValue();
+        if (connectionCount == previousCount) {
+            return false;
+        }
+        Set<TopicPartition> partitions = consumer.assignment();
+        // Discards the prefetched records.
+        consumer.unsubscribe();
+        consumer.assign(partitions);
+        partitions.forEach(this::seekPartition);
+        return true;
+    }
+
+    /** Returns the records that continue the copied ones, and updates the fingerprints. */
+    private ConsumerRecords<byte[], byte[]> verifyRecords(ConsumerRecords<byte[], byte[]> polled) {
+        Map<TopicPartition, List<ConsumerRecord<byte[], byte[]>>> newRecords = new HashMap<>();
+        Map<TopicPartition, OffsetAndMetadata> endOffsets = new HashMap<>();
+        for (TopicPartition partition : polled.partitions()) {
+            List<ConsumerRecord<byte[], byte[]>> records = polled.records(partition);
+            ConsumerRecord<byte[], byte[]> first = records.get(0);
+            // After an accepted loss of the copied record, the first one is that after the gap.
+            boolean isCopiedOffset = unverifiedPartitions.remove(partition)
+                    && first.offset() < getPosition().getOffset(partition.partition());
+            if (isCopiedOffset && !computeFingerprint(first).equals(fingerprints.get(partition.partition()))) {
+                skipReplacedRecords(partition);
+                continue;
+            }
+            if (!isCopiedOffset || records.size() > 1) {
+                ConsumerRecord<byte[], byte[]> last = records.get(records.size() - 1);
+                newRecords.put(partition, records.subList(isCopiedOffset ? 1 : 0, records.size()));
+                endOffsets.put(partition, new OffsetAndMetadata(last.offset() + 1));
+                fingerprints.put(partition.partition(), computeFingerprint(last));
+            }
+        }
+        return new ConsumerRecords<>(newRecords, endOffsets);
+    }
+
+    /** A partition's timestamps never decrease, so every record after the last copied timestamp is new. */
+    private void skipReplacedRecords(TopicPartition partition) {
+        TopicDescription current = describeUnchangedTopic();
+        long timestampMs =
+                Objects.requireNonNull(fingerprints.get(partition.partition())).timestampMs();
+        Sessions.reportLoss(
+                options,
+                source + " has lost records: the copied one at offset="
+                        + (getPosition().getOffset(partition.partition()) - 1) + " of partition="
+                        + partition.partition() + " is missing or replaced, as after the restore of a cold copy");
+        long endOffset = Objects.requireNonNull(source.fetchEndOffsets(current).get(partition))
+                .offset();
+        OffsetAndTimestamp found = consumer.offsetsForTimes(Map.of(partition, Math.max(0, timestampMs + 1)))
+                .get(partition);
+        resetPosition(partition, found == null ? endOffset : found.offset());
+    }
+
+    private void resetPosition(TopicPartition partition, long nextOffset) {
+        unverifiedPartitions.remove(partition);
+        fingerprints.remove(partition.partition());
+        nextOffsets.put(partition.partition(), new OffsetAndMetadata(nextOffset));
+        seekPartition(partition);
     }
 
     private TopicDescription describeUnchangedTopic() {
@@ -103,6 +207,14 @@ final class SourceReader implements AutoCloseable {
         ListOffsetsResultInfo end =
                 Objects.requireNonNull(source.fetchEndOffsets(current).get(partition));
         long endOffset = end.offset();
+        if (offset == startOffset && unverifiedPartitions.contains(partition)) {
+            // Retention has deleted only copied records.
+            resetPosition(partition, offset);
+            return;
+        } else if (offset > startOffset && fingerprints.containsKey(partition.partition())) {
+            skipReplacedRecords(partition);
+            return;
+        }
         // Gangway's log reports no epochs here, and confirms its leadership itself.
         if (end.leaderEpoch().isPresent()) {
             int leaderEpoch = end.leaderEpoch().get();
@@ -124,14 +236,13 @@ final class SourceReader implements AutoCloseable {
                 options,
                 source + " has lost records at offset=" + offset + " of partition=" + partition.partition()
                         + ", which now has the offsets from " + startOffset + " to " + endOffset);
-        long nextOffset = Math.max(startOffset, Math.min(offset, endOffset));
-        consumer.seek(partition, nextOffset);
-        nextOffsets.put(partition.partition(), new OffsetAndMetadata(nextOffset));
+        resetPosition(partition, Math.max(startOffset, Math.min(offset, endOffset)));
     }
 
     /** The position after the polled records. Later polls change it. */
     SourcePosition getPosition() {
-        return new SourcePosition(topic.topicId(), Collections.unmodifiableMap(nextOffsets));
+        return new SourcePosition(
+                topic.topicId(), Collections.unmodifiableMap(nextOffsets), Collections.unmodifiableMap(fingerprints));
     }
 
     @Override

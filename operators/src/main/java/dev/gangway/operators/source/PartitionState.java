@@ -7,6 +7,7 @@ import dev.gangway.protocol.cluster.InputLoss;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.log.OffsetGaps;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -111,7 +112,6 @@ final class PartitionState {
         output.writeZigzag(legacyClassesUntil);
         watermark.writeState(output);
         byte[] state = output.toByteArray();
-        losses.removeIf(loss -> loss.minWatermark() <= watermark.getWatermark());
         for (InputLoss loss : losses) {
             state = loss.addPrefix(state);
         }
@@ -129,6 +129,19 @@ final class PartitionState {
             result = offset >= loss.offset() ? Math.max(result, loss.minWatermark()) : result;
         }
         return result;
+    }
+
+    /**
+     * Whether a lost record before {@code offset} may have had rows for an event at {@code eventTimeMs}. The losses of
+     * releases before 0.5.0 left no gap, and the records after them keep their classes.
+     */
+    boolean mayRepeatLostRecord(long offset, long eventTimeMs) {
+        for (InputLoss loss : losses) {
+            if (eventTimeMs < loss.minWatermark() && OffsetGaps.spansGap(loss.offset(), offset)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Whether producers can hold the watermark of the record at {@code offset}. */

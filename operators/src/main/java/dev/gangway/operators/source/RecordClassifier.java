@@ -14,6 +14,7 @@ import dev.gangway.operators.format.WriterSchemas;
 import dev.gangway.operators.watermark.BatchSummary;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.UpdatedDuration;
+import dev.gangway.protocol.job.Watermarks;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,6 +94,12 @@ final class RecordClassifier {
             return;
         }
         boolean late = eventTimeMs < watermark;
+        if (late && state.mayRepeatLostRecord(offset, eventTimeMs) && record.hasBatchProgress()) {
+            // A bridge copies lost records again, and the job may have no ids, or have lost them too.
+            reportException(
+                    state, offset, Reason.EXPIRED, decoder.getReadableId(), timeDetails.describeRepeatedImport());
+            return;
+        }
         long effectiveTime = Math.max(eventTimeMs, watermark);
         if (filter.admitRecord(effectiveTime, length)) {
             counts.countRecord(StepCounts.Kind.VALID, effectiveTime);
@@ -104,6 +111,14 @@ final class RecordClassifier {
             sink.onEvent(event, effectiveTime, late, state.partition, offset);
         }
         state.watermark.observeEventTime(eventTimeMs);
+    }
+
+    /** Removes the losses that affect no class any more, because every earlier event time is expired. */
+    void removeExpiredLosses(PartitionState state) {
+        if (!state.losses.isEmpty()) {
+            long expiryMs = Math.max(Watermarks.MIN, expiry.subtractFrom(state.watermark.getWatermark()));
+            state.losses.removeIf(loss -> loss.minWatermark() <= expiryMs);
+        }
     }
 
     private static String describeInvalidLength(int length) {

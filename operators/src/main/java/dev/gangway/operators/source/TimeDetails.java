@@ -29,6 +29,11 @@ final class TimeDetails {
                 + "; " + expiredAdvice;
     }
 
+    String describeRepeatedImport() {
+        return field + " is before the end of the job's rows at an accepted loss of input; the bridge may have copied"
+                + " a counted event again";
+    }
+
     private static String describeUnit(long eventTimeMs, long referenceMs) {
         long magnitude = Math.round(Math.log10((double) eventTimeMs / referenceMs));
         String expected = "the unit must be epoch milliseconds";

@@ -4,8 +4,11 @@ import static dev.gangway.operators.source.SourceJobs.DISORDER_MS;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.protocol.cluster.InputLoss;
+import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.log.OffsetGaps;
 import dev.gangway.protocol.log.ProgressHeader;
 import dev.gangway.protocol.log.RecordBatches;
 import dev.gangway.protocol.log.WatermarkHold;
@@ -57,6 +60,26 @@ class BridgeProgressTest {
                 createRecord(null, Long.MAX_VALUE / 10));
         assertThat(sink.getClasses()).containsExactly("on_time", "on_time", "malformed");
         assertThat(reader.getWatermark()).isEqualTo(NOW + OUTAGE_MS - DISORDER_MS);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"LIVE", "BRIDGED"})
+    void recordThatABridgeRepeatsAfterALossIsExpired(JobSpec.Mode mode) {
+        startReader(mode);
+        readBatch(NOW, createRecord(null, NOW));
+        long rowsEndMs = NOW - DISORDER_MS - 10;
+        byte[] state = reader.state
+                .createCheckpoint()
+                .addLoss(new InputLoss(1, rowsEndMs))
+                .state();
+        for (long offset : new long[] {OffsetGaps.computeFloor(1), 1}) {
+            reader = source.restoreReader(new SourceCheckpoint(0, offset, state), rowsEndMs);
+            readBatch(NOW, createRecord(null, NOW - 1_000));
+            reader = source.restoreReader(reader.state.createCheckpoint(), rowsEndMs);
+            readBatch(NOW, createRecord(rowsEndMs - 1, null), createRecord(rowsEndMs, NOW - 1_000));
+            readBatch(NOW, createRecord(rowsEndMs - 1, null));
+        }
+        assertThat(sink.getClasses()).containsExactly("expired", "late", "late", "late", "late", "late");
     }
 
     @Test

@@ -183,4 +183,8 @@ public final class TestCluster implements BeforeAllCallback, AfterEachCallback, 
     public static void deleteDirectory(Path directory) throws IOException {
         Command.runProgram("rm", "-r", directory.toString()).requireExitCode(0);
     }
+
+    public static void copyDirectory(Path source, Path target) throws IOException {
+        Command.runProgram("cp", "-a", source.toString(), target.toString()).requireExitCode(0);
+    }
 }

@@ -64,6 +64,11 @@ public final class TestJob {
         return this;
     }
 
+    public TestJob removeDeduplication() {
+        definition.remove("deduplicate");
+        return this;
+    }
+
     public ArrayNode getWindows() {
         return definition.withArray("/windows");
     }

@@ -1,0 +1,15 @@
+# An export skipped rows after the restore of a cold copy
+
+**Found by** a model tester. Kafka lacked 1,000 new rows, and the export reported nothing.
+
+**Cause.** A restored partition assigns its later offsets again. The export noticed that only while its position was above the partition's end.
+
+**Fix.** The position also has the timestamp and a checksum of each partition's last copied record. The export reads that record again at its start and after every new connection of its
+consumer, which reconnects without an error. If it differs, the export exits with the cause. With `--accept-data-loss` it continues after that timestamp, since the first reused offset is unknown.
+The changed position is now stored at once; before, a consent lasted only if a record followed it.
+
+**Rejected.** Leader epochs, as in the import: stored batches have none, and a restored cluster would repeat them. A new topic id or an offset gap: a cluster cannot know that all of it was restored.
+
+**Limits.** A partition from which the export has copied nothing since the upgrade, `--from latest` or a consent has no fingerprint. Rows with exactly the last copied timestamp count as copied.
+
+**Test.** `ExportAfterRestoreTest`, with a paused and a restarted export.
