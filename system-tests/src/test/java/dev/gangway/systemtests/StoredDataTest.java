@@ -90,6 +90,13 @@ class StoredDataTest {
             String nodeId, String fileName, int checksumIndex, int versionIndex) throws Exception {
         cluster.stopCluster();
         Path dataDirectory = cluster.getDirectory().resolve("data").resolve(nodeId);
+        // On a slow disk a node stops before it has unlinked its deleted files, and any start completes that.
+        try (Stream<Path> deletedPaths = Files.find(
+                dataDirectory, 2, (path, attributes) -> path.getParent().endsWith(".trash"))) {
+            for (Path path : deletedPaths.toList()) {
+                TestCluster.deleteDirectory(path);
+            }
+        }
         Path file = dataDirectory.resolve(fileName);
         byte[] original = Files.readAllBytes(file);
         ByteBuffer changed = ByteBuffer.wrap(original.clone()).put(versionIndex, (byte) UNKNOWN_VERSION);
