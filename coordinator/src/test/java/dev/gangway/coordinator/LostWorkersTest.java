@@ -3,10 +3,13 @@ package dev.gangway.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.coordinator.fixtures.SimulatedCluster;
+import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.protocol.admin.JobState;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LostWorkersTest {
     private final SimulatedCluster cluster = new SimulatedCluster(1, 3, 100, 3);
@@ -51,6 +54,46 @@ class LostWorkersTest {
 
         assertThat(cluster.getJob("job").state()).isEqualTo(JobState.RUNNING);
         assertThat(cluster.getJob("job").workers()).hasSize(3);
+    }
+
+    @Test
+    void stateThatDoesNotFitAfterTheRemovalOfAWorkerFailsTheJob() {
+        cluster.submitJob("job", 3);
+        cluster.runForMs(1_000);
+        cluster.changeNode("worker-2", AdminService::removeNode);
+        cluster.runForMs(3_000);
+        cluster.getHost("worker-2").killProcess();
+        cluster.runForMs(3_000);
+
+        cluster.workers.get("worker-0").exceedMemoryLimit();
+        cluster.runForMs(1_000);
+
+        assertThat(cluster.getJob("job").state()).isEqualTo(JobState.FAILED);
+    }
+
+    /** The exclusion lasts for 30 s. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stateThatDoesNotFitWithoutAnExcludedWorkerIsRestoredWithIt(boolean isResumed) {
+        cluster.submitJob("job", 3);
+        cluster.behavior.hungWorker = "worker-2";
+        cluster.waitUntilRunning("job", job -> job.workers().size() == 2, 20);
+        cluster.behavior.hungWorker = null;
+        if (isResumed) {
+            cluster.changeJob("job", AdminService::suspendJob);
+            cluster.runForMs(500);
+            cluster.changeJob("job", AdminService::resumeJob);
+        }
+        assertThat(cluster.getJob("job").workers()).doesNotContain("worker-2");
+
+        cluster.workers.get("worker-0").exceedMemoryLimit();
+        cluster.runForMs(15_000);
+
+        assertThat(cluster.getJob("job").state()).isEqualTo(JobState.RUNNING);
+        assertThat(cluster.getJob("job").workers()).hasSize(3);
+        cluster.workers.get("worker-0").exceedMemoryLimit();
+        cluster.runForMs(1_000);
+        assertThat(cluster.getJob("job").state()).isEqualTo(JobState.FAILED);
     }
 
     /** The new leader has never seen more than one worker. */

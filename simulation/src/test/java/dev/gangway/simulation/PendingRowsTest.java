@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulation.scenario.Experiments;
@@ -405,13 +406,38 @@ class PendingRowsTest {
         fixture.updateJob(createJob(MERCHANTS));
         base.runForSeconds(3);
         suspendJob();
-        long watermark = fixture.updateJob(createJob(CARDS, MERCHANTS)).committedWatermark();
+        assertCardsHaveRowsThrough(
+                fixture.updateJob(createJob(CARDS, MERCHANTS)).committedWatermark());
+    }
+
+    private void assertCardsHaveRowsThrough(long watermark) {
         List<String> expectedRows = fixture.recountRows("card", EARLIEST).stream()
                 .filter(row -> parseWindowEnd(row) <= watermark)
                 .toList();
 
         assertThat(expectedRows).isNotEmpty();
         assertThat(fixture.readRows("cards")).containsAll(expectedRows);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void jobThatIsCanceledDuringAFillHasItsRowsUpToTheCommittedWatermark(int replicaCount) {
+        throttleStage(3, 4);
+        startJob(CARDS, MERCHANTS);
+        fixture.updateJob(createJob(MERCHANTS));
+        base.runForSeconds(12);
+        fixture.updateJob(createJob(CARDS, MERCHANTS).replaceReplicas(replicaCount));
+        base.runForSeconds(3);
+        long formerWatermark = base.getJob("job").committedWatermark();
+
+        JobStatus status =
+                base.callAdmin((service, requestId) -> service.cancelJob(new AdminRequest.ChangeJob(requestId, "job")));
+
+        assertThat(status.committedWatermark()).isGreaterThanOrEqualTo(formerWatermark);
+        assertCardsHaveRowsThrough(status.committedWatermark());
+        assertThat(status.coverage())
+                .singleElement()
+                .matches(limit -> limit.detail().contains("may lack rows after"));
     }
 
     /** The update also removes a stage that the job itself computes. */

@@ -57,6 +57,13 @@ final class JobCoverage {
                         firstRowMs,
                         topic + " gets its first row at window_end " + formatTime(firstRowMs)
                                 + ", because the input of earlier windows is not available"));
+            } else if (stage.filling() && job.state().hasEnded()) {
+                limits.add(new JobStatus.Coverage(
+                        topic,
+                        watermark,
+                        topic + " may lack rows after "
+                                + formatTime(job.progress().visibleWatermark())
+                                + ", because the job ended before that stage had caught up"));
             } else if (stage.filling()) {
                 long filledMs = Job.findFilledWatermark(fills, stage);
                 limits.add(new JobStatus.Coverage(

@@ -236,11 +236,10 @@ final class JobStatusReader {
         return stages;
     }
 
-    /** A stage that is added again lacks rows below the watermark that the job has published in its absence. */
+    /** An ended job has no fills, and has stored how far they came. */
     private long findCommittedWatermark(Job job) {
-        long watermark = job.progress().visibleWatermark();
         return job.state().hasEnded()
-                ? watermark
-                : job.limitToFilledRows(watermark, store.getCommitted().listFills(job));
+                ? job.progress().visibleWatermark()
+                : store.getCommitted().findCompleteWatermark(job);
     }
 }

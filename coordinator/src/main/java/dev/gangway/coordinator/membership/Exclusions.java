@@ -3,6 +3,7 @@ package dev.gangway.coordinator.membership;
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.ExclusionRecord;
+import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.Transaction;
@@ -56,6 +57,8 @@ public final class Exclusions {
     private final Predicate<String> isLagging;
     private final Map<String, Exclusion> exclusions = new TreeMap<>();
     private final Map<String, LastFault> lastFaults = new TreeMap<>();
+    /** By excluded worker, the id of a copy that has run out of memory without it. */
+    private final Map<String, Long> dependentCopyIds = new TreeMap<>();
 
     /** An exclusion does not end while {@code isLagging} is true for its node id. */
     Exclusions(LeaderClock clock, MetadataStore store, Predicate<String> isLagging) {
@@ -86,6 +89,7 @@ public final class Exclusions {
         }
         int score = Math.min(MAX_SCORE, Math.max(previousScore, last.formerScore() + fault.points));
         setScore(nodeId, score, cause);
+        dependentCopyIds.remove(nodeId);
         if (score >= THRESHOLD) {
             LOG.warn("Excluding {} for at least {} ms: {}", nodeId, computeDurationMs(score), cause);
         }
@@ -99,6 +103,17 @@ public final class Exclusions {
 
     public boolean isExcluded(String nodeId) {
         return findExclusion(nodeId) != null;
+    }
+
+    /** Each excluded worker may have tasks again until its next fault, or until the copy stops. */
+    public void recordMemoryShortage(long copyId) {
+        exclusions.keySet().stream().filter(this::isExcluded).forEach(nodeId -> dependentCopyIds.put(nodeId, copyId));
+    }
+
+    public boolean isMemoryNeeded(String nodeId) {
+        Long copyId = dependentCopyIds.get(nodeId);
+        Job copy = copyId == null ? null : store.getProposed().findJob(copyId);
+        return copy != null && copy.needsSlots();
     }
 
     public long countExcluded(Collection<? extends Session> nodes) {
@@ -123,6 +138,7 @@ public final class Exclusions {
         long nowMs = clock.getTimeMs();
         exclusions.values().removeIf(exclusion -> nowMs - exclusion.endMs() > SCORE_RESET_MS);
         lastFaults.keySet().retainAll(exclusions.keySet());
+        dependentCopyIds.keySet().retainAll(exclusions.keySet());
         long minEndMs = nowMs + 4 * CHECK_INTERVAL_MS;
         exclusions.replaceAll(
                 (nodeId, exclusion) -> isExcluded(nodeId) && exclusion.endMs() < minEndMs && isLagging.test(nodeId)

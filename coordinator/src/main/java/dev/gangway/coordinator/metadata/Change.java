@@ -343,6 +343,14 @@ public sealed interface Change {
         }
     }
 
+    /** Lowers the published watermark of a job that ends before its fills have written the rows up to it. */
+    record RetractWatermark(long jobId, long watermark) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.replaceCopies(metadata.getJob(jobId), copy -> copy.replaceVisibleWatermark(watermark));
+        }
+    }
+
     /** Replaces the offsets of the partitions that {@code update} lists. */
     record CommitOffsets(GroupOffsets update) implements Change {
         @Override

@@ -404,7 +404,11 @@ public record Job(
     }
 
     Job publishWatermark(long watermark) {
-        Progress newProgress = progress.replaceCommit(committed(), Math.max(watermark, progress.visibleWatermark()));
+        return replaceVisibleWatermark(Math.max(watermark, progress.visibleWatermark()));
+    }
+
+    Job replaceVisibleWatermark(long watermark) {
+        Progress newProgress = progress.replaceCommit(committed(), watermark);
         return new Job(id, firstCopyId, submittedAtMs, definition, attempt, newProgress, history, fence);
     }
 

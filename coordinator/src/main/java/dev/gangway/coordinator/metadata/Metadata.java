@@ -245,6 +245,11 @@ public final class Metadata {
                 .registry();
     }
 
+    /** Every output has its rows up to it. A stage that is added again lacks rows below the watermark that the job has published. */
+    public long findCompleteWatermark(Job job) {
+        return job.limitToFilledRows(job.progress().visibleWatermark(), listFills(job));
+    }
+
     /** The outputs that other jobs read have every row up to this watermark. No job reads a topic during its fill. */
     public long findReadableWatermark(Job writer) {
         return Math.max(

@@ -26,6 +26,10 @@ public final class JobTransitions {
                 .listCopies(job)
                 .forEach(copy -> transaction.addChange(new Change.BeginAttempt(copy.id(), state, reason, null, null)));
         if (state.hasEnded()) {
+            long watermark = transaction.getMetadata().findCompleteWatermark(job);
+            if (watermark < job.progress().visibleWatermark()) {
+                transaction.addChange(new Change.RetractWatermark(job.id(), watermark));
+            }
             Fills.deleteFills(transaction, job);
             job.listAllStages()
                     .forEach(stage -> transaction.addChange(new Change.DeleteTopic(stage.changelogTopicId())));

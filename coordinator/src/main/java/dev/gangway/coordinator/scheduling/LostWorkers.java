@@ -5,7 +5,6 @@ import dev.gangway.coordinator.execution.Execution;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.NodeMode;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -27,17 +26,23 @@ final class LostWorkers {
         metadata.getCopies().forEach(copy -> sizesByCopyId.put(copy.id(), new PoolSizes(workerCount, workerCount)));
     }
 
-    /** Call it in each pass of the scheduler. */
-    void recordPoolSize(Collection<Job> copies, int usableWorkerCount) {
-        Set<Long> activeIds =
-                copies.stream().filter(Job::needsSlots).map(Job::id).collect(Collectors.toSet());
+    /** Call it in each pass of the scheduler. A worker that the operator has removed is not missing. */
+    void recordPoolSize(Metadata metadata, int usableWorkerCount) {
+        int remainingCount = (int) metadata.getWorkers().stream()
+                .filter(worker -> worker.mode() != NodeMode.REMOVED)
+                .count();
+        Set<Long> activeIds = metadata.getCopies().stream()
+                .filter(Job::needsSlots)
+                .map(Job::id)
+                .collect(Collectors.toSet());
         sizesByCopyId.keySet().retainAll(activeIds);
         for (long copyId : activeIds) {
             sizesByCopyId.merge(
                     copyId,
                     new PoolSizes(usableWorkerCount, usableWorkerCount),
                     (old, latest) -> new PoolSizes(
-                            Math.min(old.minimum(), usableWorkerCount), Math.max(old.maximum(), usableWorkerCount)));
+                            Math.min(old.minimum(), usableWorkerCount),
+                            Math.max(Math.min(old.maximum(), remainingCount), usableWorkerCount)));
         }
     }
 
@@ -50,8 +55,12 @@ final class LostWorkers {
      * state has fitted, since windows are restored behind the commits.
      */
     boolean explainsFailure(Job copy, @Nullable Execution execution) {
-        AttemptFailure failure = execution == null ? null : execution.getFailure();
         PoolSizes sizes = sizesByCopyId.get(copy.id());
-        return failure != null && failure.outOfMemory() && sizes != null && sizes.minimum() < sizes.maximum();
+        return isOutOfMemory(execution) && sizes != null && sizes.minimum() < sizes.maximum();
+    }
+
+    static boolean isOutOfMemory(@Nullable Execution execution) {
+        AttemptFailure failure = execution == null ? null : execution.getFailure();
+        return failure != null && failure.outOfMemory();
     }
 }

@@ -86,8 +86,13 @@ public final class Scheduler {
     /** Proposes whatever is due. */
     public void scheduleJobs() {
         deleteWithdrawnJobs();
-        int usableWorkerCount = pool.listUsableWorkers(store.getProposed()).size();
-        lostWorkers.recordPoolSize(store.getProposed().getCopies(), usableWorkerCount);
+        int usableWorkerCount = recordPoolSize();
+        for (Job copy : store.getProposed().getCopies()) {
+            if (LostWorkers.isOutOfMemory(executor.findExecution(copy))) {
+                membership.getExclusions().recordMemoryShortage(copy.id());
+                usableWorkerCount = recordPoolSize();
+            }
+        }
         stopCompletedJobs();
         Metadata metadata = store.getProposed();
         Map<Long, Trigger> triggers = new TreeMap<>();
@@ -135,8 +140,17 @@ public final class Scheduler {
             scheduleJobs();
         } else if (!groups.isEmpty()) {
             store.proposeChanges(buildAttempts(metadata, groups, triggers));
-            groups.keySet().forEach(copyId -> lostWorkers.recordPlacement(copyId, usableWorkerCount));
+            for (long copyId : groups.keySet()) {
+                lostWorkers.recordPlacement(copyId, usableWorkerCount);
+            }
         }
+    }
+
+    /** Returns the number of usable workers. */
+    private int recordPoolSize() {
+        int usableWorkerCount = pool.listUsableWorkers(store.getProposed()).size();
+        lostWorkers.recordPoolSize(store.getProposed(), usableWorkerCount);
+        return usableWorkerCount;
     }
 
     private @Nullable Trigger findRestartTrigger(Job job) {

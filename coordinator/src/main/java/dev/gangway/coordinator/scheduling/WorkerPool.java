@@ -56,7 +56,9 @@ public final class WorkerPool {
      * have tasks, then excluded ones. So neither a drain nor a wrong suspicion stops a job.
      */
     List<WorkerSlots> listUsableWorkers(Metadata metadata) {
-        List<WorkerSlots> usable = listPreferredWorkers(metadata);
+        List<WorkerSlots> usable = listLiveWorkers(session -> isActive(metadata, session)
+                && (findExclusionEndMs(session) == 0
+                        || membership.getExclusions().isMemoryNeeded(session.getNodeId())));
         Map<Long, Integer> allocation = allocateSlots(metadata, usable);
         if (!allocation.containsValue(0)) {
             return usable;
