@@ -114,8 +114,7 @@ class ProducerTest {
         assertThat(produceBatch(0, 1, 1).status()).isEqualTo(Status.STALE_PRODUCER_EPOCH);
     }
 
-    @Test
-    void acceptsNextBatchOfExpiredProducerAfterRestart() {
+    private void expireProducerAndRestart() {
         cluster.getCoordinator().setRetention(Duration.ofDays(30), TopicInfo.UNLIMITED);
         produceBatch(0, 0, 3);
         // The cluster is down for eight days.
@@ -127,7 +126,26 @@ class ProducerTest {
         cluster.produceBatches(0, 40);
         cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).restartProcess());
         cluster.awaitHealthy();
+    }
 
+    /** librdkafka takes the success of a batch for that of all earlier ones. */
+    @Test
+    void batchOfExpiredProducerDoesNotOvertakeARefusedOne() {
+        expireProducerAndRestart();
+
+        assertThat(produceBatch(0, 4, 1).status()).isEqualTo(Status.NOT_LEADER);
+        assertThat(produceBatch(0, 3, 1).status()).isEqualTo(Status.NOT_LEADER);
+        assertThat(produceBatch(0, 4, 1).status()).isEqualTo(Status.NOT_LEADER);
+
+        assertThat(produceBatch(0, 3, 1).baseOffset()).isEqualTo(44);
+        assertThat(produceBatch(0, 4, 1).baseOffset()).isEqualTo(45);
+    }
+
+    @Test
+    void acceptsNextBatchOfExpiredProducerAfterRestart() {
+        expireProducerAndRestart();
+
+        assertThat(produceBatch(0, 9, 1).status()).isEqualTo(Status.NOT_LEADER);
         // The table would refuse this sequence, so its acceptance also proves the eviction.
         ProduceResult first = produceBatch(0, 9, 1);
         assertThat(first.baseOffset()).isEqualTo(44);

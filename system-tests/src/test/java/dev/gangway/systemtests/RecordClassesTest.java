@@ -209,7 +209,12 @@ class RecordClassesTest {
                 valid.replace(nowMs + "}", "\"" + cardId + "z\"}"),
                 valid.substring(0, valid.indexOf(", \"merchant_id")));
         try (EventProducer producer = job.createProducer()) {
-            values.forEach(value -> producer.sendValue(0, value.getBytes(UTF_8)));
+            producer.sendValue(0, valid.getBytes(UTF_8));
+        }
+        // Old events in a topic's first batch would be a backlog, and on time.
+        job.waitForCommit();
+        try (EventProducer producer = job.createProducer()) {
+            values.stream().skip(1).forEach(value -> producer.sendValue(0, value.getBytes(UTF_8)));
         }
         job.waitForCommit();
         assertThat(job.readJsonRows(CARD_COUNTS).toString()).contains(String.valueOf(cardId));

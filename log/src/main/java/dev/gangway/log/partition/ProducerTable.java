@@ -53,6 +53,8 @@ public final class ProducerTable {
         OUT_OF_ORDER,
         /** The producer has no batch in the partition, and does not start at sequence 0. */
         UNKNOWN_PRODUCER,
+        /** As {@code UNKNOWN_PRODUCER}, but the table may have evicted the producer. */
+        EVICTED_PRODUCER,
         STALE_EPOCH,
         /** The batch needs a new window, and every producer in the full table may still retry. */
         TABLE_FULL
@@ -64,6 +66,7 @@ public final class ProducerTable {
         static final SequenceCheck OLD_DUPLICATE = new SequenceCheck(Verdict.OLD_DUPLICATE, -1, -1);
         static final SequenceCheck OUT_OF_ORDER = new SequenceCheck(Verdict.OUT_OF_ORDER, -1, -1);
         static final SequenceCheck UNKNOWN_PRODUCER = new SequenceCheck(Verdict.UNKNOWN_PRODUCER, -1, -1);
+        static final SequenceCheck EVICTED_PRODUCER = new SequenceCheck(Verdict.EVICTED_PRODUCER, -1, -1);
         static final SequenceCheck STALE_EPOCH = new SequenceCheck(Verdict.STALE_EPOCH, -1, -1);
         static final SequenceCheck TABLE_FULL = new SequenceCheck(Verdict.TABLE_FULL, -1, -1);
     }
@@ -86,7 +89,7 @@ public final class ProducerTable {
                 && buffer.getInt(index + RecordBatches.BASE_SEQUENCE_OFFSET) >= 0;
     }
 
-    /** Classifies the batch at {@code index}. A new producer starts at sequence 0, and an evicted one continues at any. */
+    /** Classifies the batch at {@code index}. A new producer starts at sequence 0. */
     public SequenceCheck checkSequence(int ordinal, ByteBuf buffer, int index, long timeMs) {
         if (!hasSequence(buffer, index)) {
             return SequenceCheck.NEXT;
@@ -100,9 +103,11 @@ public final class ProducerTable {
                 && isAtCapacity()
                 && !hasTimedOut(producers.values().iterator().next(), timeMs)) {
             return SequenceCheck.TABLE_FULL;
+        } else if (window == null && baseSequence == 0) {
+            return SequenceCheck.NEXT;
         } else if (window == null) {
-            return baseSequence == 0 || evictedProducers.mayContain(producerId)
-                    ? SequenceCheck.NEXT
+            return evictedProducers.mayContain(producerId)
+                    ? SequenceCheck.EVICTED_PRODUCER
                     : SequenceCheck.UNKNOWN_PRODUCER;
         }
         return window.checkSequence(

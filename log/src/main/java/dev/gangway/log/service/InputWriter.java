@@ -120,7 +120,7 @@ final class InputWriter {
             int ordinal = state.getPartitions().findOrdinal(topicId, batch.partition());
             ProducerTable.SequenceCheck check = state.getProducers()
                     .checkSequence(ordinal, batch.data(), batch.data().readerIndex(), timeMs);
-            if (sequenceGaps.requiresRetry(batch.partition(), batch.data(), check.verdict())) {
+            if (sequenceGaps.requiresRetry(connectionId, batch.partition(), batch.data(), check.verdict())) {
                 answers.add(requestRetry(batch, Status.NOT_LEADER));
                 continue;
             }
@@ -142,7 +142,7 @@ final class InputWriter {
                 case DUPLICATE ->
                     answers.add(new Answer(
                             batch.callback(), new ProduceResult(Status.OK, check.baseOffset(), check.appendTimeMs())));
-                case NEXT -> {
+                case NEXT, EVICTED_PRODUCER -> {
                     long endOffset = state.getPartitions().getNextOffset(ordinal);
                     long baseOffset = Math.max(endOffset, leader.getOffsetFloor());
                     if (expectsOtherOffset(batch.data(), endOffset)) {

@@ -11,23 +11,29 @@ import java.util.Set;
 /**
  * Decides whether a gap before a batch is final. The missing batch may still be on its way, or may have been refused
  * retriably. Told {@code OUT_OF_ORDER_SEQUENCE_NUMBER} then, librdkafka starts a new epoch and repeats stored records.
+ * If the batch is appended instead, it reports the missing one as delivered.
  *
  * <p>A client retries a partition's batches from the oldest unacknowledged one. So a batch is refused once, with a
- * retriable error, and its gap is final if it returns before any batch with a lower sequence.
+ * retriable error, and its gap is final if it returns before any batch with a lower sequence. A copy on another
+ * connection is no such retry: its client may have sent it after a timeout, without having seen the refusal.
  */
 final class SequenceGaps {
     private static final int MAX_ENTRY_COUNT = 50_000;
 
-    private final Map<Key, Integer> lowestRefusedSequences = new LinkedHashMap<>();
+    private final Map<Key, Refusal> lowestRefusedSequences = new LinkedHashMap<>();
 
     /** The partitions in which a producer has had no batch accepted since a final gap. */
     private final Set<Key> finalGaps = new LinkedHashSet<>();
 
     private record Key(long producerId, short producerEpoch, int partition) {}
 
+    private record Refusal(long connectionId, int sequence) {}
+
     /** Returns whether the batch, with the table's {@code verdict}, must be refused retriably. */
-    boolean requiresRetry(int partition, ByteBuf batch, Verdict verdict) {
-        boolean followsGap = verdict == Verdict.OUT_OF_ORDER || verdict == Verdict.UNKNOWN_PRODUCER;
+    boolean requiresRetry(long connectionId, int partition, ByteBuf batch, Verdict verdict) {
+        boolean followsGap = verdict == Verdict.OUT_OF_ORDER
+                || verdict == Verdict.UNKNOWN_PRODUCER
+                || verdict == Verdict.EVICTED_PRODUCER;
         if (!followsGap && lowestRefusedSequences.isEmpty() && finalGaps.isEmpty()) {
             return false;
         }
@@ -37,13 +43,15 @@ final class SequenceGaps {
             finalGaps.remove(key);
             return false;
         }
-        int sequence = batch.getInt(batch.readerIndex() + RecordBatches.BASE_SEQUENCE_OFFSET);
-        if (lowestRefusedSequences.remove(key, sequence)) {
+        Refusal refusal =
+                new Refusal(connectionId, batch.getInt(batch.readerIndex() + RecordBatches.BASE_SEQUENCE_OFFSET));
+        if (lowestRefusedSequences.remove(key, refusal)) {
             finalGaps.add(key);
             removeOldest(finalGaps);
             return false;
         }
-        lowestRefusedSequences.merge(key, sequence, Math::min);
+        lowestRefusedSequences.merge(
+                key, refusal, (lowest, latest) -> lowest.sequence < latest.sequence ? lowest : latest);
         removeOldest(lowestRefusedSequences.keySet());
         return true;
     }

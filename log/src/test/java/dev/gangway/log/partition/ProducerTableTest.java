@@ -42,7 +42,7 @@ class ProducerTableTest {
         ByteBuf snapshot = Unpooled.buffer();
         table.writeTo(snapshot);
         assertThat(snapshot.readableBytes()).isLessThan(200_000);
-        assertThat(checkSequence(1, BATCH_COUNT)).isEqualTo(Verdict.NEXT);
+        assertThat(checkSequence(1, BATCH_COUNT)).isEqualTo(Verdict.EVICTED_PRODUCER);
         assertThat(checkSequence(6_250 - 100, 0)).isEqualTo(Verdict.DUPLICATE);
     }
 

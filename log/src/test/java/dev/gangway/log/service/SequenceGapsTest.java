@@ -10,11 +10,12 @@ import org.junit.jupiter.api.Test;
 
 class SequenceGapsTest {
     private final SequenceGaps gaps = new SequenceGaps();
+    private long connectionId;
 
     private List<Boolean> checkBatches(Verdict verdict, int... sequences) {
         return Arrays.stream(sequences)
-                .mapToObj(
-                        sequence -> gaps.requiresRetry(0, TestBatches.createBatch(5, 0, sequence, 1, 0, 0, 0), verdict))
+                .mapToObj(sequence -> gaps.requiresRetry(
+                        connectionId, 0, TestBatches.createBatch(5, 0, sequence, 1, 0, 0, 0), verdict))
                 .toList();
     }
 
@@ -22,6 +23,14 @@ class SequenceGapsTest {
     void decidesOnlyOnRetryOfLowestSequence() {
         assertThat(checkBatches(Verdict.UNKNOWN_PRODUCER, 8, 7, 8, 9)).containsOnly(true);
         assertThat(checkBatches(Verdict.UNKNOWN_PRODUCER, 7)).containsExactly(false);
+    }
+
+    @Test
+    void copyOnAnotherConnectionIsNoRetry() {
+        checkBatches(Verdict.EVICTED_PRODUCER, 4);
+        connectionId++;
+
+        assertThat(checkBatches(Verdict.EVICTED_PRODUCER, 4, 4)).containsExactly(true, false);
     }
 
     @Test
