@@ -10,6 +10,8 @@ import dev.gangway.operators.source.EventSink;
 import dev.gangway.operators.source.ValueSource;
 import dev.gangway.protocol.job.JobSpec;
 import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Passes the rows of a file through the job's source, with the line as offset. Used by one thread at a time. */
@@ -27,7 +29,14 @@ final class LocalSource implements EventSink {
         source = new ValueSource(job, appendTimeMs, this);
         avro = job.source().format() == JobSpec.Format.JSON
                 ? null
-                : new JsonAvroEncoder(requireNonNull(job.source().schema()));
+                : new JsonAvroEncoder(requireNonNull(job.source().schema()), listRequiredFields(job));
+    }
+
+    private static List<String> listRequiredFields(JobSpec job) {
+        return Stream.concat(
+                        Stream.ofNullable(job.source().eventTimeField()),
+                        Stream.ofNullable(job.deduplicate()).map(JobSpec.Deduplicate::keyField))
+                .toList();
     }
 
     /** {@code text} is valid UTF-8, and should be one JSON object. */

@@ -14,6 +14,7 @@ import dev.gangway.protocol.job.JobSpec;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,8 @@ public final class JsonAvroEncoder {
     private final class Member {
         final Schema.Field field;
         final byte[] name;
+        final String path;
+        final boolean refusesDefault;
 
         /** The name with its quotes and colon. */
         final long[] nameWords;
@@ -54,8 +57,9 @@ public final class JsonAvroEncoder {
         int end;
         boolean hasEscapes;
 
-        Member(Schema.Field field, Set<Schema> enclosingRecords) {
+        Member(Schema.Field field, String pathPrefix, Set<Schema> enclosingRecords) {
             this.field = field;
+            path = pathPrefix + field.name();
             name = field.name().getBytes(UTF_8);
             nameWords = JsonScanner.convertToWords('"' + field.name() + "\":");
             Schema type = field.schema();
@@ -64,28 +68,35 @@ public final class JsonAvroEncoder {
             type = isOptional ? type.getTypes().get(branchIndex) : type;
             scalarWriter = AvroScalarWriter.createWriter(type);
             children = type.getType() == Schema.Type.RECORD && !enclosingRecords.contains(type)
-                    ? compileRecord(type, enclosingRecords)
+                    ? compileRecord(type, path + ".", enclosingRecords)
                     : null;
-            absentEncoding = encodeIfValid(MissingNode.getInstance(), field);
+            byte[] defaultEncoding = encodeIfValid(MissingNode.getInstance(), field);
+            refusesDefault = defaultEncoding != null
+                    && AvroSchemas.getDefaultValue(field) != null
+                    && requiredPaths.stream().anyMatch(required -> (required + ".").startsWith(path + "."));
+            absentEncoding = refusesDefault ? null : defaultEncoding;
             nullEncoding = encodeIfValid(NullNode.getInstance(), field);
         }
     }
 
     private final ValueCodec codec;
+    private final List<String> requiredPaths;
     private final Member[] members;
     private final JsonScanner scanner = new JsonScanner();
     private final ByteWriter output = new ByteWriter(256);
 
-    public JsonAvroEncoder(String schema) {
+    /** The fields at {@code requiredPaths}, and the records that enclose them, take no default other than null. */
+    public JsonAvroEncoder(String schema, List<String> requiredPaths) {
+        this.requiredPaths = requiredPaths;
         codec = new ValueCodec(new TopicSchema(JobSpec.Format.AVRO, schema));
-        members = compileRecord(AvroSchemas.parseSchema(schema), Set.of());
+        members = compileRecord(AvroSchemas.parseSchema(schema), "", Set.of());
     }
 
-    private Member[] compileRecord(Schema record, Set<Schema> enclosingRecords) {
+    private Member[] compileRecord(Schema record, String pathPrefix, Set<Schema> enclosingRecords) {
         Set<Schema> records = new HashSet<>(enclosingRecords);
         records.add(record);
         return record.getFields().stream()
-                .map(field -> new Member(field, records))
+                .map(field -> new Member(field, pathPrefix, records))
                 .toArray(Member[]::new);
     }
 
@@ -107,8 +118,23 @@ public final class JsonAvroEncoder {
         if (!tryEncodeValue(text, start, end)) {
             output.clear();
             output.writeBytes(codec.encodeValue(new String(text, start, end - start, UTF_8)));
+            checkRequiredFields(ValueCodec.parseJson(Arrays.copyOfRange(text, start, end)), members);
         }
         return output;
+    }
+
+    private static void checkRequiredFields(JsonNode record, Member @Nullable [] fields) {
+        if (fields == null || !record.isObject()) {
+            return;
+        }
+        for (Member member : fields) {
+            JsonNode value = record.path(member.field.name());
+            if (value.isMissingNode() && member.refusesDefault) {
+                throw new IllegalArgumentException(
+                        "field " + member.path + " is missing; an id or event time takes no default");
+            }
+            checkRequiredFields(value, member.children);
+        }
     }
 
     private boolean tryEncodeValue(byte[] text, int start, int end) {
@@ -190,6 +216,7 @@ public final class JsonAvroEncoder {
             if (!tryWriteValue(text, member)) {
                 output.truncate(outputStart);
                 JsonNode value = ValueCodec.parseJson(Arrays.copyOfRange(text, member.start, member.end));
+                checkRequiredFields(value, member.children);
                 output.writeBytes(AvroJsonConverter.encodeField(value, member.field));
             }
         }

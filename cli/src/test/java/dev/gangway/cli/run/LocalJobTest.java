@@ -85,6 +85,38 @@ class LocalJobTest {
         return lines;
     }
 
+    @Test
+    void givesNoIdOrEventTimeItsDefault() throws Exception {
+        Files.writeString(directory.resolve("event.avsc"), """
+                {"type": "record", "name": "Event", "fields": [
+                  {"name": "header", "default": {"id": 0}, "type":
+                    {"type": "record", "name": "Header", "fields": [{"name": "id", "type": "long", "default": 0}]}},
+                  {"name": "card", "type": "long", "default": 9}, {"name": "time", "type": "long", "default": 0}]}
+                """);
+        String job = """
+                name: job
+                source: {topic: input, schema: event.avsc, event_time: time}
+                deduplicate: {key: header.id, retention: 1h, output: unique}
+                windows: [{key: card, sizes: [10s], slide: 10s, output: counts}]
+                """;
+        byte[] input = """
+                {"header": {"id": 1}, "time": 1772442000000}
+                {"header": {}, "card": 7, "time": 1772442000000}
+                {"card": 7, "time": 1772442000000}
+                {"header": {"id": 2}, "card": 7}
+                """.getBytes(UTF_8);
+
+        List<String> rows = runJob(job, input, 1, ONE_CHUNK_BYTES, LARGE_MEMORY_BYTES);
+
+        assertThat(rows)
+                .filteredOn(row -> row.contains("\"unique\""))
+                .singleElement()
+                .asString()
+                .contains("\"card\":9");
+        assertThat(String.join("\n", rows))
+                .contains("field header.id is missing", "field header is missing", "field time is missing");
+    }
+
     @ParameterizedTest
     @CsvSource({"false, true", "true, true", "false, false"})
     void outputDependsOnNeitherThreadsNorMemory(boolean isCsv, boolean deduplicates) throws Exception {

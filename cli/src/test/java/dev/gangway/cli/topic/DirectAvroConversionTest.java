@@ -70,7 +70,7 @@ class DirectAvroConversionTest {
     /** Returns the number of valid values. */
     private static int compareConversions(String schema, List<String> members) throws IOException {
         ValueCodec codec = new ValueCodec(new TopicSchema(JobSpec.Format.AVRO, schema));
-        JsonAvroEncoder encoder = new JsonAvroEncoder(schema);
+        JsonAvroEncoder encoder = new JsonAvroEncoder(schema, List.of());
         AvroJsonPrinter printer = new AvroJsonPrinter(AvroSchemas.parseSchema(schema), name -> name, 0);
         int validCount = 0;
         for (String member : members) {
