@@ -85,15 +85,7 @@ class ColdCopyTest {
         if (returnLate) {
             original.cluster.getWorkers().forEach(SimulatedHost::pauseProcess);
         }
-        original.cluster.getCoordinators().forEach(SimulatedHost::killProcess);
-        original.cluster.getLogNodes().forEach(SimulatedHost::killProcess);
-        original.cluster.getConsensus().restoreBackup(backup);
-        IntStream.range(0, 3)
-                .forEach(index -> original.getLogNode(index).getDisk().restoreSnapshot(disks.get(index)));
-
-        original.cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
-        original.cluster.getLogNodes().forEach(SimulatedHost::restartProcess);
-        original.awaitReplication();
+        restoreCopyOnTheOriginalAddresses();
         if (returnLate) {
             // The restored topology version passes the workers'.
             IntStream.range(0, 30).forEach(index -> original.createTopic("topic-" + index));
@@ -105,6 +97,36 @@ class ColdCopyTest {
         assertThat(original.getJob(JOB).recentRestarts())
                 .noneMatch(restart -> restart.cause().contains("did not prepare"));
         original.verifyRecords();
+    }
+
+    @Test
+    void workersOfTheAbandonedHistoryWriteNoRowBeforeTheyReachACoordinator() {
+        for (SimulatedHost worker : original.cluster.getWorkers()) {
+            original.cluster
+                    .getCoordinators()
+                    .forEach(host -> original.simulator.getNetwork().cutLink(worker, host));
+        }
+        restoreCopyOnTheOriginalAddresses();
+        IntStream.range(0, 30).forEach(index -> original.createTopic("topic-" + index));
+        long endOffset = original.findEndOffset(JOB + "-unique", 0);
+        original.produceRecords(TOPIC, 15);
+        assertThat(original.findEndOffset(JOB + "-unique", 0)).isPositive().isEqualTo(endOffset);
+
+        original.simulator.getNetwork().healAllLinks();
+        original.awaitJobProgress();
+        original.verifyRecords();
+    }
+
+    private void restoreCopyOnTheOriginalAddresses() {
+        original.cluster.getCoordinators().forEach(SimulatedHost::killProcess);
+        original.cluster.getLogNodes().forEach(SimulatedHost::killProcess);
+        original.cluster.getConsensus().restoreBackup(backup);
+        IntStream.range(0, 3)
+                .forEach(index -> original.getLogNode(index).getDisk().restoreSnapshot(disks.get(index)));
+
+        original.cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
+        original.cluster.getLogNodes().forEach(SimulatedHost::restartProcess);
+        original.awaitReplication();
     }
 
     @Test

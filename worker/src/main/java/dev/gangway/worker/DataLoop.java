@@ -2,7 +2,6 @@ package dev.gangway.worker;
 
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.cluster.Deployment;
-import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.runtime.Environment;
@@ -56,8 +55,8 @@ final class DataLoop {
         services.memory().setThresholdListener(computeStandbyLimitBytes(), this::scheduleMemoryCheck);
     }
 
-    void updateTopology(LogTopology topology) {
-        services.log().updateTopology(topology);
+    void updateTopology(CoordinatorMessage.Topology message) {
+        services.log().updateTopology(message.topology(), message.incarnationsByLogNodeId());
     }
 
     void resetTopologyVersion() {

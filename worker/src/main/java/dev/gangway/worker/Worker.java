@@ -125,7 +125,7 @@ public final class Worker implements CoordinatorSession.Listener {
                 topologyVersion = topology.topology().version();
                 position = topology.position();
             }
-            dataLoops.forEach(dataLoop -> dataLoop.executeTask(self -> self.updateTopology(topology.topology())));
+            dataLoops.forEach(dataLoop -> dataLoop.executeTask(self -> self.updateTopology(topology)));
         } else if (message instanceof CoordinatorMessage.Prepare prepare) {
             prepareAttempt(prepare.deployment());
         } else if (message instanceof CoordinatorMessage.Start start) {

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 
 /** Tells workers and log nodes the committed topology, and log nodes the jobs' fences and retention pins. */
 public final class TopologyPublisher {
@@ -63,7 +64,9 @@ public final class TopologyPublisher {
                     workers,
                     new CoordinatorMessage.Topology(
                             buildTopology(),
-                            store.getCommitted().getLossRecords().getPosition()));
+                            store.getCommitted().getLossRecords().getPosition(),
+                            store.getCommitted().getLogNodes().stream()
+                                    .collect(Collectors.toMap(LogNodeRecord::id, LogNodeRecord::incarnation))));
         }
     }
 

@@ -63,6 +63,7 @@ final class InboundConnection implements Connection.Listener {
     private boolean isRecipient(LogRequest.Hello expected) {
         MetadataCopy copy = metadataStore.getCopy();
         return node.getId().equals(expected.recipientId())
+                && (expected.recipientIncarnation() == null || expected.recipientIncarnation() == node.getIncarnation())
                 && (copy == null || copy.topology().clusterId().equals(expected.clusterId()));
     }
 

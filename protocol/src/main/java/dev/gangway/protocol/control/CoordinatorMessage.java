@@ -13,6 +13,7 @@ import dev.gangway.protocol.wire.MessageCodec;
 import dev.gangway.runtime.Address;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Messages from a coordinator to a worker or log node. All are idempotent. */
@@ -62,7 +63,8 @@ public sealed interface CoordinatorMessage {
     record Probe(long timeNs) implements CoordinatorMessage {}
 
     /** To workers, at registration and on each change. */
-    record Topology(LogTopology topology, MetadataPosition position) implements CoordinatorMessage {}
+    record Topology(LogTopology topology, MetadataPosition position, Map<String, Long> incarnationsByLogNodeId)
+            implements CoordinatorMessage {}
 
     /**
      * To log nodes, at registration, on each change of the topology or of an attempt, and once a second for the pins.

@@ -3,6 +3,7 @@ package dev.gangway.protocol.log;
 import dev.gangway.protocol.wire.MessageCodec;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Requests from a worker to a shard's leader. Responses may arrive in any order. */
 public sealed interface LogRequest {
@@ -17,8 +18,15 @@ public sealed interface LogRequest {
     /**
      * The first message of a worker or log node on a connection. It has no response. An address can pass to another node,
      * also one of another cluster, which then closes the connection.
+     *
+     * @param recipientIncarnation of the process that a worker's topology names. A later one may have a restored directory
      */
-    record Hello(String clusterId, String recipientId) implements LogRequest {
+    record Hello(
+            String clusterId, String recipientId, @Nullable Long recipientIncarnation) implements LogRequest {
+        public Hello(String clusterId, String recipientId) {
+            this(clusterId, recipientId, null);
+        }
+
         @Override
         public long requestId() {
             return -1;

@@ -40,6 +40,7 @@ public final class LogClient {
     private final Map<Route, NodeConnection> connectionsByRoute = new LinkedHashMap<>();
     private final Map<Integer, TopicInfo> topicsById = new HashMap<>();
     private final Map<Integer, LogNodeInfo> leadersByShardId = new HashMap<>();
+    private Map<String, Long> incarnationsByNodeId = Map.of();
     private String clusterId = "";
     private long topologyVersion = -1;
     private long nextRequestId;
@@ -55,12 +56,18 @@ public final class LogClient {
         this.environment = environment;
     }
 
+    /** Connects to any incarnation of a log node. */
     public void updateTopology(LogTopology topology) {
+        updateTopology(topology, Map.of());
+    }
+
+    public void updateTopology(LogTopology topology, Map<String, Long> newIncarnationsByNodeId) {
         if (topology.version() <= topologyVersion) {
             return;
         }
         topologyVersion = topology.version();
         clusterId = topology.clusterId();
+        incarnationsByNodeId = newIncarnationsByNodeId;
         topicsById.clear();
         topology.topics().forEach(topic -> topicsById.put(topic.id(), topic));
         leadersByShardId.clear();
@@ -241,8 +248,8 @@ public final class LogClient {
         NodeConnection(Route route, String nodeId) {
             this.route = route;
             connection = environment.network().connect(route.address, this);
-            connection.sendFrame(
-                    LogRequest.CODEC.encodeMessage(getAllocator(), new LogRequest.Hello(clusterId, nodeId)));
+            connection.sendFrame(LogRequest.CODEC.encodeMessage(
+                    getAllocator(), new LogRequest.Hello(clusterId, nodeId, incarnationsByNodeId.get(nodeId))));
         }
 
         void sendRequest(Request request, LogRequest message) {
