@@ -211,9 +211,12 @@ class ClockStepTest {
         assertThat(cluster.readValues(INPUT_TOPIC, 1)).hasSize(1);
     }
 
-    @Test
-    void deadNodeWithoutDataDoesNotLetOneClockOutvoteTwo() {
+    /** If the coordinator shares the wrong clock, only the producer confirms the right one. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deadNodeWithoutDataDoesNotLetOneClockOutvoteTwo(boolean isCoordinatorWrong) {
         LogCluster cluster = createCluster(4);
+        cluster.getHost("coordinator").setClockOffset(isCoordinatorWrong ? STEP.negated() : Duration.ZERO);
         List<String> survivorIds = cluster.getNodeIds().subList(0, 3);
         cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).killProcess());
         cluster.runForMs(2_000);
