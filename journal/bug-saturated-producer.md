@@ -25,4 +25,4 @@ A connection that has ever sent two batches in one request is exempt.
 
 **Open.** The read clock trails by at most 1 s, since readers of a backlog rely on that. With commits of 20 to 40 ms, one partition waited for 1.07 s, and 26 records were late. A longer limit would buffer more in every backlog.
 
-**Tests.** `ReadClockTest.batchThatWaitedBehindOtherPartitionsStoresATimeOfItsCreation`, and the five after it. `tools/known-issues/run saturated-producer` has the open part.
+**Tests.** `ReadClockTest.batchThatWaitedBehindOtherPartitionsStoresATimeOfItsCreation`, and the five after it. `tools/known-issues/run saturated-producer` has the open part, and `ReadClockTest.saturatedProducerHoldsTheReadClockOnlyForAsLongAsItsBatchesWait` is the expected failure for the cost.

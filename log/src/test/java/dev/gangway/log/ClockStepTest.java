@@ -345,6 +345,26 @@ class ClockStepTest {
             cluster.runForMs(100);
         }
         stepClocks(cluster, 3, Duration.ZERO);
+        expectAppendTimeInTheFuture(cluster);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void wrongClockOfAStartWithHalfOfTheNodesLeavesNoAppendTimeInTheFuture(boolean sharedByCoordinator)
+            throws Exception {
+        LogCluster cluster = restartNodesWithData(6, 3);
+        cluster.getHost("coordinator").setClockOffset(sharedByCoordinator ? STEP : Duration.ZERO);
+        cluster.runForMs(15_000);
+        retryUntilAppended(cluster, sharedByCoordinator ? Duration.ZERO : STEP);
+
+        cluster.getHost("coordinator").setClockOffset(Duration.ZERO);
+        stepClocks(cluster, 3, Duration.ZERO);
+        startNodesWithoutData(cluster);
+        expectAppendTimeInTheFuture(cluster);
+    }
+
+    /** Requires that all clocks are right again. */
+    private static void expectAppendTimeInTheFuture(LogCluster cluster) throws Exception {
         for (int second = 0; second < 60; second++) {
             produceBatch(cluster, Duration.ZERO);
             cluster.runForMs(1_000);

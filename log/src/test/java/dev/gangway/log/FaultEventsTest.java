@@ -409,7 +409,7 @@ class FaultEventsTest {
     }
 
     @Test
-    void refusalByAFullProducerTableIsReported() {
+    void refusalByAFullProducerTableIsReported() throws Exception {
         LogCluster fullCluster =
                 new LogCluster(2, 3, config -> config.withSegmentBytes(64 << 20).withCacheBytes(32 << 20));
         Set<PartitionService.Status> statuses = new HashSet<>();
@@ -425,8 +425,16 @@ class FaultEventsTest {
         }
 
         assertThat(statuses).containsExactlyInAnyOrder(PartitionService.Status.OK, PartitionService.Status.NO_SPACE);
-        assertThat(decodeReports(new EventPoller(fullCluster).pollEvents(500)))
-                .anyMatch(report -> report.containsFault(REFUSAL) && report.irregularProducers());
+        List<FaultReport> reports = decodeReports(new EventPoller(fullCluster).pollEvents(500));
+        assertThat(reports).anyMatch(report -> report.containsFault(REFUSAL) && report.irregularProducers());
+
+        // The batches are older than MAX_DELAY_MS. Only that value keeps the start of their first refusal's hold.
+        KnownIssue.expectFailure(
+                "full-producer-table",
+                "reported ages",
+                () -> assertThat(reports)
+                        .as("reported ages")
+                        .anyMatch(report -> report.delayMs() >= FaultReport.MAX_DELAY_MS));
     }
 
     @Test

@@ -162,6 +162,27 @@ class ReadClockTest {
         assertThat(readStoredClockMs(2)).isGreaterThan(arrivalMs - 100);
     }
 
+    /** Partition 1 has no further record, and no batch of partition 0 waits for over 150 ms. */
+    @Test
+    void saturatedProducerHoldsTheReadClockOnlyForAsLongAsItsBatchesWait() throws Exception {
+        LimitedProducer producer = new LimitedProducer(cluster);
+        queueBatchBehindOtherPartition(producer, 0);
+        for (int round = 0; round < 6; round++) {
+            long creationMs = getTimeMs();
+            producer.sendRequests(25, 0);
+            awaitResponses(producer);
+            assertThat(getTimeMs() - creationMs).isLessThan(150);
+        }
+        long arrivalMs = getTimeMs();
+        sendBatch();
+        long lagMs = arrivalMs - readStoredClockMs(2);
+
+        KnownIssue.expectFailure(
+                "saturated-producer",
+                "read clock lag",
+                () -> assertThat(lagMs).as("read clock lag").isLessThan(200));
+    }
+
     /** A Java client's next request has every partition's records. */
     @Test
     void clientThatSendsSeveralPartitionsPerRequestHoldsOnlyUntilItsNextRequest() {

@@ -143,6 +143,26 @@ class RecoveryStallTest {
         assertThat(assertOneRestart("a slow worker", 500).workers()).doesNotContain(slow.getName());
     }
 
+    /** Three losses in a row delay a frame by retransmission timeouts of 200, 400 and 800 ms. The link then works again. */
+    @Test
+    void repeatedPacketLossOnOneLinkExcludesNoHost() throws Exception {
+        for (SimulatedHost first : listWorkers(2)) {
+            for (SimulatedHost second : listWorkers(4)) {
+                simulator.getNetwork().cutLink(first, second);
+                simulator.scheduleAction(
+                        Duration.ofMillis(1_400), () -> simulator.getNetwork().healLink(first, second));
+            }
+        }
+        simulator.runFor(Duration.ofSeconds(5));
+
+        JobStatus job = monitor.takeStatus().orElseThrow().jobs().get(0);
+        assertThat(job.state()).isEqualTo(JobState.RUNNING);
+        KnownIssue.expectFailure(
+                "K42",
+                "cannot exchange frames with another host",
+                () -> assertThat(job.recentRestarts()).isEmpty());
+    }
+
     @Test
     void leadersLeaveALogNodeWithASlowDiskWithoutARestart() {
         SimulatedHost slow = cluster.getLogNodes().get(0);
