@@ -1,22 +1,26 @@
-# After an accepted loss, a bridged job emitted ids twice
+# After an accepted loss of input, a job emitted and counted events twice
 
-**Found by** a model developer, with the first test of bridges across an offset gap. The export of the unique topic had 400 rows for 300 events.
+**Found by** a model developer, with the first test of bridges across an offset gap: an export had 400 unique rows for 300 events. A model tester found it at the same time, and also with an application
+that sends its lost events again: 1,908 ids twice.
 
-**Cause.** The import's position is lost with the records, so it copies them again. The job took them for new late records. A job without `deduplicate` has no ids to drop them by,
-and an old disk has lost the ids together with the input.
+**Cause.** An import's position is lost with the records, so it copies them again. The job took such records for new late ones. Without `deduplicate` it has no ids to drop them by.
+With it, it lacks the ids of the rows after its last commit, and an old disk has lost more.
 
-**Fix.** After a gap, a record in a batch with `gangway.progress` is `expired` if its event time is before the end of the job's rows at the loss. That class already means "may be a copy of a counted event".
-The bridge's progress had passed that time, so any other such record is late anyway. A reader now keeps an `InputLoss` until all earlier event times are expired; before, only until the watermark had passed it.
+**Fix.** After a gap, a record is `expired` if its event time is before the end of the job's rows at the loss. That class already means "may be a copy of a counted event".
+The watermark had passed that time, so any other such record is late anyway. A reader now keeps an `InputLoss` until all earlier event times are expired; before, only until the watermark had passed it.
 
 | rejected | why |
 |---|---|
-| replay them without a report | records that reach Kafka late during the outage look the same, and would vanish |
+| replay them without a report | records that arrive late during the outage look the same, and would vanish |
 | let the import skip them | after a restart it cannot know how far it had copied, and other consumers want them back |
-| the same rule for all producers | their late records are rarely copies, and would lose their rows |
 
-**Costs and limits.** Each repeated record gets an exception row, also where its id would have dropped it. State that was lost does not regain these events.
-A job without `event_time` cannot recognize them, and drops them only by ids that it still has.
+**Costs and limits.** Each repeated record gets an exception row, also where its id would have dropped it. A new event from before the loss gets only that row, and lost state does not regain these events.
+A job without `event_time` cannot recognize them: their only time is the new append time. It drops them only by the ids that it still has.
 
-**Wrong guess.** I expected the bridges to fail at the gap itself. Both continued, running and restarted, and so did a chained job.
+**Open (repeat-of-uncommitted-row).** If the output is lost too, the end of the rows is known only up to the last commit. In the tester's run with a whole old disk, Kafka got 36 ids twice instead of 3,252 to 6,337.
+No surviving disk distinguishes a row that was visible from one that was never written. Any later bound would expire on-time events that have no row, and so only replace the repeat by a loss.
 
-**Tests.** `BridgeOffsetGapTest`, and `BridgeProgressTest.recordThatABridgeRepeatsAfterALossIsExpired`.
+**Wrong guesses.** I expected the bridges to fail at the gap itself. Both continued, running and restarted, and so did a chained job.
+The first fix covered only batches with `gangway.progress`, since other producers' late records are rarely copies. After a loss they often are.
+
+**Tests.** `BridgeOffsetGapTest`, `ResentInputTest` with the expected failure, and `BridgeProgressTest.recordThatMayRepeatALostOneIsExpired`.

@@ -19,9 +19,6 @@ public final class RecordCursor {
     private int valueOffset;
     private int valueLength;
 
-    /** Where the last record begins, or -1 before {@link #validateRecordCount}. */
-    private int lastRecordOffset = -1;
-
     /** Positions the cursor before the first record of an uncompressed batch. */
     public RecordCursor wrapBatch(byte[] batch, int offset, int length) {
         return wrapRecords(batch, offset + RecordBatches.HEADER_BYTES, length - RecordBatches.HEADER_BYTES);
@@ -30,7 +27,6 @@ public final class RecordCursor {
     /** Positions the cursor before the first record of the decompressed bytes that follow a batch header. */
     public RecordCursor wrapRecords(byte[] array, int offset, int length) {
         records.wrapArray(array, offset, length);
-        lastRecordOffset = -1;
         return this;
     }
 
@@ -46,7 +42,6 @@ public final class RecordCursor {
         record.wrapArray(records.getArray(), records.getPosition(), records.getRemaining());
         long count = 0;
         for (; record.getRemaining() > 0; count++) {
-            lastRecordOffset = record.getPosition();
             record.skipPrefixedBytes();
         }
         if (count != expectedCount) {
@@ -134,21 +129,6 @@ public final class RecordCursor {
         } catch (MalformedDataException e) {
             return ProgressHeader.NONE;
         }
-    }
-
-    /** Whether the last record of a validated batch has a {@link ProgressHeader}. It does not move the cursor. */
-    public boolean hasBatchProgress() {
-        if (lastRecordOffset < 0) {
-            return false;
-        }
-        int endOffset = records.getPosition() + records.getRemaining();
-        RecordCursor last = new RecordCursor().wrapRecords(getArray(), lastRecordOffset, endOffset - lastRecordOffset);
-        try {
-            last.readNextRecord();
-        } catch (MalformedDataException e) {
-            return false;
-        }
-        return last.readProgressMs() != ProgressHeader.NONE;
     }
 
     public byte[] getArray() {

@@ -133,12 +133,12 @@ final class PartitionState {
 
     /**
      * Whether a lost record before {@code offset} may have had rows for an event at {@code eventTimeMs}. The losses of
-     * releases before 0.5.0 left no gap, and the records after them keep their classes.
+     * releases before 0.5.0 left no gap, and the records after them keep their classes. No job writes a lost row again.
      */
     boolean mayRepeatLostRecord(long offset, long eventTimeMs) {
         for (InputLoss loss : losses) {
             if (eventTimeMs < loss.minWatermark() && OffsetGaps.spansGap(loss.offset(), offset)) {
-                return true;
+                return !readsOutput;
             }
         }
         return false;

@@ -94,10 +94,10 @@ final class RecordClassifier {
             return;
         }
         boolean late = eventTimeMs < watermark;
-        if (late && state.mayRepeatLostRecord(offset, eventTimeMs) && record.hasBatchProgress()) {
-            // A bridge copies lost records again, and the job may have no ids, or have lost them too.
+        if (late && state.mayRepeatLostRecord(offset, eventTimeMs)) {
+            // Bridges and applications send lost records again, and the job may lack their ids.
             reportException(
-                    state, offset, Reason.EXPIRED, decoder.getReadableId(), timeDetails.describeRepeatedImport());
+                    state, offset, Reason.EXPIRED, decoder.getReadableId(), timeDetails.describePossibleRepeat());
             return;
         }
         long effectiveTime = Math.max(eventTimeMs, watermark);

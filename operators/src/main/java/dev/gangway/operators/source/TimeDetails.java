@@ -29,9 +29,9 @@ final class TimeDetails {
                 + "; " + expiredAdvice;
     }
 
-    String describeRepeatedImport() {
-        return field + " is before the end of the job's rows at an accepted loss of input; the bridge may have copied"
-                + " a counted event again";
+    String describePossibleRepeat() {
+        return field + " is before the end of the job's rows at an accepted loss of input; the record may repeat"
+                + " a lost one that has rows";
     }
 
     private static String describeUnit(long eventTimeMs, long referenceMs) {

@@ -64,7 +64,7 @@ class BridgeProgressTest {
 
     @ParameterizedTest
     @EnumSource(names = {"LIVE", "BRIDGED"})
-    void recordThatABridgeRepeatsAfterALossIsExpired(JobSpec.Mode mode) {
+    void recordThatMayRepeatALostOneIsExpired(JobSpec.Mode mode) {
         startReader(mode);
         readBatch(NOW, createRecord(null, NOW));
         long rowsEndMs = NOW - DISORDER_MS - 10;
@@ -79,7 +79,7 @@ class BridgeProgressTest {
             readBatch(NOW, createRecord(rowsEndMs - 1, null), createRecord(rowsEndMs, NOW - 1_000));
             readBatch(NOW, createRecord(rowsEndMs - 1, null));
         }
-        assertThat(sink.getClasses()).containsExactly("expired", "late", "late", "late", "late", "late");
+        assertThat(sink.getClasses()).containsExactly("expired", "late", "expired", "late", "late", "late");
     }
 
     @Test
