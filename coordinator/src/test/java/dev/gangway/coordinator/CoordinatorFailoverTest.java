@@ -199,6 +199,22 @@ class CoordinatorFailoverTest {
         cluster.waitUntilRunning("job", job -> job.parallelism() == 3, 5);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void leaderIsReplacedIfMostLogNodesCannotReachIt(int cutCount) {
+        SimulatedCluster cluster = new SimulatedCluster(1, 5, 4, 3);
+        cluster.submitJob("job", 3);
+        SimulatedHost leader = cluster.getLeaderHost();
+        for (int index = 0; index < cutCount; index++) {
+            cluster.simulator.getNetwork().cutLink(leader, cluster.getHost("log-" + index));
+        }
+
+        cluster.runForMs(10_000);
+
+        assertThat(cluster.getLeaderHost().equals(leader)).isEqualTo(cutCount == 1);
+        assertThat(cluster.getClusterStatus().shards()).allMatch(shard -> shard.available());
+    }
+
     /** The job uses every worker, and has warmed up unless it is large. */
     private static SimulatedCluster startJobOnHosts(int hostCount, int workersPerHost) {
         SimulatedCluster cluster = SimulatedCluster.createWithHosts(hostCount, workersPerHost);

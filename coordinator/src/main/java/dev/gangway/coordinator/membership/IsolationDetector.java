@@ -10,7 +10,7 @@ import java.util.function.BooleanSupplier;
  *
  * <p>A leader that still receives from most log nodes cannot tell paused workers from partitioned ones. Partitioned
  * workers try the other coordinators, which report them, so it waits for such a report before it declares them lost.
- * It also hands over while more workers keep trying only the other coordinators than it has itself.
+ * It also hands over while more workers, or more log nodes, keep trying only the other coordinators than it has itself.
  */
 final class IsolationDetector {
     private static final long TRANSFER_TIMEOUT_MS = 1_000;
@@ -18,7 +18,7 @@ final class IsolationDetector {
     /** A node leaves a silent coordinator within 1 s, and the next one reports it within 500 ms. */
     private static final long REPORT_TIMEOUT_MS = 2_000;
 
-    /** A worker that is merely redirected registers here within this time. */
+    /** A node that is merely redirected registers here within this time. */
     private static final long MIN_UNREACHABLE_MS = 1_000;
 
     private static final long NOT_WAITING = -1;
@@ -29,6 +29,7 @@ final class IsolationDetector {
     private record ReportPeriod(long firstMs, long lastMs) {}
 
     private final Map<String, ReportPeriod> reportsByWorkerId = new TreeMap<>();
+    private final Map<String, ReportPeriod> reportsByLogNodeId = new TreeMap<>();
     private final LeaderClock clock;
     private final BooleanSupplier transferLeadership;
     private long transferDeadlineMs;
@@ -47,14 +48,32 @@ final class IsolationDetector {
     }
 
     void recordUnreachableWorker(String workerId) {
+        recordReport(reportsByWorkerId, workerId);
+    }
+
+    void recordUnreachableLogNode(String nodeId) {
+        recordReport(reportsByLogNodeId, nodeId);
+    }
+
+    private void recordReport(Map<String, ReportPeriod> reports, String nodeId) {
         long nowMs = clock.getTimeMs();
-        reportsByWorkerId.merge(
-                workerId, new ReportPeriod(nowMs, nowMs), (former, next) -> new ReportPeriod(former.firstMs, nowMs));
+        reports.merge(
+                nodeId, new ReportPeriod(nowMs, nowMs), (former, next) -> new ReportPeriod(former.firstMs, nowMs));
     }
 
     /** The node has reached this coordinator, even if it is refused. */
     void recordContact(String nodeId) {
         reportsByWorkerId.remove(nodeId);
+        reportsByLogNodeId.remove(nodeId);
+    }
+
+    /** Also removes the expired entries of {@code reports}. */
+    private long countUnreachableNodes(Map<String, ReportPeriod> reports) {
+        long nowMs = clock.getTimeMs();
+        reports.values().removeIf(period -> nowMs - period.lastMs > 2 * REPORT_TIMEOUT_MS);
+        return reports.values().stream()
+                .filter(period -> period.lastMs - period.firstMs >= MIN_UNREACHABLE_MS)
+                .count();
     }
 
     /** Whether no node may be declared lost yet. */
@@ -68,16 +87,14 @@ final class IsolationDetector {
         if (allNodes.missingCount() == 0) {
             reportDeadlineMs = NOT_WAITING;
         }
-        reportsByWorkerId.values().removeIf(period -> nowMs - period.lastMs > 2 * REPORT_TIMEOUT_MS);
-        long unreachableWorkerCount = reportsByWorkerId.values().stream()
-                .filter(period -> period.lastMs - period.firstMs >= MIN_UNREACHABLE_MS)
-                .count();
-        boolean lacksWorkers = unreachableWorkerCount > allNodes.responsiveCount() - logNodes.responsiveCount();
+        boolean lacksNodes =
+                countUnreachableNodes(reportsByWorkerId) > allNodes.responsiveCount() - logNodes.responsiveCount()
+                        || countUnreachableNodes(reportsByLogNodeId) > logNodes.responsiveCount();
         boolean inMinority = allNodes.missingCount() == 0 ? idle : allNodes.responsiveCount() < allNodes.missingCount();
-        if (!(inMinority || lacksWorkers) || nowMs < transferDeadlineMs) {
+        if (!(inMinority || lacksNodes) || nowMs < transferDeadlineMs) {
             return;
         }
-        if (lacksWorkers || logNodes.responsiveCount() <= logNodes.missingCount() || nowMs < reportExpiryMs) {
+        if (lacksNodes || logNodes.responsiveCount() <= logNodes.missingCount() || nowMs < reportExpiryMs) {
             if (transferLeadership.getAsBoolean()) {
                 transferDeadlineMs = nowMs + TRANSFER_TIMEOUT_MS;
             }

@@ -221,6 +221,8 @@ public final class Membership {
                 isolation.recordUnreachableNode();
                 if (store.getProposed().findWorker(nodeId) != null) {
                     isolation.recordUnreachableWorker(nodeId);
+                } else if (isLogNode(nodeId)) {
+                    isolation.recordUnreachableLogNode(nodeId);
                 }
             }
         }
