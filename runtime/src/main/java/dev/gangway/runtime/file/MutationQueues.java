@@ -6,93 +6,103 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the mutations of one directory in submission order, and those of different directories in parallel. The deletion
  * of a directory is also ordered with every mutation below it. A task only ever waits for tasks that were submitted
- * before it, so there is no deadlock. Thread-safe.
+ * before it, and occupies no thread meanwhile, so there is no deadlock. Thread-safe.
  */
 final class MutationQueues {
+    /** A thread for each of thousands of shards would starve the event loop. */
+    static final int MAX_THREAD_COUNT = 64;
+
     private final Executor executor;
-
-    /** A directory has a queue exactly while a thread drains it. The head is the running task. */
-    private final Map<Path, ArrayDeque<Task>> queues = new HashMap<>();
-
+    /** The newest unfinished task of each directory. */
+    private final Map<Path, Task> lastTasks = new HashMap<>();
     /** The newest unfinished deletion of each path. */
     private final Map<Path, Task> deletions = new HashMap<>();
+    /** The tasks that wait only for a thread. */
+    private final Queue<Task> readyTasks = new ArrayDeque<>();
 
-    /** {@code executor} must not limit its thread count. */
+    private int threadCount;
+
     MutationQueues(Executor executor) {
         this.executor = executor;
     }
 
     synchronized void submitMutation(Path path, Runnable action) {
-        enqueueTask(new Task(path, action, findAncestorDeletions(path)));
+        enqueueTask(new Task(path, action));
     }
 
     synchronized void submitDeletion(Path path, Runnable action) {
-        List<Task> prerequisites = findAncestorDeletions(path);
-        queues.forEach((directory, queue) -> {
+        Task task = new Task(path, action);
+        lastTasks.forEach((directory, last) -> {
             if (directory.startsWith(path)) {
-                prerequisites.add(queue.getLast());
+                task.addPrerequisite(last);
             }
         });
-        Task task = new Task(path, action, prerequisites);
-        deletions.put(path, task);
         enqueueTask(task);
-    }
-
-    private List<Task> findAncestorDeletions(Path path) {
-        List<Task> result = new ArrayList<>();
-        deletions.forEach((deleted, task) -> {
-            if (path.startsWith(deleted)) {
-                result.add(task);
-            }
-        });
-        return result;
+        deletions.put(path, task);
     }
 
     private void enqueueTask(Task task) {
-        ArrayDeque<Task> queue = queues.computeIfAbsent(task.path.getParent(), key -> new ArrayDeque<>());
-        queue.add(task);
-        if (queue.size() == 1) {
-            executor.execute(() -> drainQueue(task));
+        deletions.forEach((deleted, deletion) -> {
+            if (task.path.startsWith(deleted)) {
+                task.addPrerequisite(deletion);
+            }
+        });
+        Task previous = lastTasks.put(task.path.getParent(), task);
+        if (previous != null) {
+            task.addPrerequisite(previous);
+        }
+        if (task.prerequisiteCount > 0) {
+            return;
+        }
+        if (threadCount < MAX_THREAD_COUNT) {
+            threadCount++;
+            executor.execute(() -> runTasks(task));
+        } else {
+            readyTasks.add(task);
         }
     }
 
-    private void drainQueue(Task first) {
-        for (Task task = first; task != null; task = removeAndGetNext(task)) {
-            task.prerequisites.forEach(prerequisite -> prerequisite.completion.join());
-            task.prerequisites.clear();
+    private void runTasks(Task first) {
+        for (Task task = first; task != null; task = finishAndGetNext(task)) {
             task.action.run();
-            task.completion.complete(null);
         }
     }
 
-    private synchronized @Nullable Task removeAndGetNext(Task finished) {
+    private synchronized @Nullable Task finishAndGetNext(Task finished) {
         deletions.remove(finished.path, finished);
-        ArrayDeque<Task> queue = Objects.requireNonNull(queues.get(finished.path.getParent()));
-        queue.remove();
-        if (queue.isEmpty()) {
-            queues.remove(finished.path.getParent());
+        lastTasks.remove(finished.path.getParent(), finished);
+        for (Task dependent : finished.dependents) {
+            if (--dependent.prerequisiteCount == 0) {
+                readyTasks.add(dependent);
+            }
         }
-        return queue.peek();
+        if (readyTasks.isEmpty()) {
+            threadCount--;
+        }
+        return readyTasks.poll();
     }
 
     private static final class Task {
         final Path path;
         final Runnable action;
-        final List<Task> prerequisites;
-        final CompletableFuture<@Nullable Void> completion = new CompletableFuture<>();
+        final List<Task> dependents = new ArrayList<>();
+        int prerequisiteCount;
 
-        Task(Path path, Runnable action, List<Task> prerequisites) {
+        Task(Path path, Runnable action) {
             this.path = path;
             this.action = action;
-            this.prerequisites = prerequisites;
+        }
+
+        void addPrerequisite(Task prerequisite) {
+            prerequisite.dependents.add(this);
+            prerequisiteCount++;
         }
     }
 }
