@@ -10,11 +10,13 @@ import dev.gangway.coordinator.metadata.NodeMode;
 import dev.gangway.protocol.admin.Incident;
 import dev.gangway.protocol.admin.Incident.Kind;
 import dev.gangway.protocol.admin.Timeliness;
+import dev.gangway.protocol.cluster.ShardInfo;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +45,8 @@ final class IncidentRecorder {
     /** For each open incident whose condition is absent, the wall clock time since which it is. */
     private Map<Incident, Long> absenceStartsMs = new HashMap<>();
 
-    private @Nullable Long outageStartMs;
+    /** By shard id, so that the first elections of successive new shards do not add up to an outage. */
+    private Map<Integer, Long> outageStartsMs = Map.of();
 
     IncidentRecorder(LeaderClock clock, MetadataStore store, Membership membership, JobStatusReader jobReader) {
         this.clock = clock;
@@ -111,13 +114,17 @@ final class IncidentRecorder {
                 conditions.add(new Incident(Kind.LOG_NODE_DOWN, node.id(), nowMs, null, node.id() + " is down"));
             }
         }
-        String outage = outages.describeOutage(store.getCommitted().getShards());
-        if (outage == null) {
-            outageStartMs = null;
-        } else if (outageStartMs == null) {
-            outageStartMs = nowMs;
-        } else if (nowMs - outageStartMs >= MIN_OUTAGE_MS
-                || store.getProposed().getIncidents().findOpenIncident(Kind.LOG_OUTAGE, "") != null) {
+        List<ShardInfo> affected = store.getCommitted().getShards().stream()
+                .filter(outages::hasOutage)
+                .toList();
+        outageStartsMs = affected.stream()
+                .collect(Collectors.toMap(ShardInfo::id, shard -> outageStartsMs.getOrDefault(shard.id(), nowMs)));
+        long outageStartMs = outageStartsMs.values().stream().reduce(nowMs, Math::min);
+        String outage = outages.describeOutage(affected);
+        if (outage != null
+                && outageStartMs < nowMs
+                && (nowMs - outageStartMs >= MIN_OUTAGE_MS
+                        || store.getProposed().getIncidents().findOpenIncident(Kind.LOG_OUTAGE, "") != null)) {
             conditions.add(new Incident(Kind.LOG_OUTAGE, "", outageStartMs, null, outage));
         }
         for (Job job : store.getCommitted().getJobs()) {

@@ -20,11 +20,9 @@ final class LogOutages {
     /** Null if all of {@code shards} serve, or if their leaders have yet to register with a new coordinator. */
     @Nullable
     String describeOutage(Collection<ShardInfo> shards) {
-        List<ShardInfo> unavailable = shards.stream()
-                .filter(shard -> !membership.isAwaited(shard.leader()) && !health.isAvailable(shard))
-                .toList();
-        if (shards.stream()
-                .anyMatch(shard -> health.getRecoveryReport(shard).waitsFor().needsConsent())) {
+        List<ShardInfo> unavailable =
+                shards.stream().filter(this::isUnavailable).toList();
+        if (shards.stream().anyMatch(this::needsConsent)) {
             return "the log waits for lost data; see the warnings of the cluster's status";
         } else if (unavailable.isEmpty()) {
             return null;
@@ -40,5 +38,17 @@ final class LogOutages {
         }
         return "shards of the log are unavailable, because " + String.join(", ", downIds)
                 + (downIds.size() == 1 ? " is down" : " are down");
+    }
+
+    boolean hasOutage(ShardInfo shard) {
+        return isUnavailable(shard) || needsConsent(shard);
+    }
+
+    private boolean isUnavailable(ShardInfo shard) {
+        return !membership.isAwaited(shard.leader()) && !health.isAvailable(shard);
+    }
+
+    private boolean needsConsent(ShardInfo shard) {
+        return health.getRecoveryReport(shard).waitsFor().needsConsent();
     }
 }

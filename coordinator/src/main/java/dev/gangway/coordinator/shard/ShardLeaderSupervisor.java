@@ -14,13 +14,11 @@ import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.protocol.cluster.ShardReport.State;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -95,14 +93,13 @@ public final class ShardLeaderSupervisor {
         }
         lastDownMsByNode.values().removeIf(downMs -> clock.getTimeMs() - downMs >= CATCH_UP_PERIOD_MS);
         shardTimes.keySet().removeIf(shardId -> metadata.findShard(shardId) == null);
-        Map<Integer, ShardInfo> shards = new TreeMap<>();
-        metadata.getShards().forEach(shard -> shards.put(shard.id(), shard));
+        LeaderCounts counts = null;
         for (ShardInfo shard : metadata.getShards()) {
             List<LogSession> candidates = listSuccessors(shard);
             if (!candidates.isEmpty()) {
-                ShardInfo next =
-                        appointLeader(shard, Collections.min(candidates, rankCandidates(shard, shards.values())));
-                shards.put(shard.id(), next);
+                counts = counts == null ? new LeaderCounts(metadata.getShards()) : counts;
+                ShardInfo next = appointLeader(shard, Collections.min(candidates, rankCandidates(shard, counts)));
+                counts.replaceShard(shard, next);
                 changes.add(new Change.PutShard(next));
             }
         }
@@ -259,10 +256,7 @@ public final class ShardLeaderSupervisor {
     }
 
     /** Best first. A job's output and changelog shards with equal replicas stay together, to share a worker's write. */
-    private Comparator<LogSession> rankCandidates(ShardInfo shard, Collection<ShardInfo> shards) {
-        Predicate<ShardInfo> isPairedShard = other -> other.jobId() == shard.jobId()
-                && other.kind() != shard.kind()
-                && other.targetReplicas().equals(shard.targetReplicas());
+    private Comparator<LogSession> rankCandidates(ShardInfo shard, LeaderCounts counts) {
         return Comparator.comparing((LogSession node) -> isFarBehind(shard, node))
                 .thenComparing(node -> !health.isHealthy(shard, node.getNodeId()))
                 .thenComparing(node -> health.getMissingBytes(shard, node.getNodeId()) > 0)
@@ -270,15 +264,9 @@ public final class ShardLeaderSupervisor {
                 .thenComparingLong(node -> node.getHeartbeat().unreachablePeers().stream()
                         .filter(peer -> shard.replicas().contains(peer) && !peer.equals(shard.leader()))
                         .count())
-                .thenComparing(node -> countLedShards(shards, node, isPairedShard) == 0)
+                .thenComparing(node -> !counts.leadsPairedShard(node.getNodeId(), shard))
                 .thenComparing(membership.getSlowNodes()::isLagging)
-                .thenComparingLong(node -> countLedShards(shards, node, other -> true));
-    }
-
-    private static long countLedShards(Collection<ShardInfo> shards, LogSession node, Predicate<ShardInfo> condition) {
-        return shards.stream()
-                .filter(shard -> shard.leader().equals(node.getNodeId()) && condition.test(shard))
-                .count();
+                .thenComparingLong(node -> counts.countShards(node.getNodeId()));
     }
 
     private List<LogSession> listLiveReplicas(ShardInfo shard, Predicate<LogSession> condition) {

@@ -84,6 +84,9 @@ public final class ShardPlacer {
         ReplicaLoad load = new ReplicaLoad(metadata);
         List<LogNodeRecord> candidates = new ArrayList<>(metadata.getLogNodes());
         candidates.removeIf(node -> node.mode() == NodeMode.REMOVED);
+        if (candidates.stream().filter(node -> node.info().alive()).count() >= REPLICA_COUNT) {
+            candidates.removeIf(node -> !node.info().alive());
+        }
         Comparator<LogNodeRecord> leaderOrder = Comparator.comparingInt(
                         (LogNodeRecord node) -> load.countLeaders(node.id(), kind))
                 .thenComparingInt(node -> load.countLeaders(node.id()));
