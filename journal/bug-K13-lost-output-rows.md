@@ -11,8 +11,10 @@ It needs no log entry, so no crash can separate it from the election, and a seco
 Two other designs were rejected. Kafka's leader epochs protect only clients that keep the epoch with their offset, and every stored batch has epoch -1. Empty batches that span the gap
 could be lost again, and the import, lookups by time and `verify` expect a record before the end offset.
 
-**Limits.** Only the coordinators store the floor. If their metadata is then rolled back too, a partition without a record above the floor continues at its end.
-A job that reads across a gap reports only the records after it as its lag.
+At first only the coordinators stored the floor. A tester restored an older backup after the consent, and a group skipped 100 of 300 new records. The log nodes' copy of the metadata now
+has the floors, and a restore adopts them (`OutputLossTest.offsetFloorSurvivesTheRestoreOfAnOlderBackup`). That test first passed without the fix, because one large batch covered both compared offsets.
+
+**Limits.** A job that reads across a gap reports only the records after it as its lag.
 
 **What failed.** Rows are a function of the input, and each partition accepts them only at its position. So the attempt rebuilt the job's state from its submission on, with `StateRebuild`.
 In a simulation, all replicas lost the last 8 of 11 s of rows. One seed for each case:

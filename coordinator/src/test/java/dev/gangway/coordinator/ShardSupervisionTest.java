@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.coordinator.fixtures.FakeLogNode;
 import dev.gangway.coordinator.fixtures.SimulatedCluster;
 import dev.gangway.protocol.admin.AdminError;
+import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.AdminService;
+import dev.gangway.protocol.admin.Incident;
 import dev.gangway.protocol.admin.ShardStatus;
 import dev.gangway.protocol.cluster.TopicKind;
 import java.util.List;
@@ -252,5 +254,34 @@ class ShardSupervisionTest {
         cluster.runForMs(3_000);
         assertThat(foreign.getAssignment()).isNull();
         assertThat(cluster.getNode("log-1")).isNull();
+    }
+
+    @Test
+    void newShardHasNoDeadReplicaWhileThreeNodesAreAlive() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 3, 4, 4);
+        cluster.getHost("log-3").killProcess();
+        cluster.runForMs(2_000);
+        cluster.submitJob("job", 2);
+
+        assertThat(listShards(cluster))
+                .filteredOn(shard -> shard.kind() != TopicKind.INPUT)
+                .isNotEmpty()
+                .allSatisfy(shard -> assertThat(shard.replicas()).containsExactlyInAnyOrder("log-0", "log-1", "log-2"));
+    }
+
+    @Test
+    void firstElectionsOfSuccessiveTopicsAreNoOutage() {
+        SimulatedCluster cluster = startJob(3);
+        cluster.logNodes.values().forEach(node -> node.onlyPeriodicHeartbeats = true);
+        for (int index = 0; index < 150; index++) {
+            AdminRequest.CreateTopic request =
+                    new AdminRequest.CreateTopic(cluster.createRequestId(), "topic-" + index, 2, null, null, null);
+            cluster.callAdmin(service -> service.createTopic(request));
+            cluster.runForMs(5);
+        }
+
+        assertThat(cluster.getJob("job").incidents())
+                .extracting(Incident::kind)
+                .doesNotContain(Incident.Kind.LOG_OUTAGE);
     }
 }

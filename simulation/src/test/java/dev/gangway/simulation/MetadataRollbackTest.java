@@ -520,6 +520,36 @@ class MetadataRollbackTest {
         fixture.verifyRecords();
     }
 
+    @ParameterizedTest(name = "isEmpty={0}, restoreCount={1}")
+    @CsvSource({"true, 1", "false, 1", "true, 2", "false, 2"})
+    void emptyOrStaleLogNodeThatStartsFirstHidesNoNewerTopic(boolean isEmpty, int restoreCount) {
+        SimulatedHost firstNode = fixture.getLogNode(0);
+        fixture.produceRecords(TOPIC, 2);
+        firstNode.killProcess();
+        fixture.runForSeconds(2);
+        ConsensusGroup.Backup backup = cluster.getConsensus().takeBackup();
+        fixture.createTopic(NEW_TOPIC);
+        fixture.produceRecords(NEW_TOPIC, 2);
+        cluster.getLogNodes().forEach(SimulatedHost::killProcess);
+        if (isEmpty) {
+            firstNode.getDisk().listFiles().forEach(firstNode.getDisk()::deletePath);
+        }
+
+        for (int index = 0; index < restoreCount; index++) {
+            restoreCoordinators(backup);
+            firstNode.restartProcess();
+            fixture.runForSeconds(8);
+        }
+        cluster.getLogNodes().subList(1, 4).forEach(SimulatedHost::restartProcess);
+        awaitRollback();
+        fixture.runForSeconds(3);
+        fixture.acceptDataLoss();
+
+        assertThat(fixture.listTopicNames()).contains(NEW_TOPIC);
+        fixture.awaitReplication();
+        fixture.verifyRecords();
+    }
+
     @Test
     void logNodeThatWasRemovedAfterTheBackupStaysRemoved() {
         ConsensusGroup.Backup backup = cluster.getConsensus().takeBackup();

@@ -10,7 +10,9 @@ import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.control.ConsumerOffset;
 import dev.gangway.protocol.control.CoordinatorMessage.Reply;
 import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulation.client.History;
+import dev.gangway.simulation.cluster.ConsensusGroup;
 import dev.gangway.testsupport.KnownIssue;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
@@ -82,6 +84,23 @@ class OutputLossTest {
                     .isPresent()
                     .isEqualTo(readBaseOffset(topic, remainingEndOffset));
         }
+    }
+
+    @Test
+    void offsetFloorSurvivesTheRestoreOfAnOlderBackup() {
+        ConsensusGroup.Backup backup = fixture.cluster.getConsensus().takeBackup();
+        long consumerOffset = fixture.findEndOffset(OUTPUT, 0);
+        acceptLossOfRows();
+        assertThat(fixture.findEndOffset(OUTPUT, 0)).isLessThan(consumerOffset);
+
+        fixture.cluster.getConsensus().restoreBackup(backup);
+        fixture.cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
+        fixture.waitUntil(status -> status.waitingFor() != null);
+        fixture.acceptDataLoss();
+        fixture.produceRecords(TOPIC, 4, new History());
+        fixture.awaitJobProgress();
+
+        assertThat(readBaseOffset(OUTPUT, consumerOffset).orElseThrow()).isGreaterThan(consumerOffset);
     }
 
     @Test

@@ -23,6 +23,7 @@ import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.MetadataCopy;
 import dev.gangway.protocol.cluster.MetadataPosition;
+import dev.gangway.protocol.cluster.RecordedPosition;
 import dev.gangway.protocol.cluster.ShardDeletions;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.TopicInfo;
@@ -33,6 +34,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,17 +76,16 @@ final class RollbackRecovery {
         }
         // Each id, attempt or leader epoch that was allocated has also raised the topology version.
         int skippedIdCount = Math.toIntExact(Math.max(0, recordedVersion - metadata.getTopologyVersion()) + MARGIN);
-        copies.stream()
-                .filter(copy -> !copy.topology().nodes().isEmpty())
-                .max(Comparator.comparingLong(
-                                (MetadataCopy copy) -> copy.topology().version())
-                        .thenComparing(MetadataCopy::position, MetadataPosition.ORDER))
-                .filter(copy -> !metadata.getLossRecords().getHistory().containsPosition(copy.position()))
+        findNewestCopy(copies.stream()
+                        .filter(copy -> !copy.topology().nodes().isEmpty())
+                        .toList())
+                .filter(this::isOutsideHistory)
                 .ifPresent(copy -> {
                     adoptJobs(JobBackup.decodeJobs(copy.encodedJobs()));
                     deleteFormerTopics(copy.topology(), witnesses);
                     adoptTopology(copy.topology());
                     adoptIncarnations(copy.topology(), witnesses);
+                    JobBackup.decodeOffsetFloors(copy.encodedJobs()).forEach(this::adoptOffsetFloor);
                 });
         acceptMissingNodes(rollback, witnesses, missingNodeIds);
         long termNumber = Math.max(
@@ -94,6 +95,27 @@ final class RollbackRecovery {
                 .filter(job -> !job.state().hasEnded())
                 .forEach(this::restartJob);
         return new DataLossReport(timeMs, losses, affectedJobs);
+    }
+
+    /**
+     * Restored coordinators also raise the topology version for an empty or stale node that registers first. So the term is
+     * that in which a shard has served last, and only copies of one term are compared by position.
+     */
+    private Optional<MetadataCopy> findNewestCopy(List<MetadataCopy> copies) {
+        Comparator<MetadataCopy> byPosition = Comparator.comparing(MetadataCopy::position, MetadataPosition.ORDER);
+        return copies.stream()
+                .max(Comparator.comparingLong(MetadataCopy::servedVersion)
+                        .thenComparing(this::isOutsideHistory)
+                        .thenComparingLong(copy -> copy.topology().version())
+                        .thenComparing(byPosition))
+                .flatMap(served -> copies.stream()
+                        .filter(copy ->
+                                copy.position().termId() == served.position().termId())
+                        .max(byPosition));
+    }
+
+    private boolean isOutsideHistory(MetadataCopy copy) {
+        return !metadata.getLossRecords().getHistory().containsPosition(copy.position());
     }
 
     /** Any log node may be the only one with the newest copy, so a majority does not suffice. */
@@ -214,6 +236,14 @@ final class RollbackRecovery {
                         registration.incarnation(),
                         metadata.getLogNode(node.id()).mode())));
             }
+        }
+    }
+
+    private void adoptOffsetFloor(int shardId, long offsetFloor) {
+        RecordedPosition recorded = metadata.getLossRecords().getShardPosition(shardId);
+        if (offsetFloor > recorded.offsetFloor()) {
+            transaction.addChange(new Change.PutShardPositions(List.of(
+                    new RecordedPosition(shardId, recorded.position(), recorded.lossAcceptedEpoch(), offsetFloor))));
         }
     }
 

@@ -32,13 +32,16 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.log.OffsetGaps;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Builds the command with which shards continue from what their replicas still hold. A shard that has lost its end
@@ -207,13 +210,13 @@ final class ShardLossRecovery {
     /** A group that stayed beyond the shard's end would have a negative lag, and never reach the end. */
     private void rewindConsumerGroups(ShardInfo shard, List<TopicInfo> topics) {
         Set<Integer> topicIds = topics.stream().map(TopicInfo::id).collect(Collectors.toSet());
+        Map<Integer, Map<Integer, Long>> endOffsetsByTopicId = new HashMap<>();
         for (GroupOffsets group : List.copyOf(metadata.getConsumerGroups())) {
             List<ConsumerOffset> rewound = new ArrayList<>();
             for (ConsumerOffset committed : group.offsets()) {
                 Long endOffset = topicIds.contains(committed.topicId())
-                        ? findEnd(shard)
-                                .endOffsets()
-                                .getOrDefault(committed.topicId(), Map.of())
+                        ? endOffsetsByTopicId
+                                .computeIfAbsent(committed.topicId(), topicId -> findEndOffsets(topicId, shard))
                                 .get(committed.partition())
                         : null;
                 if (endOffset != null && endOffset < committed.offset()) {
@@ -248,7 +251,18 @@ final class ShardLossRecovery {
 
     /** Of the partitions of the job's input. */
     private Map<Integer, Long> findEndOffsets(Job job, ShardInfo shard) {
-        return findEnd(shard).endOffsets().getOrDefault(job.definition().inputTopicId(), Map.of());
+        return findEndOffsets(job.definition().inputTopicId(), shard);
+    }
+
+    /** Of every partition that the topic has in the shard. */
+    private Map<Integer, Long> findEndOffsets(int topicId, ShardInfo shard) {
+        TopicInfo topic = metadata.getTopic(topicId).info();
+        Map<Integer, Long> endOffsets =
+                new TreeMap<>(findEnd(shard).endOffsets().getOrDefault(topicId, Map.of()));
+        IntStream.range(0, topic.partitionCount())
+                .filter(partition -> topic.findShardId(partition) == shard.id())
+                .forEach(partition -> endOffsets.putIfAbsent(partition, 0L));
+        return endOffsets;
     }
 
     /** The end of the log that the election will adopt. */

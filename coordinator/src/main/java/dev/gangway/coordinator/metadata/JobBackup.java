@@ -4,20 +4,28 @@ import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.job.JobSpec;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The jobs, as log nodes store them. A changelog keeps only the state of a job's recent commits, so
  * a job cannot continue from its commit in an old backup of the metadata.
  *
  * @param formerClusterIds they relate the log node's directory to a backup from before a change of the cluster id
+ * @param offsetFloors by the id of each shard that has one
  */
-public record JobBackup(List<Job> jobs, List<String> formerClusterIds) {
+public record JobBackup(List<Job> jobs, List<String> formerClusterIds, Map<Integer, Long> offsetFloors) {
     public static ByteBuffer encodeJobs(Metadata metadata) {
+        Map<Integer, Long> offsetFloors = new TreeMap<>();
+        metadata.getLossRecords().listShardPositions().stream()
+                .filter(position -> position.offsetFloor() > 0)
+                .forEach(position -> offsetFloors.put(position.shardId(), position.offsetFloor()));
         return ByteBuffer.wrap(MetadataCodec.encodeValue(new JobBackup(
                 metadata.getCopiesAndFills().stream()
                         .map(job -> needsCheckpoints(job) ? job : job.withoutCheckpoints())
                         .toList(),
-                metadata.getLossRecords().getOrigin().formerClusterIds())));
+                metadata.getLossRecords().getOrigin().formerClusterIds(),
+                offsetFloors)));
     }
 
     /** A finished backfill needs its end offsets to continue as a live job. */
@@ -28,6 +36,10 @@ public record JobBackup(List<Job> jobs, List<String> formerClusterIds) {
 
     public static List<Job> decodeJobs(ByteBuffer encoded) {
         return decodeBackup(encoded).jobs();
+    }
+
+    public static Map<Integer, Long> decodeOffsetFloors(ByteBuffer encoded) {
+        return decodeBackup(encoded).offsetFloors();
     }
 
     /** Empty if {@code encoded}, which may be from any cluster or release, cannot be read. */

@@ -40,6 +40,9 @@ final class MetadataUpgrade {
         if (version < 4 && type == JobBackup.class) {
             record.putArray("formerClusterIds");
         }
+        if (version < 5 && type == JobBackup.class) {
+            record.putObject("offsetFloors");
+        }
         if (version < 3) {
             for (JsonNode source : record.findParents("failoverTimeoutMs")) {
                 ((ObjectNode) source)

@@ -26,8 +26,9 @@ final class MetadataUpgradeTest {
 
         for (Map.Entry<String, JsonNode> record : stored.properties()) {
             Class<?> type = Class.forName(record.getKey());
-            // Log nodes read their copy without an upgrade.
-            if (type != MetadataCopy.class) {
+            if (type == MetadataCopy.class) {
+                MetadataCopy.addMissingFields((ObjectNode) record.getValue());
+            } else {
                 MetadataUpgrade.addMissingFields((ObjectNode) record.getValue(), metadataVersion, type);
             }
             compareFields(type.getSimpleName(), record.getValue(), current.path(record.getKey()), differences);

@@ -16,6 +16,7 @@ import dev.gangway.protocol.log.Fault;
 import dev.gangway.runtime.Disk;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -54,11 +55,12 @@ public final class FaultDetector {
     private final NetworkUptime networkUptime;
     private final FormerAddresses formerAddresses;
     private final long startTimeMs;
-    private final Map<Integer, InputShard> shardsById = new TreeMap<>();
+    private final Map<Integer, InputShard> shardsById = new LinkedHashMap<>();
+    private final Map<Integer, List<InputShard>> shardsByTopicId = new HashMap<>();
     private final Map<Integer, TopicFaults> topicsById = new TreeMap<>();
     private final Map<String, PeerPresence> peersById = new TreeMap<>();
     /** The topics with an unavailable shard, as of the last tick. A silent node is a fault of every topic anyway. */
-    private List<Integer> blockedTopicIds = List.of();
+    private Set<Integer> blockedTopicIds = Set.of();
 
     private Runnable rejoinListener = () -> {};
     private long rejoinDeadlineMs = Long.MIN_VALUE;
@@ -132,18 +134,19 @@ public final class FaultDetector {
 
         Map<Integer, InputShard> previous = new HashMap<>(shardsById);
         shardsById.clear();
+        shardsByTopicId.clear();
         for (TopicInfo topic : node.getTopology().topics()) {
             if (topic.kind() == TopicKind.INPUT) {
                 topicsById.putIfAbsent(topic.id(), new TopicFaults());
                 for (int shardId : topic.shardIds()) {
                     shardsById.put(shardId, previous.getOrDefault(shardId, new InputShard(topic.id(), nowMs)));
                 }
+                shardsByTopicId.put(
+                        topic.id(),
+                        topic.shardIds().stream().map(shardsById::get).toList());
             }
         }
-        topicsById
-                .keySet()
-                .retainAll(
-                        shardsById.values().stream().map(shard -> shard.topicId).collect(Collectors.toSet()));
+        topicsById.keySet().retainAll(shardsByTopicId.keySet());
         for (ShardInfo info : node.getTopology().shards()) {
             InputShard shard = shardsById.get(info.id());
             if (shard != null && !shard.leader.equals(info.leader())) {
@@ -171,7 +174,7 @@ public final class FaultDetector {
         availableShardIds.forEach(shardId -> markAvailable(shardId, node.getId()));
         blockedTopicIds = topicsById.keySet().stream()
                 .filter(topicId -> getUnavailableMs(topicId) > 0)
-                .toList();
+                .collect(Collectors.toSet());
         long runningMs = pauses.getRunningTimeMs();
         recordUnseenRefusals(runningMs);
         topicsById.forEach(this::updateMetadataRefresh);
@@ -415,9 +418,9 @@ public final class FaultDetector {
     /** Whether the topology still names a failed node as a leader of the topic, and will probably change soon. */
     public boolean isFailingOver(int topicId) {
         long runningMs = pauses.getRunningTimeMs();
-        for (InputShard shard : shardsById.values()) {
+        for (InputShard shard : shardsByTopicId.getOrDefault(topicId, List.of())) {
             PeerPresence leader = peersById.get(shard.leader);
-            if (shard.topicId == topicId && leader != null && !leader.isAnswering(runningMs)) {
+            if (leader != null && !leader.isAnswering(runningMs)) {
                 long unavailableMs = getUnavailableMs(shard, getTimeMs(), runningMs);
                 if (unavailableMs > 0 && unavailableMs < FAILOVER_LIMIT_MS) {
                     return true;
@@ -436,10 +439,8 @@ public final class FaultDetector {
         long nowMs = getTimeMs();
         long runningMs = pauses.getRunningTimeMs();
         long longestMs = 0;
-        for (InputShard shard : shardsById.values()) {
-            if (shard.topicId == topicId) {
-                longestMs = Math.max(longestMs, getUnavailableMs(shard, nowMs, runningMs));
-            }
+        for (InputShard shard : shardsByTopicId.getOrDefault(topicId, List.of())) {
+            longestMs = Math.max(longestMs, getUnavailableMs(shard, nowMs, runningMs));
         }
         return longestMs;
     }

@@ -6,6 +6,7 @@ import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.LongObjectHashMap;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * The partitions of a shard at the end of its log. Each gets an ordinal, a dense number, with its first batch. A batch is
@@ -17,6 +18,10 @@ public final class PartitionTable {
 
     /** The topic id and the partition before each batch of an entry. */
     public static final int BATCH_PREFIX_BYTES = 2 * Integer.BYTES;
+
+    private static final long KEY_MULTIPLIER = 0x9E3779B97F4A7C15L;
+    /** Modulo 2^64. */
+    private static final long INVERSE_KEY_MULTIPLIER = 0xF1DE83E19937733DL;
 
     private final LongObjectHashMap<Integer> ordinalByKey = new LongObjectHashMap<>();
     private long[] keys = new long[0];
@@ -42,7 +47,16 @@ public final class PartitionTable {
 
     /** An odd multiplier keeps keys unique, and spreads the partitions of consecutive topics over the hash table. */
     public static long toKey(int topicId, int partition) {
-        return ((long) topicId << Integer.SIZE | partition) * 0x9E3779B97F4A7C15L;
+        return ((long) topicId << Integer.SIZE | partition) * KEY_MULTIPLIER;
+    }
+
+    /** The topic's partitions that have had a batch, in ascending order. */
+    public IntStream listPartitions(int topicId) {
+        return Arrays.stream(keys)
+                .map(key -> key * INVERSE_KEY_MULTIPLIER)
+                .filter(pair -> (int) (pair >> Integer.SIZE) == topicId)
+                .mapToInt(pair -> (int) pair)
+                .sorted();
     }
 
     public int findOrdinal(int topicId, int partition) {

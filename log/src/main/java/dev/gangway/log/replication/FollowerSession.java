@@ -16,11 +16,13 @@ final class FollowerSession {
     private long commitPosition;
     private long joinPosition = Long.MAX_VALUE;
     private boolean connected = true;
+    private long lastMessageNs;
 
     FollowerSession(LocalNode node, Replica replica, Connection connection) {
         this.node = node;
         this.replica = replica;
         this.connection = connection;
+        lastMessageNs = node.getNanoTime();
     }
 
     void sendPromise(ShardStore store) {
@@ -29,6 +31,7 @@ final class FollowerSession {
     }
 
     void handleMessage(PeerMessage message, ByteBuf payload) {
+        lastMessageNs = node.getNanoTime();
         ShardStore store = replica.getStore();
         if (message instanceof PeerMessage.KeepAlive) {
             sendMessage(new PeerMessage.Ack(store == null ? 0 : store.getLog().getSyncedPosition()));
@@ -84,6 +87,10 @@ final class FollowerSession {
 
     boolean isConnected() {
         return connected;
+    }
+
+    boolean isLeaderResponsive() {
+        return connected && node.getElapsedMs(lastMessageNs) < Leader.QUORUM_TIMEOUT_MS;
     }
 
     void close() {

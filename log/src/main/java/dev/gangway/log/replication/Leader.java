@@ -35,7 +35,7 @@ public final class Leader {
     private static final long MAX_NODE_UNCOMMITTED_BYTES = 128 << 20;
 
     /** After this time without a majority, clients are refused so that they look for another leader. */
-    private static final long QUORUM_TIMEOUT_MS = 2_000;
+    static final long QUORUM_TIMEOUT_MS = 2_000;
 
     /** The head start of the other replicas over one whose log the previous election could not copy. */
     private static final long FAILED_SOURCE_DELAY_MS = 500;

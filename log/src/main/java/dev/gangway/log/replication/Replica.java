@@ -383,6 +383,14 @@ public final class Replica implements ShardLog.Listener {
                         && report.fence() != servedStore.getIndex().getFence());
     }
 
+    /** Whether this replica leads a majority, or receives from a leader that has committed an entry of its term. */
+    public boolean hasServingLeader() {
+        return (leader != null && leader.isResponsive())
+                || (session != null
+                        && session.isLeaderResponsive()
+                        && findCommittedPosition().term() == promisedTerm);
+    }
+
     /** Null unless this replica is the elected leader. */
     private @Nullable ShardStore findServedStore() {
         return leader != null && leader.isElected() ? leader.getStore() : null;

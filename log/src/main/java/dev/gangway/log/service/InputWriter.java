@@ -241,10 +241,10 @@ final class InputWriter {
         Buffers.writeLongs(entry, values.stream().mapToLong(Long::longValue).toArray());
     }
 
-    /** Writes the events that no batch or clock entry has carried, so that the log has them without a reader too. */
-    void handleTick() {
+    /** With {@code writesEvents}, writes the events that no batch or clock entry has carried, so that the log has them without a reader too. */
+    void handleTick(boolean writesEvents) {
         faults.extendIrregularPeriod(producers.pollIrregularForMs());
-        if ((faults.isReportDue() || !closedProducerIds.isEmpty()) && leader.isResponsive()) {
+        if (writesEvents && (faults.isReportDue() || !closedProducerIds.isEmpty()) && leader.isResponsive()) {
             advanceClock();
         }
         producers.removeIdleProducers(state.getClockMs());

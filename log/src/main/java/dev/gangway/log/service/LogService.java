@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 /** Connects the node's shards to the coordinator, the network and the tick that drives all timeouts. */
 public final class LogService implements CoordinatorSession.Listener {
     static final long TICK_MS = 50;
+    /** A heartbeat reports every shard, so one for a change of state waits 1 ms for this many shards. */
+    private static final int REPORTED_SHARDS_PER_MS = 32;
 
     private final LogNodeConfig config;
     private final Disk disk;
@@ -142,7 +144,10 @@ public final class LogService implements CoordinatorSession.Listener {
         if (copy != null && topology.version() < copy.topology().version()) {
             return;
         }
-        metadataStore.recordAssignment(assignment, services.budget().getDiskBytes());
+        metadataStore.recordAssignment(
+                assignment,
+                services.budget().getDiskBytes(),
+                shards.getShards().stream().anyMatch(shard -> shard.getReplica().hasServingLeader()));
         if (metadataStore.isUpgrading()) {
             deferredAssignment = assignment;
             return;
@@ -171,15 +176,22 @@ public final class LogService implements CoordinatorSession.Listener {
                 && shard.getReplica()
                         .hasChangedSince(lastReports.get(shard.getInfo().id()))) {
             heartbeatScheduled = true;
-            node.getLoop().executeTask(this::sendHeartbeat);
+            node.getLoop()
+                    .scheduleTask(
+                            TimeUnit.MILLISECONDS.toNanos(shards.getShards().size() / REPORTED_SHARDS_PER_MS), () -> {
+                                if (heartbeatScheduled) {
+                                    sendHeartbeat();
+                                }
+                            });
         }
     }
 
     /** Whether the operator may be about to accept a loss in the shard. */
     private boolean mayNeedConsent(ShardReport report) {
+        Replica replica = Objects.requireNonNull(shards.findReplica(report.shardId()));
         return report.state() == ShardReport.State.RECOVERING
                 || report.recovery().waitsFor() != RecoveryReport.Wait.NONE
-                || node.getTopology().nodes().stream().anyMatch(peer -> !peer.alive());
+                || (node.getTopology().nodes().stream().anyMatch(peer -> !peer.alive()) && !replica.hasServingLeader());
     }
 
     private void sendHeartbeat() {

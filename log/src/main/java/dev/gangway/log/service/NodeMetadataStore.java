@@ -66,15 +66,20 @@ final class NodeMetadataStore {
     }
 
     /** Also repeats a write that has failed. */
-    void recordAssignment(CoordinatorMessage.LogAssignment assignment, long diskBytes) {
+    void recordAssignment(CoordinatorMessage.LogAssignment assignment, long diskBytes, boolean hasServingShard) {
         LogTopology topology = assignment.topology();
         MetadataPosition position = assignment.metadataPosition();
         if (metadata == null || topology.version() != metadata.topologyVersion() || isUpgrading()) {
             metadata = new NodeMetadata(Envelope.FORMAT_VERSION, topology.clusterId(), topology.version(), diskBytes);
         }
         if (copy == null || !position.precedes(copy.position())) {
+            long servedVersion = copy == null ? 0 : copy.servedVersion();
             copy = new MetadataCopy(
-                    copy == null ? position : copy.firstPosition(), position, topology, assignment.encodedJobs());
+                    copy == null ? position : copy.firstPosition(),
+                    position,
+                    topology,
+                    assignment.encodedJobs(),
+                    hasServingShard ? topology.version() : servedVersion);
         }
         writeChangedFile();
     }

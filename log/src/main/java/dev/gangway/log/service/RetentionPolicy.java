@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** What the retention settings of a shard's topics, and the pins of jobs, mean for its partitions and segments. */
 record RetentionPolicy(ShardInfo shard, List<TopicInfo> topics, List<RetentionPin> pins) {
@@ -30,9 +29,9 @@ record RetentionPolicy(ShardInfo shard, List<TopicInfo> topics, List<RetentionPi
 
     /** The ordinals of those partitions of {@code topic} that have had a batch. */
     static int[] findOrdinals(TopicInfo topic, PartitionTable partitions) {
-        return IntStream.range(0, topic.partitionCount())
+        return partitions
+                .listPartitions(topic.id())
                 .map(partition -> partitions.findOrdinal(topic.id(), partition))
-                .filter(ordinal -> ordinal != PartitionTable.NO_ORDINAL)
                 .toArray();
     }
 

@@ -39,6 +39,7 @@ final class Shard {
     private boolean leaderResponsive;
 
     private boolean hasSpace = true;
+    private boolean usedByJob;
     private long notifiedBatchCount = -1;
 
     /** {@code changeListener} runs after each commit as leader, and after each change of role. */
@@ -58,6 +59,7 @@ final class Shard {
 
     void applyAssignment(ShardInfo info, List<TopicInfo> shardTopics, List<RetentionPin> pins) {
         topics = shardTopics;
+        usedByJob = info.kind() != TopicKind.INPUT || pins.stream().anyMatch(pin -> hasTopic(pin.topicId()));
         retention.setPolicy(new RetentionPolicy(info, shardTopics, pins));
         updateSpace();
         replica.setReadOffsets(listReadOffsets(pins));
@@ -127,14 +129,15 @@ final class Shard {
         }
     }
 
-    void handleTick() {
+    /** See {@link InputWriter#handleTick} for {@code writesEvents}. */
+    void handleTick(boolean writesEvents) {
         replica.handleTick();
         if (replica.getLeader() != null) {
             handleChange();
         }
         waitingRequests.expireRequests();
         if (inputWriter != null) {
-            inputWriter.handleTick();
+            inputWriter.handleTick(writesEvents);
         }
         if (recentAppends != null) {
             recentAppends.handleTick(services.node().getNanoTime());
@@ -159,6 +162,10 @@ final class Shard {
                 .admitTimestamp(
                         batch.getLong(batch.readerIndex() + RecordBatches.MAX_TIMESTAMP_OFFSET),
                         leader.getStore().getState().getClockMs());
+    }
+
+    boolean isUsedByJob() {
+        return usedByJob;
     }
 
     ShardRetention getRetention() {

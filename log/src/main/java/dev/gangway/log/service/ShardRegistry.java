@@ -33,7 +33,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +49,7 @@ final class ShardRegistry implements PeerHandler.Node {
     private final Consumer<Shard> changeListener;
     private final NavigableMap<Integer, Shard> shards = new TreeMap<>();
     private final NavigableMap<Integer, ShardFiles> filesByShardId = new TreeMap<>();
+    private final TickSchedule tickSchedule = new TickSchedule();
     private final Set<Integer> deletingShardIds = new HashSet<>();
 
     /** Listed shards whose replica this process has closed. It is no longer a founding replica of them. */
@@ -176,7 +176,7 @@ final class ShardRegistry implements PeerHandler.Node {
         services.budget().updateUsage(shards.values(), services.listSpaceReports(), node.getNanoTime());
         node.setCopiesSuspended(services.budget().getReport().availableBytes() <= 0);
         services.faults().handleTick(findAvailableShardIds());
-        shards.values().forEach(Shard::handleTick);
+        tickSchedule.tickShards(shards);
         divideCache();
     }
 
@@ -240,8 +240,8 @@ final class ShardRegistry implements PeerHandler.Node {
         PartitionTable partitions = store.getState().getPartitions();
         Map<Integer, Map<Integer, Long>> endOffsets = new TreeMap<>();
         for (TopicInfo topic : shard.getTopics()) {
-            IntStream.range(0, topic.partitionCount())
-                    .filter(partition -> topic.findShardId(partition) == shardId)
+            partitions
+                    .listPartitions(topic.id())
                     .forEach(partition -> endOffsets
                             .computeIfAbsent(topic.id(), id -> new TreeMap<>())
                             .put(partition, partitions.getNextOffset(partitions.findOrdinal(topic.id(), partition))));

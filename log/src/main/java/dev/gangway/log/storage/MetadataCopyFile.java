@@ -2,6 +2,7 @@ package dev.gangway.log.storage;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import dev.gangway.protocol.cluster.MetadataCopy;
 import dev.gangway.runtime.Disk;
@@ -29,13 +30,18 @@ public final class MetadataCopyFile {
         ByteBuf data = disk.readBlocking(PATH, 0, Math.toIntExact(disk.getFileSize(PATH)));
         try {
             return Envelope.isIntact(data, 0)
-                    ? MAPPER.readValue(
-                            ByteBufUtil.getBytes(data, Envelope.HEADER_BYTES, data.getInt(0) - Envelope.HEADER_BYTES),
-                            MetadataCopy.class)
+                    ? decodeCopy(
+                            ByteBufUtil.getBytes(data, Envelope.HEADER_BYTES, data.getInt(0) - Envelope.HEADER_BYTES))
                     : null;
         } finally {
             data.release();
         }
+    }
+
+    private static MetadataCopy decodeCopy(byte[] body) throws IOException {
+        ObjectNode record = MAPPER.readValue(body, ObjectNode.class);
+        MetadataCopy.addMissingFields(record);
+        return MAPPER.treeToValue(record, MetadataCopy.class);
     }
 
     public static void writeCopy(Disk disk, MetadataCopy copy, Disk.Callback callback) {

@@ -1,5 +1,6 @@
 package dev.gangway.protocol.cluster;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.ByteBuffer;
 
 /**
@@ -9,11 +10,22 @@ import java.nio.ByteBuffer;
  * @param position of the newest assignment
  * @param topology of the newest assignment. A directory of a release before 0.3.0 knows only its id and version
  * @param encodedJobs of the newest assignment; opaque outside the coordinators
+ * @param servedVersion the topology version of the newest assignment that arrived while a shard of the node was serving, or 0
  */
 public record MetadataCopy(
-        MetadataPosition firstPosition, MetadataPosition position, LogTopology topology, ByteBuffer encodedJobs) {
+        MetadataPosition firstPosition,
+        MetadataPosition position,
+        LogTopology topology,
+        ByteBuffer encodedJobs,
+        long servedVersion) {
     /** A copy that holds no more than {@code topology}. */
     public static MetadataCopy createWithoutPosition(LogTopology topology) {
-        return new MetadataCopy(MetadataPosition.INITIAL, MetadataPosition.INITIAL, topology, ByteBuffer.allocate(0));
+        return new MetadataCopy(
+                MetadataPosition.INITIAL, MetadataPosition.INITIAL, topology, ByteBuffer.allocate(0), 0);
+    }
+
+    /** Upgrades a copy that a release before 0.5.0 has stored. */
+    public static void addMissingFields(ObjectNode stored) {
+        stored.putIfAbsent("servedVersion", stored.at("/topology/version"));
     }
 }

@@ -125,7 +125,7 @@ public sealed interface NodeMessage {
      * Sent every {@link CoordinatorSession#HEARTBEAT_INTERVAL_MS}, and at once when a state or a fence changes.
      *
      * @param unreachablePeers log nodes that do not answer this one
-     * @param inputEnds of the replicas that recover or wait, and of all while a log node is down
+     * @param inputEnds of the replicas that recover or wait, and of all without a serving leader while a log node is down
      * @param clockErrorMs the wall clock minus the log's clock; 0 if they agree
      */
     record LogHeartbeat(
