@@ -6,6 +6,6 @@
 
 **Fix.** `IsolationDetector` applies the same rule to log nodes.
 
-**Cost.** If no coordinator reaches both most workers and most log nodes, leadership keeps moving until a link returns.
+**Cost.** If no coordinator reaches both most workers and most log nodes, each hands over once a minute until a link returns.
 
 **Test.** `CoordinatorFailoverTest.leaderIsReplacedIfMostLogNodesCannotReachIt`.

@@ -2,6 +2,7 @@ package dev.gangway.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.gangway.coordinator.admin.CoordinatorGroup;
 import dev.gangway.coordinator.admin.DispatchingAdminService;
 import dev.gangway.coordinator.consensus.MetadataLog;
 import dev.gangway.coordinator.membership.NodeConnection;
@@ -17,6 +18,7 @@ import dev.gangway.protocol.registry.SchemaRegistryService;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Environment;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +37,7 @@ public final class Coordinator {
     private final CoordinatorConfig config;
     private final Environment environment;
     private final MetadataLog log;
+    private final CoordinatorGroup coordinators;
     private final SchemaRegistryService schemaRegistry;
     private final MetadataStateMachine stateMachine;
     private final AdminService adminService;
@@ -52,10 +55,11 @@ public final class Coordinator {
         this.config = config;
         this.environment = environment;
         this.log = log;
+        coordinators = new CoordinatorGroup(config.nodeId(), config.addresses(), log, new AtomicBoolean());
         redirector = new NodeRedirector(config.nodeId(), environment, this::findLeaderAddress);
         stateMachine = new MetadataStateMachine(
                 log, () -> environment.loop().getRandom().nextLong(), this::beginTerm);
-        stateMachine.setLeaderChangeListener(() -> redirector.handleLeaderChange(leader != null));
+        stateMachine.setLeaderChangeListener(this::handleLeaderChange);
         adminService = new DispatchingAdminService(environment.loop(), this::getLeaderService);
     }
 
@@ -73,6 +77,13 @@ public final class Coordinator {
 
     public AdminService getAdminService() {
         return adminService;
+    }
+
+    private void handleLeaderChange() {
+        if (findOtherLeaderId() != null) {
+            coordinators.draining().set(false);
+        }
+        redirector.handleLeaderChange(leader != null);
     }
 
     private void registerNode(NodeConnection connection, NodeMessage.Registration registration) {
@@ -97,17 +108,18 @@ public final class Coordinator {
 
     private LeaderTerm beginTerm(MetadataStore store) {
         LOG.info("Coordinator {} is active", config.nodeId());
-        leader = new LeaderTerm(config, environment.loop(), log, store, schemaRegistry, new LeaderTerm.Owner() {
-            @Override
-            public boolean tryTransferLeadership() {
-                return transferLeadership();
-            }
+        leader =
+                new LeaderTerm(config, environment.loop(), coordinators, store, schemaRegistry, new LeaderTerm.Owner() {
+                    @Override
+                    public boolean tryTransferLeadership() {
+                        return transferLeadership();
+                    }
 
-            @Override
-            public void onTermEnd() {
-                endTerm();
-            }
-        });
+                    @Override
+                    public void onTermEnd() {
+                        endTerm();
+                    }
+                });
         return leader;
     }
 

@@ -3,7 +3,6 @@ package dev.gangway.coordinator;
 import dev.gangway.coordinator.admin.CoordinatorGroup;
 import dev.gangway.coordinator.admin.LeaderAdminService;
 import dev.gangway.coordinator.clock.LeaderClock;
-import dev.gangway.coordinator.consensus.MetadataLog;
 import dev.gangway.coordinator.execution.JobExecutor;
 import dev.gangway.coordinator.execution.SchemaSupervisor;
 import dev.gangway.coordinator.membership.LogSession;
@@ -66,7 +65,7 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
     LeaderTerm(
             CoordinatorConfig config,
             EventLoop loop,
-            MetadataLog log,
+            CoordinatorGroup coordinators,
             MetadataStore store,
             SchemaRegistryService schemaRegistry,
             Owner owner) {
@@ -87,7 +86,6 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
         positions = new PositionRecorder(store);
         positions.start(clock);
         kafkaRequests = new KafkaRequestHandler(clock, store, loop.getRandom(), config.topicLimit());
-        CoordinatorGroup coordinators = new CoordinatorGroup(config.nodeId(), config.addresses(), log);
         adminService = new LeaderAdminService(
                 clock, store, membership, executor, scheduler, movePlanner, coordinators, config.topicLimit());
         publishedVersion = store.getCommitted().getTopologyVersion();
@@ -97,7 +95,8 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
         store.proposeChanges(List.of(
                 new Change.BeginTerm(loop.getRandom().nextLong()),
                 new Change.RecordLeader(config.nodeId(), clock.getWallClockMs())));
-        store.proposeChanges(ClusterOrigin.planChanges(store.getProposed(), log.getIdentity(), loop.getRandom()));
+        store.proposeChanges(ClusterOrigin.planChanges(
+                store.getProposed(), coordinators.log().getIdentity(), loop.getRandom()));
         MetadataRepair.repairMetadata(store);
         executor.reconcileExecutions();
     }

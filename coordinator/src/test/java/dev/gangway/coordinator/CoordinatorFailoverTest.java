@@ -86,6 +86,26 @@ class CoordinatorFailoverTest {
     }
 
     @Test
+    void drainOfTheLeaderOutlastsItsReelection() {
+        int reelectionCount = 0;
+        for (long seed = 0; seed < 10; seed++) {
+            SimulatedCluster cluster = new SimulatedCluster(seed, 1, 4, 3);
+            String leaderId = cluster.consensus.getLeaderId();
+            cluster.consensus.setTransfersPossible(false);
+            cluster.changeNode(leaderId, AdminService::drainNode);
+            for (boolean isolated : List.of(true, false)) {
+                SimulatedCluster.COORDINATOR_IDS.forEach(id -> cluster.consensus.setIsolated(id, isolated));
+                cluster.runForMs(3_000);
+            }
+            reelectionCount += leaderId.equals(cluster.consensus.getLeaderId()) ? 1 : 0;
+
+            cluster.consensus.setTransfersPossible(true);
+            cluster.waitUntil(() -> cluster.getNode(leaderId).safeToStop(), 2);
+        }
+        assertThat(reelectionCount).isPositive();
+    }
+
+    @Test
     void statusWithOneCoordinatorDownSaysThatTheOthersAreNotSafeToStop() {
         SimulatedCluster cluster = new SimulatedCluster(1, 1, 4, 3);
         cluster.getLeaderHost().killProcess();

@@ -55,7 +55,6 @@ public final class LeaderAdminService implements AdminService {
     private final DataLossOperations dataLossOperations;
     private final JobStatusReader jobReader;
     private final ClusterStatusReader clusterReader;
-    private boolean draining;
 
     public LeaderAdminService(
             LeaderClock clock,
@@ -83,7 +82,7 @@ public final class LeaderAdminService implements AdminService {
 
     /** A transfer needs a peer that has caught up, so it is repeated until the term ends. */
     private void transferIfDraining() {
-        if (draining) {
+        if (coordinators.draining().get()) {
             coordinators.log().transferLeadership();
         }
     }
@@ -238,7 +237,7 @@ public final class LeaderAdminService implements AdminService {
     public CompletableFuture<NodeStatus> drainNode(AdminRequest.ChangeNode request) {
         if (coordinators.localId().equals(request.nodeId())) {
             NodeStatus status = clusterReader.describeNode(request.nodeId());
-            draining = true;
+            coordinators.draining().set(true);
             transferIfDraining();
             return CompletableFuture.completedFuture(status);
         }
@@ -250,7 +249,9 @@ public final class LeaderAdminService implements AdminService {
 
     @Override
     public CompletableFuture<NodeStatus> undrainNode(AdminRequest.ChangeNode request) {
-        draining &= !coordinators.localId().equals(request.nodeId());
+        if (coordinators.localId().equals(request.nodeId())) {
+            coordinators.draining().set(false);
+        }
         return changeNode(
                 AdminEndpoint.UNDRAIN_NODE,
                 request,
