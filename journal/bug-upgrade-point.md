@@ -9,7 +9,7 @@
 | A reader had the current rules for a backfill's rows with future timestamps, which it may have read under the former ones | the same |
 
 **Fix.** Every job is upgraded. The upgrade of a writer fences it, and its readers take the end watermark that the log reports for that fence. The writer's committed or visible watermark would be too early, since rows are written beyond both.
-A writer whose switch is deferred has no end watermark, so its readers take the clock.
+A writer whose switch is deferred has no end watermark, so its readers take that of the fill which the switch waits for. They first took the clock, and had the second symptom.
 
 **Cost.** At the first start, a reader waits for the fence of its writer.
 

@@ -13,6 +13,8 @@ import dev.gangway.protocol.job.WindowRules;
 import dev.gangway.verifier.recount.LogRecord;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job of an earlier release has the current rules for all input that is written after the upgrade, and for no other. */
 class DecodingUpgradeTest {
@@ -28,6 +30,10 @@ class DecodingUpgradeTest {
     private void suspendJob(String name) {
         base.callAdmin((service, requestId) -> service.suspendJob(new AdminRequest.ChangeJob(requestId, name)));
         fixture.waitForJob(name, status -> status.state() == JobState.SUSPENDED);
+    }
+
+    private void updateWriter(JobSpec.Window... windows) {
+        fixture.updateJob(CountingFixture.createJob("writer", null, JobSpec.Mode.LIVE, EARLIEST, windows));
     }
 
     private void resumeJob(String name) {
@@ -56,16 +62,32 @@ class DecodingUpgradeTest {
     }
 
     /** Under the former rules, an included event time is late in the reader. */
-    @Test
-    void readerHasTheCurrentRulesForTheBacklogOfItsWriter() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readerHasTheCurrentRulesForTheBacklogOfItsWriter(boolean defersSwitch) {
         WindowRules rules = new WindowRules(List.of(), null, List.of(), null, List.of("time", "merchant"));
         JobSpec.Window window = new JobSpec.Window(
                 0, "card", List.of(4_000L), List.of("count_4s"), 1_000, JobSpec.Emit.ON_EVENT, "cards", rules);
+        JobSpec.Window extraWindow = CountingFixture.createWindow("card", "extra");
         fixture.submitJob(CountingFixture.createJob("writer", null, JobSpec.Mode.LIVE, EARLIEST, window));
         fixture.submitJob(ChainedJobsTest.createReader("cards", "time", "merchant"));
         base.runForSeconds(2);
         suspendJob("reader");
+        if (defersSwitch) {
+            updateWriter(window, extraWindow);
+            updateWriter(window);
+            base.runForSeconds(5);
+        }
         suspendJob("writer");
+        if (defersSwitch) {
+            updateWriter(window, extraWindow);
+            base.runForSeconds(1);
+            updateWriter(window);
+            fixture.waitForJob(
+                    "writer",
+                    status -> status.coverage().stream()
+                            .anyMatch(limit -> limit.detail().contains("the update takes effect when")));
+        }
         base.runForSeconds(2);
         fixture.startTraffic();
         base.runForSeconds(3);

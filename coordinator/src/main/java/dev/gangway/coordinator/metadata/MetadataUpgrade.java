@@ -86,6 +86,11 @@ final class MetadataUpgrade {
         if (version < 5) {
             record.findParents("lossAcceptedEpoch").forEach(position -> ((ObjectNode) position).put("offsetFloor", 0));
         }
+        if (version < 6) {
+            record.findParents("currentFromMs").stream()
+                    .filter(rules -> !rules.has("legacyStages"))
+                    .forEach(rules -> ((ObjectNode) rules).putArray("legacyStages"));
+        }
     }
 
     private static void convertOrigin(JsonNode stored) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.Topic;
@@ -12,8 +13,10 @@ import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.DecodingRules;
+import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.registry.SchemaRegistry;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Stores the point from which a job of an earlier release has the current {@link DecodingRules}. */
@@ -59,9 +62,29 @@ final class DecodingUpgrade {
     /** The timestamps of rows trail the clock if their writer lags, and those of a backfill may be ahead of it. */
     private static long findInputEndMs(Metadata metadata, Job job, long timeMs) {
         Job writer = findWriter(metadata, job);
-        return writer == null || writer.fence().defersSwitch()
-                ? Math.max(timeMs, job.progress().commitTimeMs()) + CLOCK_MARGIN_MS
+        long clockEndMs = Math.max(timeMs, job.progress().commitTimeMs()) + CLOCK_MARGIN_MS;
+        if (writer == null) {
+            return clockEndMs;
+        }
+        // The fill that a deferred switch waits for has stored the fence's watermark.
+        return writer.fence().defersSwitch()
+                ? metadata.listFills(writer).stream()
+                        .mapToLong(fill -> fill.findFillEndWatermark() + 1)
+                        .reduce(clockEndMs, Math::min)
                 : Math.min(requireNonNull(writer.fence().endWatermark()) + 1, DecodingRules.PENDING - 1);
+    }
+
+    /** A stage with rules or a fill is of a later release. */
+    private static List<DecodingRules.LegacyStage> listLegacyStages(Job job) {
+        JobDefinition definition = job.findRunningDefinition();
+        return definition.stages().stream()
+                .filter(stage -> job.spec().source().decoding().legacyRules()
+                        && stage.stageId() != JobSpec.DEDUPLICATE_STAGE_ID
+                        && !stage.filling())
+                .map(stage ->
+                        new DecodingRules.LegacyStage(definition.findWindow(stage.stageId()), stage.historyStart()))
+                .filter(stage -> !stage.window().hasRules())
+                .toList();
     }
 
     private static void upgradeJob(Transaction transaction, Job job, long timeMs) {
@@ -74,7 +97,8 @@ final class DecodingUpgrade {
                 fromMs,
                 RowTimes.findBatchTimesUntilMs(job),
                 Watermarks.MIN,
-                input == null ? 0 : RowTimes.findInputDelayMs(metadata, input, job.spec()));
+                input == null ? 0 : RowTimes.findInputDelayMs(metadata, input, job.spec()),
+                listLegacyStages(job));
         transaction.addChange(new Change.PutDecoding(
                 job.id(),
                 decoding.replaceRules(rules)

@@ -9,6 +9,7 @@ import dev.gangway.protocol.job.DecodingRules;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.RowLayout;
 import dev.gangway.protocol.job.Watermarks;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,8 @@ public final class RowTimes {
                         Watermarks.MIN,
                         Watermarks.MIN,
                         spec.source().eventTimeField() == null ? Watermarks.MIN : findBatchTimesUntilMs(writer),
-                        findInputDelayMs(metadata, input, spec))));
+                        findInputDelayMs(metadata, input, spec),
+                        List.of())));
     }
 
     /** See {@link DecodingRules#outputBatchTimesUntilMs}. The job has no commit of this release before its upgrade. */

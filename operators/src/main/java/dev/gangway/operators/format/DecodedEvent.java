@@ -41,16 +41,6 @@ public final class DecodedEvent {
         return values;
     }
 
-    /** Whether a stage without rules lacks its key. */
-    public boolean hasMissingKey() {
-        for (Key key : windowKeys) {
-            if (key.isMissing()) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     public long getEventTimeMs() {
         return eventTimeMs;
     }

@@ -74,14 +74,21 @@ final class PartitionState {
         return state;
     }
 
-    /** Takes only the end offset and the input losses from {@code checkpoint}, which may be of another mode. */
+    /** Takes only the end offset, the input losses and {@link #legacyClassesUntil} from {@code checkpoint}, which may be of another mode. */
     static PartitionState restartState(JobSpec.Source source, SourceCheckpoint checkpoint, long startOffset) {
         List<InputLoss> losses = new ArrayList<>();
         ByteReader input = readLosses(checkpoint, losses);
-        input.skipBytes(1); // version
+        byte version = input.readByte();
         PartitionState state = new PartitionState(
                 source, checkpoint.partition(), startOffset, readEndOffset(input, losses), Watermarks.MIN);
         state.losses.addAll(losses);
+        if (version <= LAST_LEGACY_VERSION) {
+            // The job has not committed since its upgrade, which has stored the committed watermark.
+            state.legacyClassesUntil = source.decoding().rules().outputBatchTimesUntilMs();
+        } else {
+            input.readZigzag(); // clock
+            state.legacyClassesUntil = input.readZigzag();
+        }
         return state;
     }
 

@@ -26,6 +26,7 @@ final class RecordClassifier {
     static final int MAX_VALUE_BYTES = 1 << 20;
 
     private final EventDecoders decoders;
+    private final LegacyKeyCheck legacyKeyCheck;
     private final RecordFilter filter;
     private final EventSink sink;
     private final TimeDetails timeDetails;
@@ -41,6 +42,7 @@ final class RecordClassifier {
         this.sink = sink;
         exceptionRows = new ExceptionRows(job);
         decoders = new EventDecoders(job, schemas);
+        legacyKeyCheck = new LegacyKeyCheck(job);
         timeDetails = new TimeDetails(job);
         usesAppendTime = job.source().eventTimeField() == null;
         maxClockSkewMs = job.source().maxClockSkewMs();
@@ -66,7 +68,7 @@ final class RecordClassifier {
             return;
         }
         if (watermark < state.legacyClassesUntil) {
-            if (event.hasMissingKey()) {
+            if (legacyKeyCheck.wasMalformed(record, watermark, appendTimeMs)) {
                 // Its malformed row is committed.
                 return;
             }

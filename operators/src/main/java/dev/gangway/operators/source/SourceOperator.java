@@ -72,7 +72,7 @@ public final class SourceOperator {
                 this, new PartitionState(source, partition, startOffset, effectiveEndOffset, Watermarks.MIN));
     }
 
-    /** Starts at {@code startOffset}, and takes only the end offset and the input losses from {@code checkpoint}. */
+    /** Starts at {@code startOffset}, and takes from {@code checkpoint} only what applies to all input. */
     public PartitionReader restartReader(SourceCheckpoint checkpoint, long startOffset) {
         return new PartitionReader(this, PartitionState.restartState(source, checkpoint, startOffset));
     }

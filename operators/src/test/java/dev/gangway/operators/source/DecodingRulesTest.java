@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.operators.format.RecordBatchWriter;
 import dev.gangway.operators.source.CollectingSink.Result;
+import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.DecodingRules;
 import dev.gangway.protocol.job.JobSpec;
@@ -22,17 +23,21 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.MemoryRecords;
 import org.apache.kafka.common.record.SimpleRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Input before a job's {@link DecodingRules#currentFromMs} keeps its classes, and later input has the current ones. */
 class DecodingRulesTest {
     private static final long UPGRADE_MS = 1_800_000_000_000L;
-    private static final DecodingRules UPGRADED = new DecodingRules(UPGRADE_MS, Watermarks.MIN, Watermarks.MIN, 0);
+    private static final DecodingRules UPGRADED =
+            new DecodingRules(UPGRADE_MS, Watermarks.MIN, Watermarks.MIN, 0, List.of());
     private static final Decoding LEGACY = new Decoding(true, List.of(), null, UpdateHistory.EMPTY, false, UPGRADED);
     private static final String FIELDS = "{'name':'id','type':'long'},{'name':'card','aliases':['pan'],'type':'long'}";
 
@@ -85,6 +90,47 @@ class DecodingRulesTest {
     void rejectedSchemaResolvesFromTheUpgradeOn() {
         assertThat(classifyDatum(createSchema("Sale", FIELDS), UPGRADE_MS - 1, 42, 7))
                 .containsExactly("malformed", "on_time");
+    }
+
+    /** The former job counted by shop, and from 10 s before the upgrade also by till. The restarted one counts by card. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restartedReaderOfALegacyJobRequiresTheFormerWindowKeys(boolean hasCommitted) {
+        List<DecodingRules.LegacyStage> stages =
+                List.of(createLegacyStage("shop", Watermarks.MIN), createLegacyStage("till", UPGRADE_MS - 10_000));
+        JobSpec job = SourceJobs.createAppendTimeJob(null)
+                .replaceDecoding(
+                        LEGACY.replaceRules(new DecodingRules(UPGRADE_MS, UPGRADE_MS, Watermarks.MIN, 0, stages)));
+        ByteWriter state = new ByteWriter(16);
+        state.writeByte(3); // version
+        state.writeZigzag(Long.MAX_VALUE); // end offset
+        SourceOperator source = new SourceOperator(job, sink);
+        PartitionReader reader = source.restartReader(new SourceCheckpoint(0, 0, state.toByteArray()), 0);
+        if (hasCommitted) {
+            PartitionState committedState = new PartitionState(job.source(), 0, 0, Long.MAX_VALUE, UPGRADE_MS);
+            committedState.legacyClassesUntil = UPGRADE_MS;
+            reader = source.restartReader(committedState.createCheckpoint(), 0);
+        }
+
+        readValues(reader, 0, UPGRADE_MS - 20_000, "{'id':1,'card':1}", "{'id':2,'shop':1}");
+        readValues(reader, 2, UPGRADE_MS - 5_000, "{'id':3,'shop':1}", "{'id':4,'shop':1,'till':1}");
+        readValues(reader, 4, UPGRADE_MS + 600_000, "{'id':5}");
+
+        assertThat(sink.results).extracting(Result::id).containsExactly("2", "4", "5");
+    }
+
+    private static DecodingRules.LegacyStage createLegacyStage(String keyField, long startMs) {
+        return new DecodingRules.LegacyStage(
+                new JobSpec.Window(
+                        1, keyField, List.of(1_000L), List.of("count_1s"), 1, JobSpec.Emit.ON_EVENT, keyField),
+                startMs);
+    }
+
+    private static void readValues(PartitionReader reader, long offset, long appendTimeMs, String... texts) {
+        List<byte[]> values = Stream.of(texts)
+                .map(text -> text.replace('\'', '"').getBytes(UTF_8))
+                .toList();
+        reader.readBatches(createBatch(offset, appendTimeMs, values), List.of(), appendTimeMs);
     }
 
     @Test
@@ -161,7 +207,7 @@ class DecodingRulesTest {
 
     @Test
     void timestampOfALegacyBatchHoldsOnlyAfterIt() {
-        DecodingRules rules = new DecodingRules(Watermarks.MIN, Watermarks.MIN, UPGRADE_MS, 0);
+        DecodingRules rules = new DecodingRules(Watermarks.MIN, Watermarks.MIN, UPGRADE_MS, 0, List.of());
         readRows(rules, UPGRADE_MS - 20, UPGRADE_MS - 18, UPGRADE_MS + 10);
 
         assertThat(sink.getClasses()).containsExactly("on_time", "on_time", "late", "on_time", "late", "on_time");
@@ -169,7 +215,7 @@ class DecodingRulesTest {
 
     @Test
     void watermarkOfCountRowsIsDelayedFromTheUpgradeOn() {
-        DecodingRules rules = new DecodingRules(UPGRADE_MS, Watermarks.MIN, Watermarks.MIN, 5);
+        DecodingRules rules = new DecodingRules(UPGRADE_MS, Watermarks.MIN, Watermarks.MIN, 5, List.of());
         PartitionReader reader = readRows(rules, UPGRADE_MS - 20, UPGRADE_MS + 10);
 
         assertThat(sink.getClasses()).containsExactly("late", "on_time", "on_time", "on_time");

@@ -12,6 +12,7 @@ import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.operators.source.CollectingSink.Result;
 import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
+import dev.gangway.protocol.job.DecodingRules;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.Fault;
@@ -176,7 +177,14 @@ class SourceOperatorTest {
 
     /** A reader whose checkpoint of version 3 was rewritten once by this version. */
     private PartitionReader restoreStoredBackfill(long watermark, long committedWatermark) {
-        source = new SourceOperator(SourceJobs.createJob(null, JobSpec.Mode.BACKFILL, true), sink);
+        JobSpec job = SourceJobs.createJob(null, JobSpec.Mode.BACKFILL, true);
+        DecodingRules rules = new DecodingRules(
+                Watermarks.MIN,
+                Watermarks.MIN,
+                Watermarks.MIN,
+                0,
+                List.of(new DecodingRules.LegacyStage(job.windows().get(0), Watermarks.MIN)));
+        source = new SourceOperator(job.replaceDecoding(job.source().decoding().replaceRules(rules)), sink);
         ByteWriter version3 = new ByteWriter(0);
         version3.writeByte(3);
         LongStream.of(5, NOW, watermark).forEach(version3::writeZigzag); // end offset, clock, watermark

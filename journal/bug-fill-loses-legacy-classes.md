@@ -1,0 +1,14 @@
+# After an upgrade from 0.2.0, an added stage counted records that had been malformed
+
+A model tester found it on real processes: two added stages counted 1 and 11, and the identical older ones 4.
+
+**Cause.** In 0.2.0, a record without a window key was malformed. The end of that rule was only in the source's checkpoint, and a fill or a rebuild did not copy it.
+
+**Fix.** They copy it. That alone would be wrong: the rule looked at the reader's own stages, so a fill would drop the events without an added key, and keep those without
+a former one. The upgrade therefore stores the job's stages (`DecodingRules.legacyStages`), and `LegacyKeyCheck` uses those.
+
+**Cost.** Input from before the upgrade is decoded twice. The metadata's version is 6, within stored format 6.
+
+**Limit.** No record exists of a stage that 0.2.0 itself removed, so its key is not required.
+
+**Test.** `DecodingRulesTest.restartedReaderOfALegacyJobRequiresTheFormerWindowKeys`.
