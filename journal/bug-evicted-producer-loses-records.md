@@ -9,10 +9,12 @@ success as proof that n is stored, and never retries it. Any retriable refusal c
 **Fix.** An evicted producer's batch follows a gap like any other: `SequenceGaps` refuses it once, and accepts it if it returns before any lower one.
 Since a wrong decision now loses data, the return must be on the same connection. Copies from a timed-out connection and its successor can reach a resumed node together.
 
-Accepting at once when this leader has refused nothing lately was rejected: another node may have refused n, or may still hold it.
+**What failed.** The first version always refused, and the next model tester showed that this made the record late at 50 ms, without any fault: readers ignore a hold if all
+producers that they know are steady. The refusal of a producer without a window now counts as irregular. So that plain use does not stall, the batch is accepted at once if
+the term and the last other refusal are 5 minutes old. By then no default client has n waiting, here or at a former leader.
 
 Two tests expected the immediate acceptance. They now expect one refusal first, and are otherwise unchanged.
 
-**Cost.** An evicted producer's first batch in each partition takes one retry, for which the watermark waits.
+**Cost.** In those 5 minutes, an evicted producer's first batch in each partition takes one retry, for which the watermark waits.
 
-**Tests.** `ProducerTest.batchOfExpiredProducerDoesNotOvertakeARefusedOne`, `SequenceGapsTest.copyOnAnotherConnectionIsNoRetry`.
+**Tests.** `ProducerTest.batchOfExpiredProducerDoesNotOvertakeARefusedOne`, `SequenceGapsTest`, `FaultEventsTest.refusalOfAProducerThatNoReaderKnowsIsIrregular`.

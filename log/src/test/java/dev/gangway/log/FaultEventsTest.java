@@ -409,6 +409,13 @@ class FaultEventsTest {
     }
 
     @Test
+    void refusalOfAProducerThatNoReaderKnowsIsIrregular() {
+        cluster.produceBatch(5, 0, TestBatches.createBatch(5, 0, 3, 1, 0, 0, 0));
+
+        assertThat(pollReports(200)).anyMatch(report -> report.containsFault(REFUSAL) && report.irregularProducers());
+    }
+
+    @Test
     void refusalByAFullProducerTableIsReported() throws Exception {
         LogCluster fullCluster =
                 new LogCluster(2, 3, config -> config.withSegmentBytes(64 << 20).withCacheBytes(32 << 20));

@@ -142,6 +142,14 @@ class ProducerTest {
     }
 
     @Test
+    void expiredProducerNeedsNoRetryLongAfterTheLastFault() {
+        expireProducerAndRestart();
+        cluster.runForMs(Duration.ofMinutes(6).toMillis());
+
+        assertThat(produceBatch(0, 9, 1).baseOffset()).isEqualTo(44);
+    }
+
+    @Test
     void acceptsNextBatchOfExpiredProducerAfterRestart() {
         expireProducerAndRestart();
 

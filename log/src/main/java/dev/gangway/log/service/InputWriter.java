@@ -38,7 +38,7 @@ final class InputWriter {
     private final Leader leader;
     private final ShardState state;
     private final int topicId;
-    private final SequenceGaps sequenceGaps = new SequenceGaps();
+    private final SequenceGaps sequenceGaps;
     private final LogClock clock;
     private final ReadClock readClock;
     private final ClientQueueMonitor clientQueues;
@@ -53,6 +53,7 @@ final class InputWriter {
     InputWriter(NodeServices services, Leader leader, TopicInfo topic, int shardId, Runnable readClockListener) {
         this.services = services;
         node = services.node();
+        sequenceGaps = new SequenceGaps(node::getNanoTime);
         clock = services.clock();
         this.leader = leader;
         state = leader.getStore().getState();
@@ -121,18 +122,14 @@ final class InputWriter {
             ProducerTable.SequenceCheck check = state.getProducers()
                     .checkSequence(ordinal, batch.data(), batch.data().readerIndex(), timeMs);
             if (sequenceGaps.requiresRetry(connectionId, batch.partition(), batch.data(), check.verdict())) {
-                answers.add(requestRetry(batch, Status.NOT_LEADER));
+                answers.add(requestRetry(batch, check.verdict(), Status.NOT_LEADER));
                 continue;
             }
             // The producer may have sent its earlier batches to a deleted topic of the same name.
             boolean continuesFormerTopic =
                     check.verdict() == ProducerTable.Verdict.UNKNOWN_PRODUCER && followsDeletedTopic();
             switch (continuesFormerTopic ? ProducerTable.Verdict.NEXT : check.verdict()) {
-                case TABLE_FULL -> {
-                    // No reader knows the refused producer.
-                    faults.extendIrregularPeriod(ProducerMonitor.MIN_IRREGULAR_MEMORY_MS);
-                    answers.add(requestRetry(batch, Status.NO_SPACE));
-                }
+                case TABLE_FULL -> answers.add(requestRetry(batch, check.verdict(), Status.NO_SPACE));
                 case OUT_OF_ORDER, UNKNOWN_PRODUCER ->
                     answers.add(new Answer(batch.callback(), createRefusal(Status.OUT_OF_ORDER_SEQUENCE)));
                 case OLD_DUPLICATE ->
@@ -165,8 +162,12 @@ final class InputWriter {
     }
 
     /** The watermark waits for the retry as after any {@code REFUSAL}, since the disks have space. */
-    private Answer requestRetry(ProducedBatch batch, Status status) {
+    private Answer requestRetry(ProducedBatch batch, ProducerTable.Verdict verdict, Status status) {
         if (!sequenceGaps.followsFinalGap(batch.partition(), batch.data())) {
+            if (verdict != ProducerTable.Verdict.OUT_OF_ORDER) {
+                // No reader knows the refused producer.
+                faults.extendIrregularPeriod(ProducerMonitor.MIN_IRREGULAR_MEMORY_MS);
+            }
             // With MAX_DELAY_MS, each hold would inherit the previous start, and the watermark would stop.
             services.reportRefusal(topicId, List.of(batch), Status.NOT_LEADER, FaultReport.MAX_DELAY_MS - 1);
         }

@@ -7,6 +7,8 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * Decides whether a gap before a batch is final. The missing batch may still be on its way, or may have been refused
@@ -20,17 +22,32 @@ import java.util.Set;
 final class SequenceGaps {
     private static final int MAX_ENTRY_COUNT = 50_000;
 
+    /** The longest default delivery timeout of stock clients, and their default maximum age of metadata. */
+    private static final long RETRY_PERIOD_NS = TimeUnit.MINUTES.toNanos(5);
+
+    private final LongSupplier nanoClock;
     private final Map<Key, Refusal> lowestRefusedSequences = new LinkedHashMap<>();
 
     /** The partitions in which a producer has had no batch accepted since a final gap. */
     private final Set<Key> finalGaps = new LinkedHashSet<>();
 
+    /** The last refusal for another cause than a gap. Until the term began, every batch was refused. */
+    private long lastRefusalNs;
+
     private record Key(long producerId, short producerEpoch, int partition) {}
 
     private record Refusal(long connectionId, int sequence) {}
 
+    SequenceGaps(LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
+        lastRefusalNs = nanoClock.getAsLong();
+    }
+
     /** Returns whether the batch, with the table's {@code verdict}, must be refused retriably. */
     boolean requiresRetry(long connectionId, int partition, ByteBuf batch, Verdict verdict) {
+        if (verdict == Verdict.TABLE_FULL) {
+            lastRefusalNs = nanoClock.getAsLong();
+        }
         boolean followsGap = verdict == Verdict.OUT_OF_ORDER
                 || verdict == Verdict.UNKNOWN_PRODUCER
                 || verdict == Verdict.EVICTED_PRODUCER;
@@ -38,7 +55,7 @@ final class SequenceGaps {
             return false;
         }
         Key key = createKey(partition, batch);
-        if (!followsGap) {
+        if (!followsGap || (verdict == Verdict.EVICTED_PRODUCER && !mayFollowRefusal(key))) {
             lowestRefusedSequences.remove(key);
             finalGaps.remove(key);
             return false;
@@ -54,6 +71,11 @@ final class SequenceGaps {
                 key, refusal, (lowest, latest) -> lowest.sequence < latest.sequence ? lowest : latest);
         removeOldest(lowestRefusedSequences.keySet());
         return true;
+    }
+
+    /** Otherwise an evicted producer continues at once, since its retry would delay results. */
+    private boolean mayFollowRefusal(Key key) {
+        return nanoClock.getAsLong() - lastRefusalNs < RETRY_PERIOD_NS || lowestRefusedSequences.containsKey(key);
     }
 
     /** Whether the batch follows a gap that was already final, so that its retry will not be appended either. */
@@ -77,6 +99,7 @@ final class SequenceGaps {
 
     /** The shard has refused batches unseen, one of which may precede a retry. */
     void forgetRefusals() {
+        lastRefusalNs = nanoClock.getAsLong();
         lowestRefusedSequences.clear();
     }
 }

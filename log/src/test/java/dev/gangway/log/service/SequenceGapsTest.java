@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.log.fixture.TestBatches;
 import dev.gangway.log.partition.ProducerTable.Verdict;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SequenceGapsTest {
-    private final SequenceGaps gaps = new SequenceGaps();
+    private Duration elapsed = Duration.ZERO;
+    private final SequenceGaps gaps = new SequenceGaps(() -> elapsed.toNanos());
     private long connectionId;
 
     private List<Boolean> checkBatches(Verdict verdict, int... sequences) {
@@ -23,6 +27,25 @@ class SequenceGapsTest {
     void decidesOnlyOnRetryOfLowestSequence() {
         assertThat(checkBatches(Verdict.UNKNOWN_PRODUCER, 8, 7, 8, 9)).containsOnly(true);
         assertThat(checkBatches(Verdict.UNKNOWN_PRODUCER, 7)).containsExactly(false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"gap", "unseen", "full"})
+    void evictedProducerRetriesOnlyAfterARefusal(String cause) {
+        checkBatches(cause.equals("gap") ? Verdict.EVICTED_PRODUCER : Verdict.NEXT, 3);
+        elapsed = Duration.ofMinutes(6);
+        if (cause.equals("unseen")) {
+            gaps.forgetRefusals();
+        } else if (cause.equals("full")) {
+            checkBatches(Verdict.TABLE_FULL, 3);
+        }
+
+        assertThat(checkBatches(Verdict.EVICTED_PRODUCER, 4)).containsExactly(true);
+
+        checkBatches(Verdict.EVICTED_PRODUCER, 3);
+        checkBatches(Verdict.NEXT, 4);
+        elapsed = Duration.ofMinutes(20);
+        assertThat(checkBatches(Verdict.EVICTED_PRODUCER, 5)).containsExactly(false);
     }
 
     @Test
