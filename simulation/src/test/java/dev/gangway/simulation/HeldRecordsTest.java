@@ -11,43 +11,46 @@ import java.time.Duration;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.SimpleRecord;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** A job with a memory limit of 1 MiB reads 4 MB of late copies of one id. */
+/** A job with a memory limit of 1 MiB reads 4 MB of records. They are late at an age of 1,000 ms, and at 100 ms only share their event time. */
 class HeldRecordsTest {
     private final CountingFixture fixture = new CountingFixture();
     private final RecoveryFixture base = fixture.base;
 
-    @Test
-    void lateRecordsFitWhileTheWatermarkAdvances() {
-        assertLateRecordsFit(5);
+    @ParameterizedTest
+    @CsvSource({"1,100", "1000,1000"})
+    void lateRecordsFitWhileTheWatermarkAdvances(int idCount, long ageMs) {
+        assertLateRecordsFit(5, idCount, ageMs);
     }
 
-    @Test
-    void lateRecordsOfOneHoldFit() throws Exception {
-        KnownIssue.expectFailure("K28", "memory limit", () -> assertLateRecordsFit(0));
+    @ParameterizedTest
+    @CsvSource({"1,100", "1000,1000"})
+    void lateRecordsOfOneHoldFit(int idCount, long ageMs) throws Exception {
+        KnownIssue.expectFailure("K28", "memory limit", () -> assertLateRecordsFit(0, idCount, ageMs));
     }
 
-    private void assertLateRecordsFit(long progressStepMs) {
+    private void assertLateRecordsFit(long progressStepMs, int idCount, long ageMs) {
         base.cluster.setMemoryLimit(1 << 20);
         base.runForSeconds(3);
         fixture.submitJob(CountingFixture.createJob("job", null, JobSpec.Mode.BRIDGED, JobSpec.Source.EARLIEST));
         long startMs = fixture.getTimeMs();
         for (int index = 0; index < 1_000; index++) {
-            sendLateRecords(startMs + index * progressStepMs);
+            sendLateRecords(index % idCount, ageMs, startMs + index * progressStepMs);
             base.simulator.runFor(Duration.ofMillis(5));
         }
         long endMs = fixture.getTimeMs();
         base.runForSeconds(1);
-        sendLateRecords(fixture.getTimeMs());
+        sendLateRecords(0, ageMs, fixture.getTimeMs());
 
         fixture.waitForJob("job", job -> job.state() == JobState.FAILED || job.committedWatermark() > endMs);
         assertThat(base.getJob("job").reason()).isEmpty();
     }
 
-    private void sendLateRecords(long progressMs) {
-        byte[] value = "{\"id\":1,\"time\":%d,\"padding\":\"%s\"}"
-                .formatted(progressMs - 100, "x".repeat(2_000))
+    private void sendLateRecords(int id, long ageMs, long progressMs) {
+        byte[] value = "{\"id\":%d,\"time\":%d,\"padding\":\"%s\"}"
+                .formatted(id, progressMs - ageMs, "x".repeat(2_000))
                 .getBytes(US_ASCII);
         Header header =
                 new RecordHeader(ProgressHeader.NAME, Long.toString(progressMs).getBytes(US_ASCII));
