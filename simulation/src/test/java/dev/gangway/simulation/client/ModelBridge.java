@@ -7,7 +7,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.gangway.log.service.PartitionService;
 import dev.gangway.protocol.cluster.TopicInfo;
-import dev.gangway.protocol.log.OffsetGaps;
 import dev.gangway.protocol.log.ProgressHeader;
 import dev.gangway.protocol.log.RecordBatches;
 import dev.gangway.simulatedruntime.Simulator;
@@ -183,7 +182,7 @@ public final class ModelBridge implements SimulatedProducer {
 
         private void finishBatch(long baseOffset) {
             require(
-                    OffsetGaps.canFollow(endOffset, baseOffset),
+                    cluster.lossConsents.canFollow(endOffset, baseOffset),
                     "partition=%d has the bridge's batch at offset=%d instead of %d",
                     index,
                     baseOffset,

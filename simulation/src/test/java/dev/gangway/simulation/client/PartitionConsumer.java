@@ -5,7 +5,6 @@ import static dev.gangway.simulation.Invariants.require;
 import dev.gangway.log.service.PartitionService;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.TopicInfo;
-import dev.gangway.protocol.log.OffsetGaps;
 import dev.gangway.simulatedruntime.Simulator;
 import dev.gangway.simulation.cluster.SimulatedCluster;
 import dev.gangway.simulation.scenario.Choices;
@@ -13,6 +12,7 @@ import dev.gangway.verifier.recount.LogRecord;
 import io.netty.buffer.ByteBufUtil;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.common.record.MemoryRecords;
@@ -76,7 +76,7 @@ final class PartitionConsumer {
         String nodeId = !finalPass && Choices.choosePercent(random, 25)
                 ? Choices.chooseElement(random, shard.replicas())
                 : shard.leader();
-        long offset = !finalPass && Choices.choosePercent(random, 10) ? random.nextLong(position + 1) : position;
+        long offset = !finalPass && Choices.choosePercent(random, 10) ? chooseOldOffset() : position;
         int maxBytes = !finalPass && Choices.choosePercent(random, 20) ? 1_000 : 1 << 20;
         cluster.getLogEndpoint(nodeId)
                 .<Fetch>sendRequest(
@@ -95,6 +95,17 @@ final class PartitionConsumer {
                                 scheduleFetch();
                             }
                         });
+    }
+
+    /** After a gap, almost every random offset lies in it, so it selects a record instead. */
+    private long chooseOldOffset() {
+        long offset = random.nextLong(position + 1);
+        if (position <= Integer.MAX_VALUE) {
+            return offset;
+        }
+        List<Long> offsets = List.copyOf(
+                history.getPartition(topic.name(), partition).headMap(position).keySet());
+        return offsets.get((int) (offset % offsets.size()));
     }
 
     private void handleFetch(long offset, Fetch fetch) {
@@ -136,7 +147,7 @@ final class PartitionConsumer {
                 MemoryRecords.readableRecords(ByteBuffer.wrap(batches)).batches()) {
             batch.ensureValid();
             require(
-                    (OffsetGaps.canFollow(nextOffset, batch.baseOffset())
+                    (cluster.lossConsents.canFollow(nextOffset, batch.baseOffset())
                                     || (nextOffset == offset && batch.baseOffset() < offset))
                             && batch.lastOffset() >= nextOffset,
                     "topic=%s partition=%d returned baseOffset=%d for offset=%d",

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedCluster {
     private static final LogTopology NO_TOPOLOGY = new LogTopology("", -1, List.of(), List.of(), List.of());
     public final SimulatedSchemaRegistry schemaRegistry = new SimulatedSchemaRegistry();
+    public final LossConsents lossConsents = new LossConsents();
 
     private static final int NODE_PORT = 1;
     private static final int KAFKA_PORT = 2;

@@ -233,6 +233,10 @@ public final class Recount {
                                 WindowShard::getPlainDifference,
                                 RecountResult.PlainDifference::addDifference,
                                 TreeMap::new)),
+                sinks.stream()
+                        .flatMap(sink -> sink.getOffsetGaps().stream())
+                        .sorted()
+                        .toList(),
                 exceptions.getLateRecords());
     }
 }

@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
  * @param lateShare late canonical copies divided by input records
  * @param confirmedAcknowledgedCount acknowledged records whose offset and value were found in the log
  * @param plainDifferences by count topic: how late records change its rows
+ * @param offsetGaps the location of the first record after each accepted loss
  */
 public record RecountResult(
         List<Mismatch> mismatches,
@@ -22,6 +23,7 @@ public record RecountResult(
         double lateShare,
         long confirmedAcknowledgedCount,
         Map<String, PlainDifference> plainDifferences,
+        List<String> offsetGaps,
         @JsonIgnore List<LateRecord> lateRecords) {
     /** The rows whose counts differ from the plain recount, and the rows of the plain recount that were not emitted. */
     public record PlainDifference(long changedRowCount, long missingRowCount) {

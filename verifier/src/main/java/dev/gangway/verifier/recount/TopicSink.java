@@ -1,6 +1,8 @@
 package dev.gangway.verifier.recount;
 
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.ToLongFunction;
 
 /** Takes the records of some partitions of one topic, in offset order, from one thread at a time. */
@@ -12,6 +14,7 @@ public final class TopicSink {
     private static final long OFFSET_FLOOR_UNIT = 100_000_000_000L;
 
     private final Int2LongOpenHashMap nextOffsets = new Int2LongOpenHashMap();
+    private final List<String> offsetGaps = new ArrayList<>();
     private final String topic;
     private final ToLongFunction<LogRecord> handler;
     private final Violations violations;
@@ -27,8 +30,11 @@ public final class TopicSink {
     /** Returns the record's time on the scale of {@link Recount#advanceHorizon}, for aligning the readers. */
     public long addRecord(LogRecord record) {
         long expectedOffset = nextOffsets.put(record.partition(), record.offset() + 1);
-        boolean followsAcceptedLoss = record.offset() > expectedOffset && record.offset() % OFFSET_FLOOR_UNIT == 0;
-        if (expectedOffset != ANY_OFFSET && expectedOffset != record.offset() && !followsAcceptedLoss) {
+        boolean followsAcceptedLoss =
+                record.offset() > Math.max(0, expectedOffset) && record.offset() % OFFSET_FLOOR_UNIT == 0;
+        if (followsAcceptedLoss) {
+            offsetGaps.add("topic=" + topic + " " + record.describeLocation());
+        } else if (expectedOffset != ANY_OFFSET && expectedOffset != record.offset()) {
             violations.addViolation(
                     Violation.OFFSET_GAP, topic, () -> record.describeLocation() + ", expected " + expectedOffset);
         }
@@ -38,6 +44,10 @@ public final class TopicSink {
 
     String getTopic() {
         return topic;
+    }
+
+    List<String> getOffsetGaps() {
+        return offsetGaps;
     }
 
     long getRecordCount() {

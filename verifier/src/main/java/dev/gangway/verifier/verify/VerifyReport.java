@@ -110,6 +110,8 @@ record VerifyReport(
                 .forEach((topic, difference) -> text.append(String.format(
                         "%s: %,d rows differ from the plain recount, %,d are missing%n",
                         topic, difference.changedRowCount(), difference.missingRowCount())));
+        recount.offsetGaps()
+                .forEach(location -> text.append(String.format("an accepted loss precedes %s%n", location)));
         text.append(recount.describeMismatches());
     }
 }

@@ -158,6 +158,21 @@ class RecountTest {
         assertThat(findViolations()).containsExactly(Violation.KEY_IN_SEVERAL_PARTITIONS);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0,200000000000,true", "0,200000000001,false", "200000000001,200000000000,false"})
+    void distinguishesTheGapOfAnAcceptedLoss(long firstOffset, long secondOffset, boolean isAccepted) {
+        String topic = reference.getJob().source().topic();
+        RecountResult result = Recount.checkRecords(
+                reference.getJob(),
+                List.of(
+                        new LogRecord(topic, 0, firstOffset, 1, null, null),
+                        new LogRecord(topic, 0, secondOffset, 1, null, null)));
+
+        assertThat(result.describeMismatches().contains("OFFSET_GAP")).isEqualTo(!isAccepted);
+        assertThat(result.offsetGaps())
+                .isEqualTo(isAccepted ? List.of("topic=" + topic + " partition=0 offset=" + secondOffset) : List.of());
+    }
+
     @Test
     void reportsOffsetGapWithItsLocation() {
         records.remove(findIndex(
