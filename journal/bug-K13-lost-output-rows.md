@@ -12,7 +12,7 @@ Two other designs were rejected. Kafka's leader epochs protect only clients that
 could be lost again, and the import, lookups by time and `verify` expect a record before the end offset.
 
 At first only the coordinators stored the floor. A tester restored an older backup after the consent, and a group skipped 100 of 300 new records. The log nodes' copy of the metadata now
-has the floors, and a restore adopts them (`OutputLossTest.offsetFloorSurvivesTheRestoreOfAnOlderBackup`). That test first passed without the fix, because one large batch covered both compared offsets.
+has the floors, and a restore adopts them (`OutputLossTest.offsetFloorSurvivesTheRestoreOfAnOlderBackup`). That test first passed without the fix, because it wrote rows before the log nodes had their next assignment.
 
 **Limits.** A job that reads across a gap reports only the records after it as its lag.
 

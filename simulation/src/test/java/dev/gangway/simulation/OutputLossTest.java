@@ -97,6 +97,7 @@ class OutputLossTest {
         fixture.cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
         fixture.waitUntil(status -> status.waitingFor() != null);
         fixture.acceptDataLoss();
+        fixture.runForSeconds(3);
         fixture.produceRecords(TOPIC, 4, new History());
         fixture.awaitJobProgress();
 
