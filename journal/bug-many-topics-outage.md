@@ -20,10 +20,11 @@ Three loops were quadratic: each topic scanned all shards in every tick, each ap
 | kill a log node, 948 topics | all shards serve after 2.7 s; it has recovered 17 s after its start |
 | restart of all nodes, 948 and 988 topics | 119 s on a shared disk, 44 s on tmpfs |
 | restore of a backup that lacks the newest of 990 topics | 100 s; all 7,859 records read |
+| kill a log node, then restart all, 1,000 topics of 4,096 partitions | 12 s, and about 100 s |
 
 **What failed.** Ticking idle shards only every fourth time took a log node from 107% to 101% of a core, and followers were then reported as out of sync. It was removed.
 
-**Still open.** The idle cost is linear: ticks, keep-alives on two connections per shard, and full heartbeats and assignments. It saturated the four cores, so appends took 0.3 to 0.6 s at the median,
+**Still open.** The idle cost is linear: ticks, keep-alives on two connections per shard, and full heartbeats and assignments. It saturated the four cores, so appends took 0.3 to 0.7 s at the median,
 and two outages of 2 s followed the restore. Removing it needs shared connections and incremental messages. No job ran in these measurements.
 
 **Tests.** `MutationQueuesTest`, `ManyTopicsTest` and `ShardSupervisionTest.firstElectionsOfSuccessiveTopicsAreNoOutage`. The loops have no test of their own.
