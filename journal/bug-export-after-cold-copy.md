@@ -8,8 +8,10 @@
 consumer, which reconnects without an error. If it differs, the export exits with the cause. With `--accept-data-loss` it continues after that timestamp, since the first reused offset is unknown.
 The changed position is now stored at once; before, a consent lasted only if a record followed it.
 
+**A regression, found by another model tester.** The first fix forgot the timestamp at the consent. If the restored job had not yet written its rows again, Kafka got them twice. The position now keeps it until a later record is copied.
+
 **Rejected.** Leader epochs, as in the import: stored batches have none, and a restored cluster would repeat them. A new topic id or an offset gap: a cluster cannot know that all of it was restored.
 
-**Limits.** A partition from which the export has copied nothing since the upgrade, `--from latest` or a consent has no fingerprint. Rows with exactly the last copied timestamp count as copied.
+**Limits.** A partition from which the export has copied nothing since the upgrade, or since `--from latest`, has no fingerprint. Rows with exactly the last copied timestamp count as copied.
 
-**Test.** `ExportAfterRestoreTest`, with a paused and a restarted export.
+**Test.** `ExportAfterRestoreTest`, with a paused and a restarted export, and with a job that writes its rows again after the consent.

@@ -3,13 +3,17 @@ package dev.gangway.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.systemtests.support.Command;
+import dev.gangway.systemtests.support.Event;
 import dev.gangway.systemtests.support.EventProducer;
 import dev.gangway.systemtests.support.KafkaBroker;
 import dev.gangway.systemtests.support.TestCluster;
+import dev.gangway.systemtests.support.TestJob;
 import dev.gangway.systemtests.support.Waiting;
 import dev.gangway.testsupport.TestPorts;
+import dev.gangway.verifier.recount.LogRecord;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -23,28 +27,22 @@ class ExportAfterRestoreTest {
 
     private static final String TOPIC = "events";
 
+    private String sourceTopic = TOPIC;
     private int sentCount;
 
     @Test
     void reportsReusedOffsetsAndSkipsNoNewRecord(@TempDir Path directory) throws Exception {
         try (KafkaBroker broker = new KafkaBroker(directory, TestPorts.getBasePort() + 990)) {
             Path kafkaConfig = broker.writeClientConfig("secret");
-            Path dataDirectory = CLUSTER.getDirectory().resolve("data");
-            Path copyDirectory = directory.resolve("cold-copy");
             CLUSTER.getClients().createTopic(TOPIC, 2);
             try (Command export = startExport("", kafkaConfig)) {
                 sendRecords(10, 10);
-                CLUSTER.stopCluster();
-                TestCluster.copyDirectory(dataDirectory, copyDirectory);
-                CLUSTER.startCluster("");
+                takeColdCopy(directory);
                 sendRecords(10, 10);
                 assertExportedRecords(broker, export);
 
                 export.sendSignal("STOP");
-                CLUSTER.stopCluster();
-                TestCluster.deleteDirectory(dataDirectory);
-                TestCluster.copyDirectory(copyDirectory, dataDirectory);
-                CLUSTER.startCluster("");
+                restoreColdCopy(directory);
                 sendRecords(20, 10);
                 export.sendSignal("CONT");
                 assertLossReport(export);
@@ -62,8 +60,56 @@ class ExportAfterRestoreTest {
         }
     }
 
-    private static Command startExport(String options, Path kafkaConfig) throws IOException {
-        return CLUSTER.startCommand("bridge export" + options, TOPIC, TOPIC, "--kafka-config=" + kafkaConfig);
+    @Test
+    void repeatsNoRowThatTheRestoredJobWritesAfterTheConsent(@TempDir Path directory) throws Exception {
+        try (KafkaBroker broker = new KafkaBroker(directory, TestPorts.getBasePort() + 990)) {
+            Path kafkaConfig = broker.writeClientConfig("secret");
+            TestJob job = CLUSTER.createJob("job", 1)
+                    .setField("/max_parallelism", 2)
+                    .setField("/source/reconnect_timeout", "2s")
+                    .submitJob();
+            sourceTopic = job.getTopic(TestJob.UNIQUE);
+            job.waitForCommit();
+            job.suspendJob();
+            // One partition gets at least two rows, so its last copied offset is above its restored end.
+            long timeMs = Event.getUpcomingTimeMs();
+            job.sendEvents(new Event(1, 1, timeMs), new Event(2, 1, timeMs + 1), new Event(3, 1, timeMs + 2));
+            takeColdCopy(directory);
+            job.resumeJob();
+            try (Command export = startExport("", kafkaConfig)) {
+                waitForRecords(broker, export, 3);
+            }
+            restoreColdCopy(directory);
+            try (Command export = startExport(" --accept-data-loss", kafkaConfig)) {
+                Waiting.waitUntil(
+                        () -> export.requireRunning().readStderr(), text -> text.contains("accepted data loss"));
+                job.resumeJob();
+                job.waitForCommit();
+                Event last = new Event(4, 1, Event.getUpcomingTimeMs());
+                job.sendEvents(last);
+                assertThat(waitForRecords(broker, export, 4))
+                        .hasSize(4)
+                        .anyMatch(record -> Arrays.equals(record.value(), last.encodeAvro()));
+            }
+        }
+    }
+
+    private static void takeColdCopy(Path directory) throws IOException {
+        CLUSTER.stopCluster();
+        TestCluster.copyDirectory(CLUSTER.getDirectory().resolve("data"), directory.resolve("cold-copy"));
+        CLUSTER.startCluster("");
+    }
+
+    private static void restoreColdCopy(Path directory) throws IOException {
+        Path dataDirectory = CLUSTER.getDirectory().resolve("data");
+        CLUSTER.stopCluster();
+        TestCluster.deleteDirectory(dataDirectory);
+        TestCluster.copyDirectory(directory.resolve("cold-copy"), dataDirectory);
+        CLUSTER.startCluster("");
+    }
+
+    private Command startExport(String options, Path kafkaConfig) throws IOException {
+        return CLUSTER.startCommand("bridge export" + options, sourceTopic, TOPIC, "--kafka-config=" + kafkaConfig);
     }
 
     private void sendRecords(int... countsByPartition) throws InterruptedException {
@@ -80,11 +126,15 @@ class ExportAfterRestoreTest {
         assertThat(export.waitForResult().requireExitCode(1).stderr()).contains("has lost records", "cold copy");
     }
 
-    private void assertExportedRecords(KafkaBroker broker, Command export) {
+    private static List<LogRecord> waitForRecords(KafkaBroker broker, Command export, int recordCount) {
         Waiting.waitUntil(() -> export.requireRunning().readStderr(), text -> text.contains("copying"));
-        assertThat(Waiting.waitUntil(
-                        () -> broker.getClients().readTopics(List.of(TOPIC), "read_committed"),
-                        records -> records.size() >= sentCount))
+        return Waiting.waitUntil(
+                () -> broker.getClients().readTopics(List.of(TOPIC), "read_committed"),
+                records -> records.size() >= recordCount);
+    }
+
+    private void assertExportedRecords(KafkaBroker broker, Command export) {
+        assertThat(waitForRecords(broker, export, sentCount))
                 .extracting(record -> (int) record.value()[0])
                 .containsExactlyInAnyOrderElementsOf(
                         IntStream.range(0, sentCount).boxed().toList());

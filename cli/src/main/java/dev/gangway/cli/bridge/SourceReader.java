@@ -98,7 +98,8 @@ final class SourceReader implements AutoCloseable {
 
     private void seekPartition(TopicPartition partition) {
         OffsetAndMetadata next = Objects.requireNonNull(nextOffsets.get(partition.partition()));
-        if (fingerprints.containsKey(partition.partition())) {
+        RecordFingerprint copied = fingerprints.get(partition.partition());
+        if (copied != null && !copied.isLost()) {
             unverifiedPartitions.add(partition);
             consumer.seek(partition, next.offset() - 1);
         } else {
@@ -154,10 +155,16 @@ final class SourceReader implements AutoCloseable {
                 skipReplacedRecords(partition);
                 continue;
             }
-            if (!isCopiedOffset || records.size() > 1) {
-                ConsumerRecord<byte[], byte[]> last = records.get(records.size() - 1);
-                newRecords.put(partition, records.subList(isCopiedOffset ? 1 : 0, records.size()));
-                endOffsets.put(partition, new OffsetAndMetadata(last.offset() + 1));
+            ConsumerRecord<byte[], byte[]> last = records.get(records.size() - 1);
+            endOffsets.put(partition, new OffsetAndMetadata(last.offset() + 1));
+            RecordFingerprint copied = fingerprints.get(partition.partition());
+            List<ConsumerRecord<byte[], byte[]>> uncopiedRecords = records.stream()
+                    .skip(isCopiedOffset ? 1 : 0)
+                    .dropWhile(
+                            record -> copied != null && copied.isLost() && record.timestamp() <= copied.timestampMs())
+                    .toList();
+            if (!uncopiedRecords.isEmpty()) {
+                newRecords.put(partition, uncopiedRecords);
                 fingerprints.put(partition.partition(), computeFingerprint(last));
             }
         }
@@ -167,8 +174,7 @@ final class SourceReader implements AutoCloseable {
     /** A partition's timestamps never decrease, so every record after the last copied timestamp is new. */
     private void skipReplacedRecords(TopicPartition partition) {
         TopicDescription current = describeUnchangedTopic();
-        long timestampMs =
-                Objects.requireNonNull(fingerprints.get(partition.partition())).timestampMs();
+        RecordFingerprint copied = Objects.requireNonNull(fingerprints.get(partition.partition()));
         Sessions.reportLoss(
                 options,
                 source + " has lost records: the copied one at offset="
@@ -176,9 +182,10 @@ final class SourceReader implements AutoCloseable {
                         + partition.partition() + " is missing or replaced, as after the restore of a cold copy");
         long endOffset = Objects.requireNonNull(source.fetchEndOffsets(current).get(partition))
                 .offset();
-        OffsetAndTimestamp found = consumer.offsetsForTimes(Map.of(partition, Math.max(0, timestampMs + 1)))
+        OffsetAndTimestamp found = consumer.offsetsForTimes(Map.of(partition, Math.max(0, copied.timestampMs() + 1)))
                 .get(partition);
         resetPosition(partition, found == null ? endOffset : found.offset());
+        fingerprints.put(partition.partition(), copied.markLost());
     }
 
     private void resetPosition(TopicPartition partition, long nextOffset) {
