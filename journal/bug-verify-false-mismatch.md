@@ -12,6 +12,8 @@
 | the times `...:00.Z` and `...+00:00Z` | the engine's parser accepts them | so does the verifier's |
 | the job's file has only some fields of the topic's declared schema | the verifier knew only the file | `job status --json` has the schema that the job reads, and `--job-status` uses it |
 
-The last case still gives MISMATCH without `--job-status`, as an updated job does, and so the tester's script still exits with 1. The verifier has only a Kafka connection, over which no schema is served.
+At first the last case still gave MISMATCH without `--job-status`, because the verifier has only a Kafka connection. Now DescribeConfigs for the topic name `job:NAME` returns the job's schema.
+An entry in every topic's configuration would have made all such requests wait for a coordinator. Inferring the case from undecodable records cannot detect reordered fields.
+If no coordinator answers, `verify` warns and uses the file. `TlsTest` runs the case on real processes.
 
 **Tests.** `RecordDecoderTest` and `JobReaderTest`. Their new cases failed without the fixes, except that of the status, whose method is new.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.systemtests.support.Command;
 import dev.gangway.systemtests.support.TestCluster;
 import dev.gangway.systemtests.support.TestJob;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -29,6 +30,23 @@ class TlsTest {
 
         assertThat(cluster.runSuccessfully("verify --mode=recount", job.writeFile(), "--load-report=" + loadReport))
                 .contains("confirmed in the log: 3,000 of 3,000")
+                .containsPattern(Command.PASSING_VERDICT_PATTERN);
+        assertVerificationWithPartialSchema(job.getTopic(INPUT), loadReport);
+    }
+
+    /** The job's file lacks a field of the topic's declared schema. */
+    private static void assertVerificationWithPartialSchema(String topic, Path loadReport) throws Exception {
+        Path schemaFile = Command.HOME_DIRECTORY.resolve("examples/authorization.avsc");
+        cluster.runSuccessfully("topic alter", topic, "--schema=" + schemaFile);
+        Path partialFile = Files.writeString(
+                cluster.getDirectory().resolve("partial.avsc"),
+                Files.readString(schemaFile).replaceFirst(".*amount_cents.*", ""));
+        TestJob job =
+                cluster.defineJob("partial").setField("/source/topic", topic).setField("/source/schema", partialFile);
+        cluster.runSuccessfully("job cancel encrypted");
+        job.submitJob().waitForCommit();
+
+        assertThat(cluster.runSuccessfully("verify --mode=recount", job.writeFile(), "--load-report=" + loadReport))
                 .containsPattern(Command.PASSING_VERDICT_PATTERN);
     }
 }

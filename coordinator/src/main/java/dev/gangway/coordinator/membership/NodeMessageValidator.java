@@ -73,6 +73,8 @@ final class NodeMessageValidator {
             return request.consumerGroup() != null && hasNoNull(request.offsets());
         } else if (message instanceof NodeMessage.FetchOffsets request) {
             return request.consumerGroup() != null;
+        } else if (message instanceof NodeMessage.FetchJobSchema request) {
+            return request.jobName() != null;
         } else if (message instanceof NodeMessage.ListGroups request) {
             return request.previousName() != null;
         } else if (message instanceof NodeMessage.DeleteGroup request) {

@@ -4,6 +4,7 @@ import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.membership.LogSession;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.GroupOffsets;
+import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.SizeLimits;
@@ -73,6 +74,8 @@ public final class KafkaRequestHandler {
         } else if (message instanceof NodeMessage.FetchOffsets request) {
             long changeNumber = fence.getChangeNumber();
             executeRequest(session, request.requestId(), List::of, () -> fetchOffsets(request, changeNumber));
+        } else if (message instanceof NodeMessage.FetchJobSchema request) {
+            executeRequest(session, request.requestId(), List::of, () -> fetchJobSchema(request));
         } else if (message instanceof NodeMessage.ListGroups request) {
             executeRequest(session, request.requestId(), List::of, () -> listGroups(request));
         } else if (message instanceof NodeMessage.DeleteGroup request) {
@@ -245,6 +248,14 @@ public final class KafkaRequestHandler {
                 store.getCommitted().findGroupMembership(request.consumerGroup()),
                 List.of(),
                 changeNumber);
+    }
+
+    private Reply fetchJobSchema(NodeMessage.FetchJobSchema request) {
+        Job job = store.getCommitted().findJob(request.jobName());
+        String schema = job == null ? null : job.spec().source().schema();
+        return schema == null
+                ? new Reply(request.requestId(), Reply.Status.NOT_FOUND, "no job of that name reads Avro", List.of())
+                : new Reply(request.requestId(), Reply.Status.OK, schema, List.of());
     }
 
     private Reply listGroups(NodeMessage.ListGroups request) {

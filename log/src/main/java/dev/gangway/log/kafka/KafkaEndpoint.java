@@ -61,7 +61,7 @@ public final class KafkaEndpoint {
         apis.addHandler(ApiKeys.CREATE_TOPICS, topicAdminHandler::handleCreateTopics);
         apis.addHandler(ApiKeys.DELETE_TOPICS, topicAdminHandler::handleDeleteTopics);
         apis.addHandler(ApiKeys.CREATE_PARTITIONS, topicAdminHandler::handleCreatePartitions);
-        apis.addHandler(ApiKeys.DESCRIBE_CONFIGS, new ConfigHandler(views)::handleDescribeConfigs);
+        apis.addHandler(ApiKeys.DESCRIBE_CONFIGS, new ConfigHandler(service, views)::handleDescribeConfigs);
         apis.addHandler(ApiKeys.FIND_COORDINATOR, membershipHandler::handleFindCoordinator);
         apis.addHandler(ApiKeys.JOIN_GROUP, membershipHandler::handleJoinGroup);
         apis.addHandler(ApiKeys.SYNC_GROUP, membershipHandler::handleSyncGroup);

@@ -39,7 +39,8 @@ public sealed interface NodeMessage {
                     InputArrived.class,
                     RedirectReport.class,
                     NeedSchemas.class,
-                    TaskCrashed.class));
+                    TaskCrashed.class,
+                    FetchJobSchema.class));
 
     /** The first message of a connection. */
     sealed interface Registration extends NodeMessage {
@@ -250,6 +251,9 @@ public sealed interface NodeMessage {
             implements NodeMessage {}
 
     record FetchOffsets(long requestId, String consumerGroup) implements NodeMessage {}
+
+    /** The reply's detail is the Avro schema that the job reads. */
+    record FetchJobSchema(long requestId, String jobName) implements NodeMessage {}
 
     /** Replaces the membership that {@link FetchOffsets} returns. */
     record StoreMembership(long requestId, long changeNumber, String consumerGroup, GroupMembership membership)

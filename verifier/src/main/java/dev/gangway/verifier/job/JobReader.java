@@ -2,7 +2,6 @@ package dev.gangway.verifier.job;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.gangway.verifier.format.RegistrySchemas;
 import dev.gangway.verifier.format.Timestamps;
 import java.io.IOException;
@@ -18,11 +17,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a job file independently of the engine's parser. It ignores the fields that do not affect the rows. */
 public final class JobReader {
+    public interface SchemaLookup {
+        /** Returns the Avro schema that the job reads, or null to use that of its file. */
+        @Nullable
+        String findSchema(String jobName);
+    }
+
     private JobReader() {}
 
     /** With a non-null {@code startFrom}, that value replaces {@code source.start_from}. */
     public static Job readJob(Path file, @Nullable String startFrom) throws IOException {
-        return readJob(file, startFrom, MissingNode.getInstance());
+        return readJobWithSchema(file, startFrom, name -> null);
     }
 
     /** {@code statusFile} has the output of {@code job status --json}. */
@@ -31,12 +36,16 @@ public final class JobReader {
         if (!history.isObject()) {
             throw new IllegalArgumentException(statusFile + " is not the output of 'job status --json'");
         }
-        return addHistory(readJob(file, startFrom, history.path("schema")), history);
+        return addHistory(
+                readJobWithSchema(
+                        file, startFrom, name -> history.path("schema").textValue()),
+                history);
     }
 
-    private static Job readJob(Path file, @Nullable String startFrom, JsonNode currentSchema) throws IOException {
+    public static Job readJobWithSchema(Path file, @Nullable String startFrom, SchemaLookup schemas)
+            throws IOException {
         JsonNode root = JobYaml.readTree(file);
-        Job.Source source = readSource(root.path("source"), file, startFrom, currentSchema);
+        Job.Source source = readSource(root, file, startFrom, schemas);
         List<Job.Window> windows = new ArrayList<>();
         root.path("windows").forEach(window -> windows.add(readWindow(window, source.schema())));
         JsonNode deduplicate = root.path("deduplicate");
@@ -71,14 +80,16 @@ public final class JobReader {
                 .toList();
     }
 
-    private static Job.Source readSource(JsonNode source, Path file, @Nullable String startFrom, JsonNode currentSchema)
+    private static Job.Source readSource(JsonNode root, Path file, @Nullable String startFrom, SchemaLookup schemas)
             throws IOException {
+        JsonNode source = root.path("source");
         Schema schema = null;
         if (!readChoice(source, "format", "avro", "json")) {
             Path schemaFile = file.resolveSibling(requireText(source, "source", "schema"));
+            String currentSchema = schemas.findSchema(root.path("name").asText());
             schema = RegistrySchemas.parseSchema(
                     new Schema.Parser().setValidateDefaults(false),
-                    currentSchema.isTextual() ? currentSchema.asText() : Files.readString(schemaFile));
+                    currentSchema != null ? currentSchema : Files.readString(schemaFile));
         }
         return new Job.Source(
                 requireText(source, "source", "topic"),

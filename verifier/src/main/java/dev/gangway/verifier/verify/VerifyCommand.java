@@ -6,6 +6,7 @@ import dev.gangway.verifier.job.Job;
 import dev.gangway.verifier.job.JobReader;
 import dev.gangway.verifier.kafka.ClientOptions;
 import dev.gangway.verifier.kafka.Consumers;
+import dev.gangway.verifier.kafka.JobSchemas;
 import dev.gangway.verifier.latency.Fault;
 import dev.gangway.verifier.latency.LatencyMonitor;
 import dev.gangway.verifier.latency.LatencyReport;
@@ -77,8 +78,7 @@ public final class VerifyCommand implements Callable<Integer> {
             names = "--job-status",
             paramLabel = "FILE",
             description =
-                    "The output of 'job status --json', for a job that was updated, reads another job's output, or"
-                            + " reads a longer schema than its file has.")
+                    "The output of 'job status --json', for a job that was updated or reads another job's output.")
     private @Nullable Path statusFile;
 
     @Option(
@@ -152,7 +152,11 @@ public final class VerifyCommand implements Callable<Integer> {
 
     private Job readJob() throws IOException {
         Job job = statusFile == null
-                ? JobReader.readJob(jobFile, startFrom)
+                ? JobReader.readJobWithSchema(
+                        jobFile,
+                        startFrom,
+                        name -> JobSchemas.fetchSchema(
+                                client, name, command.commandLine().getErr()))
                 : JobReader.readJob(jobFile, startFrom, statusFile);
         job.history()
                 .rowRangesByTopic()

@@ -2,7 +2,10 @@ package dev.gangway.log.kafka.admin;
 
 import dev.gangway.log.kafka.topology.ClusterViewCache;
 import dev.gangway.log.kafka.wire.KafkaRequest;
+import dev.gangway.log.service.PartitionService;
 import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.control.CoordinatorMessage.Reply;
+import dev.gangway.protocol.control.NodeMessage;
 import java.util.List;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
@@ -11,27 +14,60 @@ import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
 
-/** Handles DescribeConfigs. Only topics have entries. */
+/** Handles DescribeConfigs. Only topics have entries, and {@code job:NAME}, from which {@code verify} reads a job's schema. */
 public final class ConfigHandler {
+    /** No topic's name has a colon. */
+    private static final String JOB_PREFIX = "job:";
+
+    private final PartitionService service;
     private final ClusterViewCache views;
 
-    public ConfigHandler(ClusterViewCache views) {
+    public ConfigHandler(PartitionService service, ClusterViewCache views) {
+        this.service = service;
         this.views = views;
     }
 
     public void handleDescribeConfigs(KafkaRequest<DescribeConfigsRequestData> request) {
+        List<DescribeConfigsResource> resources = request.getBody().resources();
+        if (resources.size() == 1
+                && resources.get(0).resourceType() == ConfigResource.Type.TOPIC.id()
+                && resources.get(0).resourceName().startsWith(JOB_PREFIX)) {
+            String jobName = resources.get(0).resourceName().substring(JOB_PREFIX.length());
+            service.requestCoordinator(
+                    requestId -> new NodeMessage.FetchJobSchema(requestId, jobName),
+                    reply -> request.sendResponse(new DescribeConfigsResponseData()
+                            .setResults(List.of(describeJob(resources.get(0), reply)))));
+            return;
+        }
         request.sendResponse(new DescribeConfigsResponseData()
-                .setResults(request.getBody().resources().stream()
-                        .map(this::describeResource)
-                        .toList()));
+                .setResults(resources.stream().map(this::describeResource).toList()));
     }
 
-    private DescribeConfigsResult describeResource(DescribeConfigsResource resource) {
-        DescribeConfigsResult result = new DescribeConfigsResult()
+    private static DescribeConfigsResult describeJob(DescribeConfigsResource resource, Reply reply) {
+        if (reply.status() == Reply.Status.OK) {
+            return createResult(resource)
+                    .setConfigs(List.of(new DescribeConfigsResourceResult()
+                            .setName("schema")
+                            .setValue(reply.detail())
+                            .setReadOnly(true)
+                            .setConfigSource(ConfigSource.TOPIC_CONFIG.id())));
+        }
+        Errors error =
+                reply.status() == Reply.Status.NOT_FOUND ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.REQUEST_TIMED_OUT;
+        return createResult(resource).setErrorCode(error.code()).setErrorMessage(reply.detail());
+    }
+
+    private static DescribeConfigsResult createResult(DescribeConfigsResource resource) {
+        return new DescribeConfigsResult()
                 .setResourceType(resource.resourceType())
                 .setResourceName(resource.resourceName())
                 .setErrorMessage(null);
+    }
+
+    private DescribeConfigsResult describeResource(DescribeConfigsResource resource) {
+        DescribeConfigsResult result = createResult(resource);
         if (resource.resourceType() != ConfigResource.Type.TOPIC.id()) {
             return result;
         }

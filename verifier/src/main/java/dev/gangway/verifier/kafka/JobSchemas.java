@@ -1,0 +1,37 @@
+package dev.gangway.verifier.kafka;
+
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
+import org.apache.kafka.common.config.ConfigResource;
+import org.jspecify.annotations.Nullable;
+
+/** Asks the cluster for the schema that a job reads, which may have other fields than the job's file. */
+public final class JobSchemas {
+    private static final int TIMEOUT_MS = 10_000;
+
+    private JobSchemas() {}
+
+    /** Returns null, and prints a warning, if the cluster does not answer or does not know the job. */
+    public static @Nullable String fetchSchema(ClientOptions client, String jobName, PrintWriter stderr) {
+        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, "job:" + jobName);
+        try (Admin admin = Admin.create(client.createProperties(Map.of()))) {
+            Map<ConfigResource, Config> configs = admin.describeConfigs(
+                            List.of(resource), new DescribeConfigsOptions().timeoutMs(TIMEOUT_MS))
+                    .all()
+                    .toCompletionStage()
+                    .toCompletableFuture()
+                    .join();
+            return Objects.requireNonNull(configs.get(resource)).get("schema").value();
+        } catch (CompletionException e) {
+            stderr.println("warning: cannot get the schema of job=" + jobName + " (" + e.getCause()
+                    + "); if the job reads other fields than its file has, pass --job-status");
+            return null;
+        }
+    }
+}
