@@ -306,6 +306,28 @@ class UpdatedSettingsTest {
                 .hasSameSizeAs(fixture.recountRows("card", EARLIEST));
     }
 
+    /** The second copy is from a clock that is ahead, so its time is after the backfill's submission. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void continuedBackfillKeepsACanonicalCopyFromAfterItsSubmission(boolean restarts) {
+        JobSpec live = createJob(20_000, 300);
+        CountingFixture.Event event = fixture.sendEvent(1, fixture.getTimeMs() - 19_700);
+        fixture.sendCopy(
+                new CountingFixture.Event(event.id(), event.card(), event.merchant(), fixture.getTimeMs() + 390));
+        base.simulator.runFor(Duration.ofMillis(100));
+        finishBackfill(live);
+        assertThat(countUniqueRows(event)).isEqualTo(2);
+        fixture.updateJob(live);
+        base.runForSeconds(2);
+        if (restarts) {
+            restartWorkers();
+        }
+        sendRestampedCopy(event);
+        fixture.stopSending("job");
+
+        assertThat(countUniqueRows(event)).isEqualTo(2);
+    }
+
     @Test
     void continuedBackfillKeepsBothCountsOfAnIdThatRecurredAfterItsRetention() {
         JobSpec live = createJob(

@@ -77,7 +77,7 @@ public final class DeduplicateKeyGroup implements KeyGroupState {
 
     @Override
     public void adoptSpec(JobSpec job) {
-        ids.setRetention(job.buildRetention());
+        ids.setRetention(job.buildRetention(), job.source().decoding().updates());
     }
 
     @Override

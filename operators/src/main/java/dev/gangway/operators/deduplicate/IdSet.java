@@ -5,8 +5,11 @@ import dev.gangway.operators.state.EntryCursor;
 import dev.gangway.operators.state.LogIndex;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.StateLimitException;
+import dev.gangway.protocol.job.UpdateHistory;
 import dev.gangway.protocol.job.UpdatedDuration;
 import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ids of one key group's canonical copies: a log in time order, and a hash index of each id's newest entry.
@@ -25,6 +28,10 @@ final class IdSet extends LogIndex {
     private static final int PROBE_LENGTH = 8;
 
     private UpdatedDuration retention;
+    /** See {@link UpdateHistory#findSuspendedRetention}. */
+    private UpdatedDuration.@Nullable FormerValue suspendedRetention;
+
+    private long suspensionEndMs = Long.MIN_VALUE;
     private final IdLog log;
     private final IdLog.Cursor candidate;
     /** The entries from this position on are not in the index. */
@@ -44,8 +51,18 @@ final class IdSet extends LogIndex {
     }
 
     /** {@code newRetention} must agree with the former one at the times of all entries and releases. */
-    void setRetention(UpdatedDuration newRetention) {
+    void setRetention(UpdatedDuration newRetention, UpdateHistory updates) {
         retention = newRetention;
+        suspendedRetention = updates.findSuspendedRetention();
+        suspensionEndMs = suspendedRetention == null ? Long.MIN_VALUE : Objects.requireNonNull(updates.liveFromMs());
+    }
+
+    /** The earliest time of an entry that a copy at {@code time} duplicates. */
+    private long findMinCanonicalTime(long time) {
+        long retainedTime = retention.subtractFrom(time);
+        return suspendedRetention != null && time < suspensionEndMs && time > suspendedRetention.untilMs()
+                ? Math.max(retainedTime, time - suspendedRetention.durationMs())
+                : retainedTime;
     }
 
     UpdatedDuration getRetention() {
@@ -112,9 +129,12 @@ final class IdSet extends LogIndex {
 
     /** Indexes all restored ids. */
     void completeIndex() {
-        if (unindexedPosition <= log.getHeadPosition()) {
+        // A suspended retention may span several entries of one id.
+        if (unindexedPosition <= log.getHeadPosition()
+                && (log.getEntryCount() == 0 || retention.subtractFrom(log.getLastTime()) >= suspensionEndMs)) {
             loadIndex();
         } else {
+            unindexedPosition = Math.max(unindexedPosition, log.getHeadPosition());
             extendIndex(Long.MAX_VALUE);
         }
     }
@@ -202,7 +222,7 @@ final class IdSet extends LogIndex {
         if (segment[index] == 0) {
             index = claimSlot(segment, hash, index);
             segment = getSegment(hash);
-        } else if (candidate.getTime() >= retention.subtractFrom(time)) {
+        } else if (candidate.getTime() >= findMinCanonicalTime(time)) {
             return ~candidate.getPosition();
         } else {
             previousPosition = candidate.getPosition();

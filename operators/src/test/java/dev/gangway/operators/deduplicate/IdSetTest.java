@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.operators.format.Bytes;
 import dev.gangway.operators.format.Key;
 import dev.gangway.operators.state.MemoryAccount;
+import dev.gangway.protocol.job.UpdateHistory;
+import dev.gangway.protocol.job.UpdatedDuration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -64,6 +67,17 @@ class IdSetTest {
             duplicateCount += addId(ids, id.setLong(value), idCount) < 0 ? 1 : 0;
         }
         assertThat(duplicateCount).isEqualTo(idCount);
+    }
+
+    @Test
+    void restoreFindsTheNewestCopyWithinASuspendedRetention() {
+        UpdateHistory updates = new UpdateHistory(List.of(), List.of(), 110L, 100).suspendExpiry(10, 100);
+        IdSet ids = new IdSet(10, memory);
+        ids.setRetention(new UpdatedDuration(10, updates.retentions()), updates);
+        ids.restoreId(95, id.setLong(7).getBytes(), 0, id.getLength());
+        ids.restoreId(106, id.getBytes(), 0, id.getLength());
+
+        assertThat(addId(ids, id, 115)).isNegative();
     }
 
     @Test

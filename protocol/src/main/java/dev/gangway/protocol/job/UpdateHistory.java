@@ -81,9 +81,28 @@ public record UpdateHistory(
             return this;
         }
         List<FormerValue> values = new ArrayList<>(retentions);
-        values.add(new FormerValue(retentionMs, startMs));
-        values.add(new FormerValue(retentionMs + liveFromMs - startMs, liveFromMs + 1));
+        FormerValue suspended = new FormerValue(retentionMs, startMs);
+        values.add(suspended);
+        values.add(createSuspension(suspended, liveFromMs));
         return new UpdateHistory(outOfOrderness, List.copyOf(values), liveFromMs, backfillEndMs);
+    }
+
+    /**
+     * The retention that {@link #suspendExpiry} has replaced, with the start of that suspension; null without one. It still
+     * selects the canonical copies below {@code liveFromMs}, which the backfill has emitted.
+     */
+    public @Nullable FormerValue findSuspendedRetention() {
+        for (int index = 1; liveFromMs != null && index < retentions.size(); index++) {
+            FormerValue previous = retentions.get(index - 1);
+            if (retentions.get(index).equals(createSuspension(previous, liveFromMs))) {
+                return previous;
+            }
+        }
+        return null;
+    }
+
+    private static FormerValue createSuspension(FormerValue suspended, long endMs) {
+        return new FormerValue(suspended.durationMs() + endMs - suspended.untilMs(), endMs + 1);
     }
 
     public boolean awaitsLiveStart() {

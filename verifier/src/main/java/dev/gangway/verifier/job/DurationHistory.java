@@ -23,6 +23,22 @@ public record DurationHistory(long currentMs, List<FormerValue> formerValues) {
         return fromMs <= timeMs ? Math.max(resultMs, timeMs - currentMs) : resultMs;
     }
 
+    /**
+     * Without the value that suspends expiry until {@code liveFromMs}, at which a continued backfill's rows end. That
+     * backfill has selected its canonical copies without it.
+     */
+    public DurationHistory removeSuspension(long liveFromMs) {
+        for (int index = 1; index < formerValues.size(); index++) {
+            FormerValue before = formerValues.get(index - 1);
+            FormerValue value = formerValues.get(index);
+            if (value.untilMs == liveFromMs + 1
+                    && liveFromMs - value.durationMs == before.untilMs - before.durationMs) {
+                return new DurationHistory(before.durationMs, formerValues.subList(0, index));
+            }
+        }
+        return this;
+    }
+
     public long findLargestMs() {
         return formerValues.stream().mapToLong(FormerValue::durationMs).reduce(currentMs, Math::max);
     }

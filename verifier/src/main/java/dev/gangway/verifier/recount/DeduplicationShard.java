@@ -53,7 +53,7 @@ final class DeduplicationShard {
         stageStarts = IntStream.range(0, job.windows().size())
                 .map(stage -> RuleInput.findStart(job, stage))
                 .toArray();
-        ids = new IdTable(job.buildRetention());
+        ids = new IdTable(job.buildRetention(), job.history().liveFromMs());
         String uniqueTopic = Objects.requireNonNullElse(job.getUniqueTopic(), "");
         matcher = job.hasTimeField(uniqueTopic)
                 ? new RowMatcher(uniqueTopic, expectedRow.length, violations)

@@ -26,8 +26,12 @@ final class IdTable {
     private final Segment[] segments =
             Stream.generate(Segment::new).limit(SEGMENT_COUNT).toArray(Segment[]::new);
     private final DurationHistory retention;
+    private final DurationHistory backfillRetention;
+    private final long liveFromMs;
 
-    IdTable(DurationHistory retention) {
+    IdTable(DurationHistory retention, long liveFromMs) {
+        this.liveFromMs = liveFromMs;
+        backfillRetention = retention.removeSuspension(liveFromMs);
         this.retention = retention;
     }
 
@@ -40,7 +44,8 @@ final class IdTable {
     /** Whether the id has a canonical copy at most the retention before {@code timeMs}. */
     boolean isRetained(long idHigh, long idLow, long timeMs) {
         long[] words = selectSegment(idLow).words;
-        return isLive(words[findIndex(words, idHigh, idLow) + 1], biasTime(retention.subtractFrom(timeMs)));
+        long oldestMs = (timeMs < liveFromMs ? backfillRetention : retention).subtractFrom(timeMs);
+        return isLive(words[findIndex(words, idHigh, idLow) + 1], biasTime(oldestMs));
     }
 
     /** {@code timeMs} never decreases between calls. */
