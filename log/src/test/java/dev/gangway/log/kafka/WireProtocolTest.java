@@ -607,6 +607,47 @@ class WireProtocolTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"1, NONE", "2, REBALANCE_IN_PROGRESS"})
+    void repeatedJoinRebalancesOnlyIfTheLeaderComputesAnotherAssignment(byte assignment, Errors expectedError) {
+        RawClient client = connectClient();
+        JoinGroupResponseData first = sendAndReceive(client, createJoin(), 3, JoinGroupResponseData.class);
+        syncAssignment(client, first, (byte) 1);
+        JoinGroupResponseData second =
+                sendAndReceive(client, createJoin().setMemberId(first.memberId()), 3, JoinGroupResponseData.class);
+        assertThat(second).isEqualTo(first);
+        SyncGroupResponseData synced = syncAssignment(client, second, assignment);
+        assertThat(synced.errorCode()).isEqualTo(expectedError.code());
+        assertThat(synced.assignment()).isEqualTo(expectedError == Errors.NONE ? new byte[] {1} : new byte[0]);
+    }
+
+    @Test
+    void repeatedJoinWithOtherSettingsRebalances() {
+        RawClient client = connectClient();
+        JoinGroupRequestData join = createJoin();
+        JoinGroupResponseData joined = sendAndReceive(client, join, 3, JoinGroupResponseData.class);
+        join.setMemberId(joined.memberId());
+        for (Runnable change : List.<Runnable>of(
+                () -> join.protocols().find("range").setMetadata(new byte[] {1}),
+                () -> join.protocols().add(new JoinGroupRequestData.JoinGroupRequestProtocol().setName("sticky")),
+                () -> join.setRebalanceTimeoutMs(9_000),
+                () -> join.setSessionTimeoutMs(7_000))) {
+            syncAssignment(client, joined, (byte) 1);
+            int expectedGeneration = joined.generationId() + 1;
+            change.run();
+            joined = sendAndReceive(client, join, 3, JoinGroupResponseData.class);
+            assertThat(joined.generationId()).isEqualTo(expectedGeneration);
+        }
+    }
+
+    private SyncGroupResponseData syncAssignment(RawClient client, JoinGroupResponseData joined, byte assignment) {
+        SyncGroupRequestData sync = createSync(joined.memberId(), joined.generationId())
+                .setAssignments(List.of(new SyncGroupRequestData.SyncGroupRequestAssignment()
+                        .setMemberId(joined.memberId())
+                        .setAssignment(new byte[] {assignment})));
+        return sendAndReceive(client, sync, 2, SyncGroupResponseData.class);
+    }
+
+    @ParameterizedTest
     @CsvSource({"0, 0, , true", "1, 0, , false", "0, 1, , false", "0, 0, instance, false"})
     void commitWithoutAMemberIdCountsOnlyAsTheLastOneOfADynamicOwner(
             int generationLag, int partition, String instanceId, boolean accepted) {

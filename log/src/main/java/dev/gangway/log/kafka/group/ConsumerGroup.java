@@ -2,6 +2,7 @@ package dev.gangway.log.kafka.group;
 
 import dev.gangway.protocol.control.GroupMembership;
 import dev.gangway.runtime.EventLoop;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A static member, which has an instance id, is not removed for missing a rebalance. When it restarts it gets a new
  * member id, which fences its earlier process, and in state STABLE it keeps its assignment without a rebalance.
+ *
+ * <p>In state STABLE, a member that joins again with the same settings keeps the generation. kafkajs joins after
+ * each change of a partition's leader. The group rebalances only if its leader then computes another assignment.
  *
  * <p>The leader is the first member. Delayed responses are sent from tasks of their own, because a response can start
  * the connection's next request, which would reenter this class.
@@ -97,6 +101,7 @@ final class ConsumerGroup {
         ConsumerGroupMember member = new ConsumerGroupMember(id, clientId, request, callback);
         Errors error = checkJoin(member, request.protocolType(), isFirstJoin);
         ConsumerGroupMember predecessor = isFirstJoin ? findStaticMember(request.groupInstanceId()) : null;
+        ConsumerGroupMember existing = members.get(id);
         if (error != Errors.NONE) {
             callback.accept(createJoinError(error));
         } else if (predecessor != null) {
@@ -106,12 +111,15 @@ final class ConsumerGroup {
                 && JoinGroupRequest.requiresKnownMemberId(version)) {
             reservedIds.put(id, loop.getNanoTime() + TimeUnit.MILLISECONDS.toNanos(request.sessionTimeoutMs()));
             callback.accept(createJoinError(Errors.MEMBER_ID_REQUIRED).setMemberId(id));
+        } else if (state == GroupState.STABLE && existing != null && existing.hasSameSettings(member)) {
+            existing.recordContact(loop.getNanoTime());
+            callback.accept(createJoinResponse(existing, getLeaderId()).setMemberId(id));
         } else {
             reservedIds.remove(id);
             protocolType = request.protocolType();
-            ConsumerGroupMember replaced = members.put(id, member);
-            if (replaced != null) {
-                failRequests(replaced, Errors.REBALANCE_IN_PROGRESS);
+            members.put(id, member);
+            if (existing != null) {
+                failRequests(existing, Errors.REBALANCE_IN_PROGRESS);
             }
             startRebalance();
         }
@@ -157,11 +165,21 @@ final class ConsumerGroup {
         String name = protocolName;
         member.awaitAssignment(
                 response -> callback.accept(response.setProtocolType(type).setProtocolName(name)));
-        if (state == GroupState.STABLE) {
+        boolean isLeader = member.getId().equals(getLeaderId());
+        if (state == GroupState.STABLE
+                && isLeader
+                && !request.assignments().stream().allMatch(this::isCurrentAssignment)) {
+            startRebalance();
+        } else if (state == GroupState.STABLE) {
             loop.executeTask(member.answerSync(Errors.NONE, loop.getNanoTime()));
-        } else if (member.getId().equals(getLeaderId())) {
+        } else if (isLeader) {
             storeAssignments(request.assignments());
         }
+    }
+
+    private boolean isCurrentAssignment(SyncGroupRequestAssignment assignment) {
+        ConsumerGroupMember member = members.get(assignment.memberId());
+        return member != null && Arrays.equals(member.getAssignment(), assignment.assignment());
     }
 
     Errors handleHeartbeat(String memberId, @Nullable String instanceId, int memberGeneration) {

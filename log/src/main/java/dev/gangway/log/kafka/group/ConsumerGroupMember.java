@@ -2,9 +2,11 @@ package dev.gangway.log.kafka.group;
 
 import dev.gangway.protocol.control.GroupMembership;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -81,6 +83,16 @@ final class ConsumerGroupMember {
 
     Set<String> getProtocolNames() {
         return subscriptions.keySet();
+    }
+
+    /** Whether both joined with equal instance ids, timeouts and subscriptions, in the same order of preference. */
+    boolean hasSameSettings(ConsumerGroupMember other) {
+        return Objects.equals(instanceId, other.instanceId)
+                && sessionTimeoutMs == other.sessionTimeoutMs
+                && rebalanceTimeoutMs == other.rebalanceTimeoutMs
+                && List.copyOf(getProtocolNames()).equals(List.copyOf(other.getProtocolNames()))
+                && getProtocolNames().stream()
+                        .allMatch(name -> Arrays.equals(subscriptions.get(name), other.subscriptions.get(name)));
     }
 
     long getRebalanceTimeoutNs() {
