@@ -1,4 +1,4 @@
-// The clients and faults of kafkajs-drains. Arguments: CLUSTER_DIRECTORY [--one-partition].
+// The clients and faults of kafkajs-failovers. Arguments: CLUSTER_DIRECTORY [--kill] [--one-partition].
 const {Kafka, logLevel} = require('kafkajs');
 const {readFileSync} = require('node:fs');
 const {setTimeout} = require('node:timers/promises');
@@ -7,7 +7,7 @@ const execFile = require('node:util').promisify(require('node:child_process').ex
 const PARTITION_COUNT = 6;
 const MESSAGES_PER_SEND = 20;
 const clusterDirectory = process.argv[2];
-const usesOnePartition = process.argv[3] === '--one-partition';
+const usesOnePartition = process.argv.includes('--one-partition');
 const brokers = readFileSync(`${clusterDirectory}/bootstrap-servers`, 'utf8').trim().split(',');
 const kafka = new Kafka({brokers, logLevel: logLevel.NOTHING});
 let isProducing = true;
@@ -22,8 +22,12 @@ async function produceRecords() {
       value: `${sendIndex}-${index}`,
       partition: (usesOnePartition ? sendIndex : index) % PARTITION_COUNT,
     }));
-    await producer.send({topic: 'input', messages});
-    acknowledgedValues.push(...messages.map(message => message.value));
+    try {
+      await producer.send({topic: 'input', messages});
+      acknowledgedValues.push(...messages.map(message => message.value));
+    } catch (error) {
+      console.error(`sendIndex=${sendIndex} failed: ${error}`);
+    }
     await setTimeout(10);
   }
   return acknowledgedValues;
@@ -38,10 +42,20 @@ async function startConsumer(records) {
   });
 }
 
-async function drainLogNodes() {
+function runCommand(...commandArguments) {
+  return execFile('bin/gangway', [...commandArguments, `--dir=${clusterDirectory}`]);
+}
+
+async function injectFaults() {
+  const {nodes} = JSON.parse((await runCommand('cluster', 'status', '--json')).stdout);
   for (const nodeId of ['log-0', 'log-1', 'log-2']) {
-    for (const command of ['drain', 'undrain']) {
-      await execFile('bin/gangway', ['node', command, `--dir=${clusterDirectory}`, nodeId]);
+    if (process.argv.includes('--kill')) {
+      process.kill(nodes.find(node => node.id === nodeId).pid, 'SIGKILL');
+      await setTimeout(3000);
+      await runCommand('cluster', 'start-node', nodeId);
+    } else {
+      await runCommand('node', 'drain', nodeId);
+      await runCommand('node', 'undrain', nodeId);
     }
     await setTimeout(8000);
   }
@@ -58,7 +72,7 @@ async function runScenario() {
   const records = [];
   const countPositions = () => new Set(records.map(record => record.position)).size;
   await Promise.all([startConsumer(records), startConsumer(records)]);
-  const [acknowledgedValues] = await Promise.all([produceRecords(), drainLogNodes()]);
+  const [acknowledgedValues] = await Promise.all([produceRecords(), injectFaults()]);
   const storedCount = await fetchStoredCount();
   while (countPositions() < storedCount) {
     await setTimeout(100);
