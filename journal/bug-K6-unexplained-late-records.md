@@ -27,4 +27,6 @@ more than five is exempt. Batches store the read clock, so no format and no read
 A client that may send and does not looks like one that has nothing to send. The checks call such records unexplained because they do not see when a request leaves. They are unchanged, so
 `sticky-1k` still fails at times: in two of five runs.
 
-**Not traced.** `sparse-30k` exhausted the check's heap of 8 GB on those cores. K12's soak and bridge runs were not repeated.
+The records of `sparse-30k` had [another cause](bug-K7-frequent-producer-pauses.md).
+
+**Not traced.** K12's soak and bridge runs were not repeated.
