@@ -12,3 +12,6 @@ and then the newest copy of that term.
 Sending no assignment before a majority has registered would break `node abandon`, which needs loaded replicas, and two empty nodes are a majority.
 
 **Test.** `MetadataRollbackTest.emptyOrStaleLogNodeThatStartsFirstHidesNoNewerTopic`. All four cases fail without the fix.
+
+**A wrong assumption.** Another tester showed that a serving quorum need not have registered. A running node that had lost the coordinators before the backup still followed its leaders, and registered first.
+Its peers list it as dead, so `servedVersion` does not advance then (`runningStaleLogNodeThatRegistersFirstHidesNoNewerTopic`).

@@ -551,6 +551,33 @@ class MetadataRollbackTest {
     }
 
     @Test
+    void runningStaleLogNodeThatRegistersFirstHidesNoNewerTopic() {
+        SimulatedHost staleNode = fixture.simulator.getHost(
+                cluster.getShard(cluster.getTopic(TOPIC), 0).replicas().get(1));
+        List<SimulatedHost> otherNodes = cluster.getLogNodes().stream()
+                .filter(host -> !host.equals(staleNode))
+                .toList();
+        cutCoordinatorLinks(List.of(staleNode));
+        fixture.runForSeconds(4);
+        ConsensusGroup.Backup backup = cluster.getConsensus().takeBackup();
+        fixture.createTopic(NEW_TOPIC);
+        fixture.produceRecords(NEW_TOPIC, 2);
+
+        restoreCoordinators(backup);
+        fixture.simulator.getNetwork().healAllLinks();
+        cutCoordinatorLinks(otherNodes);
+        fixture.runForSeconds(10);
+        fixture.simulator.getNetwork().healAllLinks();
+        awaitRollback();
+        fixture.runForSeconds(5);
+        fixture.acceptDataLoss();
+
+        assertThat(fixture.listTopicNames()).contains(NEW_TOPIC);
+        fixture.awaitReplication();
+        fixture.verifyRecords();
+    }
+
+    @Test
     void logNodeThatWasRemovedAfterTheBackupStaysRemoved() {
         ConsensusGroup.Backup backup = cluster.getConsensus().takeBackup();
         fixture.callAdmin((service, id) -> service.removeNode(new AdminRequest.ChangeNode(id, "log-3")));
@@ -580,5 +607,10 @@ class MetadataRollbackTest {
 
     private String awaitRollback() {
         return fixture.waitUntil(status -> status.waitingFor() != null).waitingFor();
+    }
+
+    private void cutCoordinatorLinks(List<SimulatedHost> hosts) {
+        hosts.forEach(host -> cluster.getCoordinators()
+                .forEach(coordinator -> fixture.simulator.getNetwork().cutLink(host, coordinator)));
     }
 }

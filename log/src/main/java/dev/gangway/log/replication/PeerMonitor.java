@@ -127,6 +127,12 @@ public final class PeerMonitor {
                                 peer.versionWithoutThisNode > node.getTopology().version());
     }
 
+    /** Whether the topology of a reachable peer lists this node as dead. */
+    public boolean isListedAsDead() {
+        return peers.values().stream()
+                .anyMatch(peer -> peer.versionWithoutThisNode >= 0 && peer.connection.getSilenceMs() <= UNREACHABLE_MS);
+    }
+
     /** Null unless the peer is reachable. */
     public @Nullable SpaceReport findSpace(String peerId) {
         Peer peer = peers.get(peerId);

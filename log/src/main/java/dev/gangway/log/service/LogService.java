@@ -144,10 +144,11 @@ public final class LogService implements CoordinatorSession.Listener {
         if (copy != null && topology.version() < copy.topology().version()) {
             return;
         }
-        metadataStore.recordAssignment(
-                assignment,
-                services.budget().getDiskBytes(),
-                shards.getShards().stream().anyMatch(shard -> shard.getReplica().hasServingLeader()));
+        // Peers that list this node as dead serve under other metadata, so they do not confirm this assignment.
+        boolean hasServingShard = !services.peers().isListedAsDead()
+                && shards.getShards().stream()
+                        .anyMatch(shard -> shard.getReplica().hasServingLeader());
+        metadataStore.recordAssignment(assignment, services.budget().getDiskBytes(), hasServingShard);
         if (metadataStore.isUpgrading()) {
             deferredAssignment = assignment;
             return;
