@@ -50,6 +50,17 @@ class BlockedMovesTest {
     }
 
     @Test
+    void stalledFillExcludesNoWorker() {
+        cluster.behavior.fillsBusy = true;
+        cluster.updateJob(JobSpecs.createSpec("job", 1));
+
+        cluster.runForMs(70_000);
+
+        assertThat(cluster.getJob("job").recentRestarts())
+                .noneMatch(restart -> restart.cause().contains("blocked the job"));
+    }
+
+    @Test
     void deferredSwitchBlocksNoDrain() {
         cluster.behavior.fillsPaused = true;
         cluster.updateJob(JobSpecs.createSpec("job", 1));
