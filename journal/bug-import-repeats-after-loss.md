@@ -15,7 +15,9 @@ The watermark had passed that time, so any other such record is late anyway. A r
 | let the import skip them | after a restart it cannot know how far it had copied, and other consumers want them back |
 
 **Costs and limits.** Each repeated record gets an exception row, also where its id would have dropped it. A new event from before the loss gets only that row, and lost state does not regain these events.
-A job without `event_time` cannot recognize them: their only time is the new append time. It drops them only by the ids that it still has.
+
+**Open (repeat-without-event-time).** A job without `event_time` cannot recognize repeats: their only time is the new append time. It drops them only by the ids that it still has.
+Without `deduplicate`, a repeat and a new event are indistinguishable. With it, reading the uncommitted ids back from the unique topic might work, and was not tried.
 
 **Open (repeat-of-uncommitted-row).** If the output is lost too, the end of the rows is known only up to the last commit. In the tester's run with a whole old disk, Kafka got 36 ids twice instead of 3,252 to 6,337.
 No surviving disk distinguishes a row that was visible from one that was never written. Any later bound would expire on-time events that have no row, and so only replace the repeat by a loss.
@@ -23,4 +25,4 @@ No surviving disk distinguishes a row that was visible from one that was never w
 **Wrong guesses.** I expected the bridges to fail at the gap itself. Both continued, running and restarted, and so did a chained job.
 The first fix covered only batches with `gangway.progress`, since other producers' late records are rarely copies. After a loss they often are.
 
-**Tests.** `BridgeOffsetGapTest`, `ResentInputTest` with the expected failure, and `BridgeProgressTest.recordThatMayRepeatALostOneIsExpired`.
+**Tests.** `BridgeOffsetGapTest`, `ResentInputTest` with the expected failures, and `BridgeProgressTest.recordThatMayRepeatALostOneIsExpired`.

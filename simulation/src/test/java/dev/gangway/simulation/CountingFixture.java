@@ -151,7 +151,7 @@ final class CountingFixture {
         appendValue(random.nextInt(2), encodeEvent(event));
     }
 
-    private static byte[] encodeEvent(Event event) {
+    static byte[] encodeEvent(Event event) {
         String value = "{\"id\":%d,\"card\":%d,\"merchant\":%d,\"time\":%d}"
                 .formatted(event.id(), event.card(), event.merchant(), event.timeMs());
         return value.getBytes(UTF_8);

@@ -261,8 +261,11 @@ final class RecoveryFixture {
 
     /** Returns an action that restarts every log node with the present files of the shards of {@code kind}. */
     Runnable saveShards(TopicKind kind) {
+        return saveDirectories(listShardDirectories(kind));
+    }
+
+    Runnable saveDirectories(List<String> directories) {
         Map<SimulatedHost, Map<String, byte[]>> oldFiles = new LinkedHashMap<>();
-        List<String> directories = listShardDirectories(kind);
         for (SimulatedHost host : cluster.getLogNodes()) {
             oldFiles.put(
                     host,

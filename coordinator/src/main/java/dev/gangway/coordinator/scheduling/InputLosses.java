@@ -24,6 +24,12 @@ public final class InputLosses {
     public static void rewindInput(Transaction transaction, Job job, Map<Integer, Long> endOffsets) {
         long minWatermark = job.spec().source().mode() == JobSpec.Mode.BACKFILL ? Watermarks.MIN : InputLoss.PENDING;
         Map<Integer, InputLoss> losses = new TreeMap<>();
+        if (minWatermark == InputLoss.PENDING) {
+            // A producer may send a lost event again to any partition.
+            for (SourceCheckpoint checkpoint : job.committed().checkpoints()) {
+                losses.put(checkpoint.partition(), new InputLoss(InputLoss.NO_LOST_OFFSET, minWatermark));
+            }
+        }
         endOffsets.forEach((partition, offset) -> losses.put(partition, new InputLoss(offset, minWatermark)));
         listReaders(transaction, job)
                 .forEach(reader -> transaction.addChange(new Change.RewindInput(reader.id(), losses)));

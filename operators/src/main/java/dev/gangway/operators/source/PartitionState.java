@@ -139,12 +139,16 @@ final class PartitionState {
     }
 
     /**
-     * Whether a lost record before {@code offset} may have had rows for an event at {@code eventTimeMs}. The losses of
+     * Whether the record at {@code offset} may repeat a lost one with rows for an event at {@code eventTimeMs}. The losses of
      * releases before 0.5.0 left no gap, and the records after them keep their classes. No job writes a lost row again.
      */
     boolean mayRepeatLostRecord(long offset, long eventTimeMs) {
         for (InputLoss loss : losses) {
-            if (eventTimeMs < loss.minWatermark() && OffsetGaps.spansGap(loss.offset(), offset)) {
+            // In an intact partition, records with a lower watermark may have rows, so a replay keeps their classes.
+            boolean followsLoss = loss.offset() == InputLoss.NO_LOST_OFFSET
+                    ? findWatermark(offset) >= loss.minWatermark()
+                    : OffsetGaps.spansGap(loss.offset(), offset);
+            if (eventTimeMs < loss.minWatermark() && followsLoss) {
                 return !readsOutput;
             }
         }

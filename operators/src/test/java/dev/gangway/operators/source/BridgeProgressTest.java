@@ -82,6 +82,22 @@ class BridgeProgressTest {
         assertThat(sink.getClasses()).containsExactly("expired", "late", "expired", "late", "late", "late");
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"LIVE", "BRIDGED"})
+    void intactPartitionExpiresOnlyRecordsWithoutRows(JobSpec.Mode mode) {
+        startReader(mode);
+        readBatch(NOW, createRecord(null, NOW));
+        long rowsEndMs = reader.getWatermark() + 1;
+        SourceCheckpoint checkpoint =
+                reader.state.createCheckpoint().addLoss(new InputLoss(InputLoss.NO_LOST_OFFSET, rowsEndMs));
+        reader = source.restoreReader(checkpoint, rowsEndMs - 1);
+        readBatch(NOW, createRecord(rowsEndMs - 10, NOW));
+        readBatch(NOW + 10, createRecord(null, NOW + 10));
+        reader = source.restoreReader(reader.state.createCheckpoint(), rowsEndMs);
+        readBatch(NOW + 10, createRecord(rowsEndMs - 1, null), createRecord(rowsEndMs, NOW + 10));
+        assertThat(sink.getClasses()).containsExactly("late", "expired", "late");
+    }
+
     @Test
     void liveJobFollowsTheClockAgainAfterABatchWithoutProgress() {
         startReader(JobSpec.Mode.LIVE);

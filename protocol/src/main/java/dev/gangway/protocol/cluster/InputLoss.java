@@ -18,6 +18,9 @@ public record InputLoss(long offset, long minWatermark) {
     /** In place of {@code minWatermark} until the job's writers are fenced. No attempt starts before that. */
     public static final long PENDING = Watermarks.MAX;
 
+    /** In place of {@code offset} if only other partitions of the topic have lost records, which this one may repeat. */
+    public static final long NO_LOST_OFFSET = Long.MAX_VALUE;
+
     private static final byte MARKER = 0;
     private static final int BYTES = 1 + 2 * Long.BYTES;
 
