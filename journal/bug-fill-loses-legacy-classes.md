@@ -7,8 +7,11 @@ A model tester found it on real processes: two added stages counted 1 and 11, an
 **Fix.** They copy it. That alone would be wrong: the rule looked at the reader's own stages, so a fill would drop the events without an added key, and keep those without
 a former one. The upgrade therefore stores the job's stages (`DecodingRules.legacyStages`), and `LegacyKeyCheck` uses those.
 
+**What failed.** The first version stored every completed stage. The next model tester added a stage under 0.4.0, and a later fill dropped the valid records of 0.2.0 that
+lacked its key. If a later release has run the job, only the stages of its submission are stored now (`DecodingUpgradeTest`).
+
 **Cost.** Input from before the upgrade is decoded twice. The metadata's version is 6, within stored format 6.
 
-**Limit.** No record exists of a stage that 0.2.0 itself removed, so its key is not required.
+**Limit.** No record exists of a stage that 0.2.0 itself removed, so its key is not required. Nor is that of a stage that 0.2.0 added, if 0.3.0 or 0.4.0 has run the job since.
 
 **Test.** `DecodingRulesTest.restartedReaderOfALegacyJobRequiresTheFormerWindowKeys`.

@@ -4,11 +4,14 @@ import static dev.gangway.protocol.job.JobSpec.Source.EARLIEST;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.FormerRules;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.DecodingRules;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.UpdateHistory;
 import dev.gangway.protocol.job.WindowRules;
 import dev.gangway.verifier.recount.LogRecord;
 import java.util.List;
@@ -38,6 +41,39 @@ class DecodingUpgradeTest {
 
     private void resumeJob(String name) {
         base.callAdmin((service, requestId) -> service.resumeJob(new AdminRequest.ChangeJob(requestId, name)));
+    }
+
+    /** The job's checkpoints are not those of release 0.2.0, so a later release may have added the second stage. */
+    @Test
+    void legacyInputNeedsNoKeyOfAStageThatALaterReleaseHasAdded() {
+        JobSpec.Window cards = CountingFixture.createWindow("card", "cards");
+        fixture.submitJob(CountingFixture.createJob("writer", null, JobSpec.Mode.LIVE, EARLIEST, cards));
+        fixture.startTraffic();
+        base.runForSeconds(4);
+        updateWriter(cards, CountingFixture.createWindow("merchant", "merchants"));
+        fixture.stopSending("writer");
+
+        base.cluster
+                .getConsensus()
+                .injectCommand(commands -> FormerRules.encodeCommand(
+                        commands,
+                        metadata -> metadata.getJobs().stream()
+                                .<Change>map(job -> new Change.PutDecoding(
+                                        job.id(),
+                                        new Decoding(
+                                                true,
+                                                List.of(),
+                                                null,
+                                                UpdateHistory.EMPTY,
+                                                false,
+                                                DecodingRules.FORMER)))
+                                .toList()));
+        base.runForSeconds(5);
+
+        assertThat(FormerRules.readRules(base.cluster.getConsensus().listCommittedCommands(), "writer")
+                        .legacyStages())
+                .extracting(stage -> stage.window().keyField())
+                .containsExactly("card");
     }
 
     /** Under the current rules, no exception has an id that is a window key. */

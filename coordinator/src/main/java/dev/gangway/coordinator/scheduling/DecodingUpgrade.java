@@ -11,6 +11,7 @@ import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.DecodingRules;
 import dev.gangway.protocol.job.JobSpec;
@@ -74,10 +75,12 @@ final class DecodingUpgrade {
                 : Math.min(requireNonNull(writer.fence().endWatermark()) + 1, DecodingRules.PENDING - 1);
     }
 
-    /** A stage with rules or a fill is of a later release. */
+    /** A stage with rules or a fill is of a later release. So may be any added stage, if such a release has run the job. */
     private static List<DecodingRules.LegacyStage> listLegacyStages(Job job) {
         JobDefinition definition = job.findRunningDefinition();
+        boolean isDirectUpgrade = job.committed().checkpoints().stream().allMatch(SourceCheckpoint::hasLegacyVersion);
         return definition.stages().stream()
+                .filter(stage -> isDirectUpgrade || stage.historyStart() == Watermarks.MIN)
                 .filter(stage -> job.spec().source().decoding().legacyRules()
                         && stage.stageId() != JobSpec.DEDUPLICATE_STAGE_ID
                         && !stage.filling())

@@ -18,8 +18,6 @@ import java.util.List;
  * stores it adds the checksum. {@link InputLoss} prefixes may precede it.
  */
 final class PartitionState {
-    private static final int LAST_LEGACY_VERSION = 3;
-
     final int partition;
     final boolean readsOutput;
     final long endOffset;
@@ -69,7 +67,8 @@ final class PartitionState {
                 source, checkpoint.partition(), checkpoint.offset(), readEndOffset(input, losses), committedWatermark);
         state.losses.addAll(losses);
         state.clockMs = input.readZigzag();
-        state.legacyClassesUntil = version <= LAST_LEGACY_VERSION ? committedWatermark : input.readZigzag();
+        state.legacyClassesUntil =
+                version <= SourceCheckpoint.LAST_LEGACY_VERSION ? committedWatermark : input.readZigzag();
         state.watermark.readState(input, version, committedWatermark);
         return state;
     }
@@ -82,7 +81,7 @@ final class PartitionState {
         PartitionState state = new PartitionState(
                 source, checkpoint.partition(), startOffset, readEndOffset(input, losses), Watermarks.MIN);
         state.losses.addAll(losses);
-        if (version <= LAST_LEGACY_VERSION) {
+        if (version <= SourceCheckpoint.LAST_LEGACY_VERSION) {
             // The job has not committed since its upgrade, which has stored the committed watermark.
             state.legacyClassesUntil = source.decoding().rules().outputBatchTimesUntilMs();
         } else {

@@ -119,6 +119,10 @@ public final class ConsensusGroup {
         forceElection();
     }
 
+    public List<byte[]> listCommittedCommands() {
+        return List.copyOf(committedCommands);
+    }
+
     /** Proposals then commit together at this interval, as with slow disks. */
     public void setSyncIntervalMs(long intervalMs) {
         syncIntervalMs = intervalMs;
