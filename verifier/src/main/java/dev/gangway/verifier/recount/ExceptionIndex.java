@@ -33,7 +33,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class ExceptionIndex {
     /** {@code eventId} is absent if the row's is null or not a valid key text. */
-    record Row(Reason reason, long watermarkMs, KeyHash eventId, long location, boolean hasMissingSchema) {}
+    record Row(
+            Reason reason,
+            long watermarkMs,
+            KeyHash eventId,
+            long location,
+            boolean hasMissingSchema,
+            boolean citesLoss) {}
 
     private static final ObjectReader READER =
             new ObjectMapper().reader().with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
@@ -83,7 +89,8 @@ final class ExceptionIndex {
                 value.path("watermark").asLong(),
                 readEventId(record, value),
                 record.packLocation(),
-                hasRegistry && reason == Reason.MALFORMED && detail.endsWith("does not exist in the registry"));
+                hasRegistry && reason == Reason.MALFORMED && detail.endsWith("does not exist in the registry"),
+                reason == Reason.EXPIRED && detail.endsWith("may repeat a lost one that has rows"));
         storeRow(value.path("partition").asInt(), value.path("offset").asLong(), row, record.timestampMs(), detail);
         return row.watermarkMs();
     }

@@ -7,6 +7,7 @@ import dev.gangway.verifier.format.RecordDecoder;
 import dev.gangway.verifier.job.DurationHistory;
 import dev.gangway.verifier.job.Job;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -36,6 +37,7 @@ final class InputClassifier {
     private final long maxRetentionMs;
     private final DurationHistory outOfOrderness;
     private final long liveFromMs;
+    private final LongArrayList possibleRepeatLocations = new LongArrayList();
     private final RecordDecoder decoder;
     private final @Nullable KeyHash eventId;
 
@@ -48,6 +50,7 @@ final class InputClassifier {
     private final ExceptionIndex exceptions;
     private final LongSupplier horizonMs;
     private final Violations violations;
+    private boolean hasRecordAfterLoss;
     private long maxDelayMs;
 
     InputClassifier(
@@ -106,6 +109,19 @@ final class InputClassifier {
         return maxDelayMs;
     }
 
+    boolean hasRecordAfterLoss() {
+        return hasRecordAfterLoss;
+    }
+
+    /** Only an accepted loss of input lets a late record expire as a possible repeat. */
+    void reportPossibleRepeats() {
+        possibleRepeatLocations.forEach((long location) -> violations.addViolation(
+                Violation.WRONG_EXCEPTION,
+                source.topic(),
+                () -> Locations.describeLocation(location)
+                        + " is late, and no offset shows the loss that its row cites"));
+    }
+
     /** Returns the partition's progress: the append time, or in backfill mode the watermark. */
     long addRecord(LogRecord record) {
         PartitionState partition = partitions.computeIfAbsent(record.partition(), unused -> new PartitionState());
@@ -115,6 +131,7 @@ final class InputClassifier {
             reportRecord(Violation.APPEND_TIME_DECREASED, record, "follows append time " + partition.appendTimeMs);
         }
         partition.appendTimeMs = record.timestampMs();
+        hasRecordAfterLoss |= record.offset() >= TopicSink.OFFSET_FLOOR_UNIT;
         if (!record.isOnlyProgress()) {
             classifyRecord(record, valueHash, partition);
         }
@@ -146,6 +163,10 @@ final class InputClassifier {
         }
         long watermarkMs = partition.minWatermarkMs;
         Reason reason = isValid ? classifyTime(eventTimeMs, record.timestampMs(), watermarkMs) : Reason.MALFORMED;
+        if (reason == Reason.LATE && exception != null && exception.citesLoss()) {
+            possibleRepeatLocations.add(record.packLocation());
+            reason = Reason.EXPIRED;
+        }
         if (exception != null) {
             checkException(record, exception, reason);
         } else if (reason != Reason.ON_TIME

@@ -198,6 +198,9 @@ public final class Recount {
     public RecountResult finishRecount(LogDigest acknowledged, LogDigest.RangeReader inputReader) {
         matchers.forEach(matcher -> matcher.reportUnmatchedThrough(Long.MAX_VALUE));
         exceptions.reportUnmatchedRows();
+        if (classifiers.stream().noneMatch(InputClassifier::hasRecordAfterLoss)) {
+            classifiers.forEach(InputClassifier::reportPossibleRepeats);
+        }
         exceptions
                 .getFieldProblems()
                 .values()

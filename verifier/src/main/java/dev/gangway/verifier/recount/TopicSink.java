@@ -11,7 +11,7 @@ public final class TopicSink {
     static final long ANY_OFFSET = -1;
 
     /** After an accepted loss, a partition continues at a multiple of this. The recount reports the rows that are missing. */
-    private static final long OFFSET_FLOOR_UNIT = 100_000_000_000L;
+    static final long OFFSET_FLOOR_UNIT = 100_000_000_000L;
 
     private final Int2LongOpenHashMap nextOffsets = new Int2LongOpenHashMap();
     private final List<String> offsetGaps = new ArrayList<>();
