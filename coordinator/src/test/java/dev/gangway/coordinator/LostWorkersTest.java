@@ -96,6 +96,26 @@ class LostWorkersTest {
         assertThat(cluster.getJob("job").state()).isEqualTo(JobState.FAILED);
     }
 
+    @Test
+    void excludedWorkerWhoseMemoryIsNeededCountsOnceWhenSlotsAreShort() {
+        SimulatedCluster small = new SimulatedCluster(1, 3, 4, 3);
+        small.submitJob("job", 3);
+        small.behavior.hungWorker = "worker-2";
+        small.waitUntilRunning("job", job -> job.workers().size() == 2, 20);
+        small.behavior.hungWorker = null;
+        small.workers.get("worker-0").exceedMemoryLimit();
+        small.runForMs(1_000);
+        small.changeJob("job", AdminService::cancelJob);
+        small.submitJob("first", 1);
+        small.submitJob("second", 1);
+
+        small.getHost("worker-0").killProcess();
+        small.getHost("worker-1").killProcess();
+        small.runForMs(3_000);
+
+        assertThat(small.getJob("first").workers()).containsExactly("worker-2");
+    }
+
     /** The new leader has never seen more than one worker. */
     @Test
     void stateThatDoesNotFitOnTheFirstWorkerAfterARestartOfTheClusterIsRestored() {

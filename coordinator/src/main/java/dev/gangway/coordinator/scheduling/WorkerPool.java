@@ -56,9 +56,7 @@ public final class WorkerPool {
      * have tasks, then excluded ones. So neither a drain nor a wrong suspicion stops a job.
      */
     List<WorkerSlots> listUsableWorkers(Metadata metadata) {
-        List<WorkerSlots> usable = listLiveWorkers(session -> isActive(metadata, session)
-                && (findExclusionEndMs(session) == 0
-                        || membership.getExclusions().isMemoryNeeded(session.getNodeId())));
+        List<WorkerSlots> usable = listLiveWorkers(session -> isActive(metadata, session) && !isAvoided(session));
         Map<Long, Integer> allocation = allocateSlots(metadata, usable);
         if (!allocation.containsValue(0)) {
             return usable;
@@ -66,9 +64,7 @@ public final class WorkerPool {
         Set<String> busyIds = metadata.countUsedSlots().keySet();
         List<WorkerSlots> reserves = membership.getWorkers().stream()
                 .filter(session -> session.isAlive()
-                        && (isActive(metadata, session)
-                                ? findExclusionEndMs(session) > 0
-                                : busyIds.contains(session.getNodeId())))
+                        && (isActive(metadata, session) ? isAvoided(session) : busyIds.contains(session.getNodeId())))
                 .sorted(Comparator.comparingLong(this::findExclusionEndMs))
                 .map(WorkerPool::toSlots)
                 .toList();
@@ -86,6 +82,10 @@ public final class WorkerPool {
             }
         }
         return usable;
+    }
+
+    private boolean isAvoided(WorkerSession session) {
+        return findExclusionEndMs(session) > 0 && !membership.getExclusions().isMemoryNeeded(session.getNodeId());
     }
 
     static Map<Long, Integer> allocateSlots(Metadata metadata, List<WorkerSlots> workers) {

@@ -1,0 +1,12 @@
+# `verify` reported a mismatch for records that expire as possible repeats
+
+Simulation seeds 701201 and 701426 found it: "is late, but is reported as expired".
+
+**Cause.** After an accepted loss of input, the job [expires records that may repeat lost ones](bug-import-repeats-after-loss.md). The recount did not have that rule.
+
+**Fix.** It accepts such a row for a late record if some input offset shows an accepted loss.
+
+**Limit.** The recount does not know where the job's rows ended at the loss, so it would not notice a job that expires too many late records this way. It still reports a mismatch
+while the shard with the loss has no new record.
+
+**Test.** `RecountTest.acceptsAPossibleRepeatOnlyAfterALoss`.
