@@ -639,6 +639,67 @@ class WireProtocolTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "false, events, events, NONE",
+        "false, other, other, REBALANCE_IN_PROGRESS",
+        "true, other, other, NONE",
+        "true, other, events, REBALANCE_IN_PROGRESS"
+    })
+    void followerJoinRebalancesIfTheLeaderCannotDetectTheChange(
+            boolean isRestart, String firstTopic, String secondTopic, Errors expectedError) {
+        List<JoinGroupResponseData> joins = createTwoMemberGroup(firstTopic);
+        JoinGroupRequestData join = createStaticJoin("follower", secondTopic);
+        connectClient()
+                .sendRequest(join.setMemberId(isRestart ? "" : joins.get(1).memberId()), 5);
+        simulator.runFor(Duration.ofSeconds(1));
+        HeartbeatRequestData heartbeat =
+                createHeartbeat(joins.get(0).memberId(), joins.get(0).generationId());
+        assertThat(sendAndReceive(connectClient(), heartbeat, 2, HeartbeatResponseData.class)
+                        .errorCode())
+                .isEqualTo(expectedError.code());
+    }
+
+    @Test
+    void assignmentThatOmitsAnOwnerRebalancesUnlessItIsSkipped() {
+        JoinGroupResponseData leader = createTwoMemberGroup("events").get(0);
+        RawClient client = connectClient();
+        SyncGroupRequestData emptySync = createSync(leader.memberId(), leader.generationId());
+        assertThat(sendAndReceive(client, emptySync, 2, SyncGroupResponseData.class)
+                        .assignment())
+                .containsExactly(1);
+        assertThat(syncAssignment(client, leader, (byte) 1).errorCode()).isEqualTo(Errors.REBALANCE_IN_PROGRESS.code());
+    }
+
+    /** Returns the join responses of the leader, which subscribes to "events", and of the follower. */
+    private List<JoinGroupResponseData> createTwoMemberGroup(String followerTopic) {
+        RawClient client = connectClient();
+        client.sendRequest(createStaticJoin("leader", "events"), 5);
+        simulator.runFor(Duration.ofMillis(100));
+        JoinGroupResponseData follower = sendAndReceive(
+                connectClient(), createStaticJoin("follower", followerTopic), 5, JoinGroupResponseData.class);
+        waitForResponses(client, 1);
+        JoinGroupResponseData leader = client.takeResponse(JoinGroupResponseData.class);
+        assertThat(leader.members()).hasSize(2);
+        SyncGroupRequestData sync = createSync(leader.memberId(), leader.generationId())
+                .setAssignments(leader.members().stream()
+                        .map(member -> new SyncGroupRequestData.SyncGroupRequestAssignment()
+                                .setMemberId(member.memberId())
+                                .setAssignment(new byte[] {1}))
+                        .toList());
+        sendAndReceive(client, sync, 2, SyncGroupResponseData.class);
+        return List.of(leader, follower);
+    }
+
+    private static JoinGroupRequestData createStaticJoin(String instanceId, String topic) {
+        JoinGroupRequestData join = createJoin().setGroupInstanceId(instanceId);
+        join.protocols()
+                .find("range")
+                .setMetadata(Utils.toArray(ConsumerProtocol.serializeSubscription(
+                        new ConsumerPartitionAssignor.Subscription(List.of(topic)))));
+        return join;
+    }
+
     private SyncGroupResponseData syncAssignment(RawClient client, JoinGroupResponseData joined, byte assignment) {
         SyncGroupRequestData sync = createSync(joined.memberId(), joined.generationId())
                 .setAssignments(List.of(new SyncGroupRequestData.SyncGroupRequestAssignment()

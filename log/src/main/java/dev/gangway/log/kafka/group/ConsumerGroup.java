@@ -35,10 +35,11 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  *
  * <p>A static member, which has an instance id, is not removed for missing a rebalance. When it restarts it gets a new
- * member id, which fences its earlier process, and in state STABLE it keeps its assignment without a rebalance.
+ * member id, which fences its earlier process, and in state STABLE it keeps its assignment unless its topics differ.
  *
  * <p>In state STABLE, a member that joins again with the same settings keeps the generation. kafkajs joins after
- * each change of a partition's leader. The group rebalances only if its leader then computes another assignment.
+ * each change of a partition's leader. The group rebalances only if its leader then computes another assignment,
+ * or does not subscribe to all of that member's topics.
  *
  * <p>The leader is the first member. Delayed responses are sent from tasks of their own, because a response can start
  * the connection's next request, which would reenter this class.
@@ -111,7 +112,10 @@ final class ConsumerGroup {
                 && JoinGroupRequest.requiresKnownMemberId(version)) {
             reservedIds.put(id, loop.getNanoTime() + TimeUnit.MILLISECONDS.toNanos(request.sessionTimeoutMs()));
             callback.accept(createJoinError(Errors.MEMBER_ID_REQUIRED).setMemberId(id));
-        } else if (state == GroupState.STABLE && existing != null && existing.hasSameSettings(member)) {
+        } else if (state == GroupState.STABLE
+                && existing != null
+                && existing.hasSameSettings(member)
+                && isLeaderSubscribedToTopicsOf(member)) {
             existing.recordContact(loop.getNanoTime());
             callback.accept(createJoinResponse(existing, getLeaderId()).setMemberId(id));
         } else {
@@ -137,7 +141,9 @@ final class ConsumerGroup {
                 .toList());
         failRequests(predecessor, Errors.FENCED_INSTANCE_ID);
         ConsumerGroupMember leader = members.values().iterator().next();
-        if (state != GroupState.STABLE || !protocolName.equals(findCommonProtocol(leader))) {
+        if (state != GroupState.STABLE
+                || !protocolName.equals(findCommonProtocol(leader))
+                || !member.getTopics(protocolName).equals(predecessor.getTopics(protocolName))) {
             startRebalance();
             return;
         }
@@ -166,15 +172,28 @@ final class ConsumerGroup {
         member.awaitAssignment(
                 response -> callback.accept(response.setProtocolType(type).setProtocolName(name)));
         boolean isLeader = member.getId().equals(getLeaderId());
-        if (state == GroupState.STABLE
-                && isLeader
-                && !request.assignments().stream().allMatch(this::isCurrentAssignment)) {
+        if (state == GroupState.STABLE && isLeader && changesAssignments(request.assignments())) {
             startRebalance();
         } else if (state == GroupState.STABLE) {
             loop.executeTask(member.answerSync(Errors.NONE, loop.getNanoTime()));
         } else if (isLeader) {
             storeAssignments(request.assignments());
         }
+    }
+
+    /** A leader may watch only the metadata of its own topics, so a change of any other needs a rebalance. */
+    private boolean isLeaderSubscribedToTopicsOf(ConsumerGroupMember member) {
+        ConsumerGroupMember leader = members.values().iterator().next();
+        return leader.getTopics(protocolName).containsAll(member.getTopics(protocolName));
+    }
+
+    /** A restarted static leader sends no {@code assignments}. Otherwise an omitted member loses its assignment. */
+    private boolean changesAssignments(List<SyncGroupRequestAssignment> assignments) {
+        Map<String, ConsumerGroupMember> omittedMembers = new LinkedHashMap<>(members);
+        assignments.forEach(assignment -> omittedMembers.remove(assignment.memberId()));
+        return !assignments.isEmpty()
+                && (!assignments.stream().allMatch(this::isCurrentAssignment)
+                        || omittedMembers.values().stream().anyMatch(member -> member.getAssignment().length > 0));
     }
 
     private boolean isCurrentAssignment(SyncGroupRequestAssignment assignment) {

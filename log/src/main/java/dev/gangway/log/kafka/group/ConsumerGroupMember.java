@@ -95,6 +95,17 @@ final class ConsumerGroupMember {
                         .allMatch(name -> Arrays.equals(subscriptions.get(name), other.subscriptions.get(name)));
     }
 
+    /** Empty unless the member has a subscription for {@code protocolName} in the format of Kafka's consumers. */
+    Set<String> getTopics(String protocolName) {
+        try {
+            ByteBuffer subscription = ByteBuffer.wrap(toStored().getSubscription(protocolName));
+            return Set.copyOf(
+                    ConsumerProtocol.deserializeSubscription(subscription).topics());
+        } catch (SchemaException e) {
+            return Set.of();
+        }
+    }
+
     long getRebalanceTimeoutNs() {
         return TimeUnit.MILLISECONDS.toNanos(rebalanceTimeoutMs);
     }
