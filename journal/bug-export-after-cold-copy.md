@@ -10,8 +10,11 @@ The changed position is now stored at once; before, a consent lasted only if a r
 
 **A regression, found by another model tester.** The first fix forgot the timestamp at the consent. If the restored job had not yet written its rows again, Kafka got them twice. The position now keeps it until a later record is copied.
 
+**A second restore, found by a third model tester.** After a consent the position had no checksum until a record was copied, so the restore of an older copy went unreported and new records were skipped.
+The skip timestamp is now a separate field. The export reads the record before its new position, and stores the fingerprint of each last skipped record.
+
 **Rejected.** Leader epochs, as in the import: stored batches have none, and a restored cluster would repeat them. A new topic id or an offset gap: a cluster cannot know that all of it was restored.
 
-**Limits.** A partition from which the export has copied nothing since the upgrade, or since `--from latest`, has no fingerprint. Rows with exactly the last copied timestamp count as copied.
+**Limits.** A partition from which the export has copied nothing since the upgrade, or since `--from latest`, has no fingerprint. Nor has one between a consent and the next fetch. Rows with exactly the last copied timestamp count as copied.
 
-**Test.** `ExportAfterRestoreTest`, with a paused and a restarted export, and with a job that writes its rows again after the consent.
+**Test.** `ExportAfterRestoreTest`, with a paused and a restarted export, with a job that writes its rows again after the consent, and with a second restore.

@@ -94,6 +94,44 @@ class ExportAfterRestoreTest {
         }
     }
 
+    @Test
+    void reportsSecondRestoreAfterAcceptedLoss(@TempDir Path directory, @TempDir Path olderDirectory) throws Exception {
+        try (KafkaBroker broker = new KafkaBroker(directory, TestPorts.getBasePort() + 990)) {
+            Path kafkaConfig = broker.writeClientConfig("secret");
+            sourceTopic = "restored-twice";
+            CLUSTER.getClients().createTopic(sourceTopic, 1);
+            sendRecords(10);
+            takeColdCopy(olderDirectory);
+            sendRecords(10);
+            takeColdCopy(directory);
+            sendRecords(10);
+            try (Command export = startExport("", kafkaConfig)) {
+                assertExportedRecords(broker, export);
+            }
+            restoreColdCopy(directory);
+            // The session's marker, its initial position, the accepted loss and the new fingerprint.
+            int expectedCount = countPositionRecords(broker) + 4;
+            try (Command export = startExport(" --accept-data-loss", kafkaConfig)) {
+                Waiting.waitUntil(() -> countPositionRecords(broker), count -> count >= expectedCount);
+                assertThat(export.requireRunning().readStderr()).contains("accepted data loss");
+            }
+            restoreColdCopy(olderDirectory);
+            sendRecords(30);
+            try (Command export = startExport("", kafkaConfig)) {
+                assertLossReport(export);
+            }
+            try (Command export = startExport(" --accept-data-loss", kafkaConfig)) {
+                assertExportedRecords(broker, export);
+            }
+        }
+    }
+
+    private int countPositionRecords(KafkaBroker broker) {
+        return broker.getClients()
+                .readTopics(List.of("gangway-export." + sourceTopic + "." + TOPIC), "read_committed")
+                .size();
+    }
+
     private static void takeColdCopy(Path directory) throws IOException {
         CLUSTER.stopCluster();
         TestCluster.copyDirectory(CLUSTER.getDirectory().resolve("data"), directory.resolve("cold-copy"));
@@ -113,7 +151,7 @@ class ExportAfterRestoreTest {
     }
 
     private void sendRecords(int... countsByPartition) throws InterruptedException {
-        try (EventProducer producer = new EventProducer(CLUSTER.getClients(), TOPIC)) {
+        try (EventProducer producer = new EventProducer(CLUSTER.getClients(), sourceTopic)) {
             for (int partition = 0; partition < countsByPartition.length; partition++) {
                 for (int index = 0; index < countsByPartition[partition]; index++) {
                     producer.sendValue(partition, new byte[] {(byte) sentCount++});

@@ -23,7 +23,7 @@ import org.apache.kafka.common.header.internals.RecordHeader;
  * is one, is that of the leader that wrote the record before the offset. With it the source detects a truncation.
  *
  * @param fingerprints of the record before each offset. Only an export has them, since Gangway's records have no epochs. The
- *     header {@value #FINGERPRINT_HEADER} is repeated, with {@code PARTITION:TIMESTAMP:CHECKSUM}
+ *     header {@value #FINGERPRINT_HEADER} is repeated, with {@code PARTITION:TIMESTAMP:CHECKSUM[:SKIP_TIMESTAMP]}
  */
 record SourcePosition(
         Uuid topicId, Map<Integer, OffsetAndMetadata> nextOffsets, Map<Integer, RecordFingerprint> fingerprints) {
@@ -49,9 +49,11 @@ record SourcePosition(
             Map<Integer, RecordFingerprint> fingerprints = new TreeMap<>();
             for (Header header : record.headers().headers(FINGERPRINT_HEADER)) {
                 String[] parts = readText(header).split(":", -1);
+                long skipTimestampMs =
+                        parts.length > 3 ? Long.parseLong(parts[3]) : RecordFingerprint.NO_SKIP_TIMESTAMP;
                 fingerprints.put(
                         Integer.valueOf(parts[0]),
-                        new RecordFingerprint(Long.parseLong(parts[1]), Long.parseLong(parts[2])));
+                        new RecordFingerprint(Long.parseLong(parts[1]), Long.parseLong(parts[2]), skipTimestampMs));
             }
             return new SourcePosition(Uuid.fromString(fields[0]), nextOffsets, fingerprints);
         } catch (IllegalArgumentException | IndexOutOfBoundsException error) {
@@ -87,7 +89,9 @@ record SourcePosition(
         List<Header> headers = new ArrayList<>(List.of(formatHeader()));
         fingerprints.forEach((partition, fingerprint) -> headers.add(new RecordHeader(
                 FINGERPRINT_HEADER,
-                (partition + ":" + fingerprint.timestampMs() + ":" + fingerprint.checksum()).getBytes(US_ASCII))));
+                (partition + ":" + fingerprint.timestampMs() + ":" + fingerprint.checksum()
+                                + (fingerprint.hasSkipTimestamp() ? ":" + fingerprint.skipTimestampMs() : ""))
+                        .getBytes(US_ASCII))));
         return headers;
     }
 

@@ -151,21 +151,24 @@ final class SourceReader implements AutoCloseable {
             // After an accepted loss of the copied record, the first one is that after the gap.
             boolean isCopiedOffset = unverifiedPartitions.remove(partition)
                     && first.offset() < getPosition().getOffset(partition.partition());
-            if (isCopiedOffset && !computeFingerprint(first).equals(fingerprints.get(partition.partition()))) {
+            RecordFingerprint copied = fingerprints.get(partition.partition());
+            if (isCopiedOffset && !Objects.requireNonNull(copied).matchesRecord(first)) {
                 skipReplacedRecords(partition);
                 continue;
             }
             ConsumerRecord<byte[], byte[]> last = records.get(records.size() - 1);
             endOffsets.put(partition, new OffsetAndMetadata(last.offset() + 1));
-            RecordFingerprint copied = fingerprints.get(partition.partition());
             List<ConsumerRecord<byte[], byte[]>> uncopiedRecords = records.stream()
                     .skip(isCopiedOffset ? 1 : 0)
-                    .dropWhile(
-                            record -> copied != null && copied.isLost() && record.timestamp() <= copied.timestampMs())
+                    .dropWhile(record -> copied != null
+                            && copied.hasSkipTimestamp()
+                            && record.timestamp() <= copied.skipTimestampMs())
                     .toList();
             if (!uncopiedRecords.isEmpty()) {
                 newRecords.put(partition, uncopiedRecords);
                 fingerprints.put(partition.partition(), computeFingerprint(last));
+            } else if (copied != null) {
+                fingerprints.put(partition.partition(), copied.skipRecord(last));
             }
         }
         return new ConsumerRecords<>(newRecords, endOffsets);
@@ -174,7 +177,8 @@ final class SourceReader implements AutoCloseable {
     /** A partition's timestamps never decrease, so every record after the last copied timestamp is new. */
     private void skipReplacedRecords(TopicPartition partition) {
         TopicDescription current = describeUnchangedTopic();
-        RecordFingerprint copied = Objects.requireNonNull(fingerprints.get(partition.partition()));
+        RecordFingerprint lost =
+                Objects.requireNonNull(fingerprints.get(partition.partition())).markLost();
         Sessions.reportLoss(
                 options,
                 source + " has lost records: the copied one at offset="
@@ -182,15 +186,24 @@ final class SourceReader implements AutoCloseable {
                         + partition.partition() + " is missing or replaced, as after the restore of a cold copy");
         long endOffset = Objects.requireNonNull(source.fetchEndOffsets(current).get(partition))
                 .offset();
-        OffsetAndTimestamp found = consumer.offsetsForTimes(Map.of(partition, Math.max(0, copied.timestampMs() + 1)))
+        OffsetAndTimestamp found = consumer.offsetsForTimes(Map.of(partition, Math.max(0, lost.skipTimestampMs() + 1)))
                 .get(partition);
-        resetPosition(partition, found == null ? endOffset : found.offset());
-        fingerprints.put(partition.partition(), copied.markLost());
+        long nextOffset = found == null ? endOffset : found.offset();
+        // The next poll skips the record before nextOffset and stores its fingerprint, which detects another restore.
+        resetPosition(partition, nextOffset > fetchStartOffset(current, partition) ? nextOffset - 1 : nextOffset);
+        fingerprints.put(partition.partition(), lost);
+    }
+
+    private long fetchStartOffset(TopicDescription current, TopicPartition partition) {
+        return Objects.requireNonNull(
+                        source.fetchPositions(current, OffsetSpec.earliest()).get(partition))
+                .offset();
     }
 
     private void resetPosition(TopicPartition partition, long nextOffset) {
         unverifiedPartitions.remove(partition);
-        fingerprints.remove(partition.partition());
+        fingerprints.computeIfPresent(
+                partition.partition(), (index, copied) -> copied.hasSkipTimestamp() ? copied.markLost() : null);
         nextOffsets.put(partition.partition(), new OffsetAndMetadata(nextOffset));
         seekPartition(partition);
     }
@@ -208,9 +221,7 @@ final class SourceReader implements AutoCloseable {
         TopicDescription current = describeUnchangedTopic();
         OffsetAndMetadata position = Objects.requireNonNull(nextOffsets.get(partition.partition()));
         long offset = position.offset();
-        long startOffset = Objects.requireNonNull(
-                        source.fetchPositions(current, OffsetSpec.earliest()).get(partition))
-                .offset();
+        long startOffset = fetchStartOffset(current, partition);
         ListOffsetsResultInfo end =
                 Objects.requireNonNull(source.fetchEndOffsets(current).get(partition));
         long endOffset = end.offset();
