@@ -34,10 +34,14 @@ class TlsTest {
         assertVerificationWithPartialSchema(job.getTopic(INPUT), loadReport);
     }
 
-    /** The job's file lacks a field of the topic's declared schema. */
+    /** The job's file lacks a field of the topic's declared schema, which exceeds the limit of a Kafka string. */
     private static void assertVerificationWithPartialSchema(String topic, Path loadReport) throws Exception {
         Path schemaFile = Command.HOME_DIRECTORY.resolve("examples/authorization.avsc");
-        cluster.runSuccessfully("topic alter", topic, "--schema=" + schemaFile);
+        String property = "\"comment\": \"" + Character.toString(0x1F600).repeat(30_000) + "\", ";
+        Path declaredFile = Files.writeString(
+                cluster.getDirectory().resolve("declared.avsc"),
+                Files.readString(schemaFile).replaceFirst("\"fields\"", property + "$0"));
+        cluster.runSuccessfully("topic alter", topic, "--schema=" + declaredFile);
         Path partialFile = Files.writeString(
                 cluster.getDirectory().resolve("partial.avsc"),
                 Files.readString(schemaFile).replaceFirst(".*amount_cents.*", ""));

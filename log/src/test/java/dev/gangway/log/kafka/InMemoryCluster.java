@@ -119,6 +119,9 @@ final class InMemoryCluster {
     }
 
     private synchronized Reply applyRequest(NodeMessage message) {
+        if (message instanceof NodeMessage.FetchJobSchema fetch) {
+            return new Reply(0, Reply.Status.NOT_FOUND, "no job has name=" + fetch.jobName(), List.of());
+        }
         Reply.Status status = Reply.Status.OK;
         if (message instanceof NodeMessage.CreateTopic create) {
             if (topics.stream().anyMatch(topic -> topic.name().equals(create.name()))) {

@@ -23,6 +23,7 @@ import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -86,6 +87,26 @@ class WireProtocolTest {
         Environment environment = simulator.addHost("log").start().createEnvironment();
         new KafkaEndpoint("log", ADDRESS, environment, cluster.addNode("log", ADDRESS, environment.loop())).start();
         cluster.addTopic("events", TopicKind.INPUT, PARTITION_COUNT, 1000);
+    }
+
+    /** The error message of the fake coordinator repeats the name, and so exceeds the limit of a string. */
+    @Test
+    void unencodableResponseClosesOnlyItsConnection() {
+        RawClient client = connectClient();
+        RawClient otherClient = connectClient();
+        DescribeConfigsRequestData.DescribeConfigsResource resource =
+                new DescribeConfigsRequestData.DescribeConfigsResource()
+                        .setResourceType(ConfigResource.Type.TOPIC.id())
+                        .setResourceName("job:" + "x".repeat(Short.MAX_VALUE - 4));
+
+        client.sendRequest(new DescribeConfigsRequestData().setResources(List.of(resource)), 2);
+        simulator.runUntil(client::isClosed, Duration.ofSeconds(10));
+        assertThat(client.getResponseCount()).isZero();
+
+        otherClient.sendRequest(new MetadataRequestData().setTopics(null), 12);
+        waitForResponses(otherClient, 1);
+        assertThat(otherClient.takeResponse(MetadataResponseData.class).topics())
+                .hasSize(1);
     }
 
     @Test

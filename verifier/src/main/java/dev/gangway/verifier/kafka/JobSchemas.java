@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
@@ -27,7 +29,10 @@ public final class JobSchemas {
                     .toCompletionStage()
                     .toCompletableFuture()
                     .join();
-            return Objects.requireNonNull(configs.get(resource)).get("schema").value();
+            Config chunks = Objects.requireNonNull(configs.get(resource));
+            return IntStream.range(0, chunks.entries().size())
+                    .mapToObj(index -> chunks.get("schema." + index).value())
+                    .collect(Collectors.joining());
         } catch (CompletionException e) {
             stderr.println("warning: cannot get the schema of job=" + jobName + " (" + e.getCause()
                     + "); if the job reads other fields than its file has, pass --job-status");

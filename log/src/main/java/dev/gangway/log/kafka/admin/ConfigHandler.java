@@ -6,6 +6,7 @@ import dev.gangway.log.service.PartitionService;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.control.CoordinatorMessage.Reply;
 import dev.gangway.protocol.control.NodeMessage;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
@@ -20,6 +21,9 @@ import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
 public final class ConfigHandler {
     /** No topic's name has a colon. */
     private static final String JOB_PREFIX = "job:";
+
+    /** A Kafka string has at most 32,767 bytes, and a code point at most 4. */
+    private static final int MAX_CHUNK_CODE_POINTS = Short.MAX_VALUE / 4;
 
     private final PartitionService service;
     private final ClusterViewCache views;
@@ -47,16 +51,29 @@ public final class ConfigHandler {
 
     private static DescribeConfigsResult describeJob(DescribeConfigsResource resource, Reply reply) {
         if (reply.status() == Reply.Status.OK) {
-            return createResult(resource)
-                    .setConfigs(List.of(new DescribeConfigsResourceResult()
-                            .setName("schema")
-                            .setValue(reply.detail())
-                            .setReadOnly(true)
-                            .setConfigSource(ConfigSource.TOPIC_CONFIG.id())));
+            return createResult(resource).setConfigs(splitSchema(reply.detail()));
         }
         Errors error =
                 reply.status() == Reply.Status.NOT_FOUND ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.REQUEST_TIMED_OUT;
         return createResult(resource).setErrorCode(error.code()).setErrorMessage(reply.detail());
+    }
+
+    /** Returns the entries {@code schema.0}, {@code schema.1} and so on, whose concatenation is {@code schema}. */
+    private static List<DescribeConfigsResourceResult> splitSchema(String schema) {
+        List<DescribeConfigsResourceResult> entries = new ArrayList<>();
+        int endIndex = 0;
+        while (endIndex < schema.length()) {
+            int startIndex = endIndex;
+            for (int count = 0; count < MAX_CHUNK_CODE_POINTS && endIndex < schema.length(); count++) {
+                endIndex += Character.charCount(schema.codePointAt(endIndex));
+            }
+            entries.add(new DescribeConfigsResourceResult()
+                    .setName("schema." + entries.size())
+                    .setValue(schema.substring(startIndex, endIndex))
+                    .setReadOnly(true)
+                    .setConfigSource(ConfigSource.TOPIC_CONFIG.id()));
+        }
+        return entries;
     }
 
     private static DescribeConfigsResult createResult(DescribeConfigsResource resource) {

@@ -16,9 +16,13 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.record.BaseRecords;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A decoded request. Its handler finishes it exactly once, at any time, even if the connection has closed. */
 public final class KafkaRequest<T extends ApiMessage> {
+    private static final Logger LOG = LoggerFactory.getLogger(KafkaRequest.class);
+
     private final KafkaConnection connection;
     private final RequestHeaderData header;
     private final T body;
@@ -103,8 +107,18 @@ public final class KafkaRequest<T extends ApiMessage> {
         finished = true;
         interruptHandler = null;
         if (expectsResponse()) {
-            encodedResponse = ResponseWriter.encodeResponse(
-                    connection.getAllocator(), header.correlationId(), response, getVersion(), referencedBytes);
+            try {
+                encodedResponse = ResponseWriter.encodeResponse(
+                        connection.getAllocator(), header.correlationId(), response, getVersion(), referencedBytes);
+            } catch (RuntimeException e) {
+                // Kafka's serializers throw a plain RuntimeException for a string of over 32,767 bytes.
+                LOG.warn(
+                        "Closing the connection of a Kafka client: cannot encode the response for api={} version={}: {}",
+                        getApiKey(),
+                        getVersion(),
+                        e.toString());
+                connection.abortConnection();
+            }
         }
         connection.processRequests();
     }

@@ -34,8 +34,13 @@ final class ResponseWriter extends ByteBufferAccessor {
         ObjectSerializationCache cache = new ObjectSerializationCache();
         int fieldBytes = header.size(cache, headerVersion) + body.size(cache, version) - referencedBytes;
         ResponseWriter writer = new ResponseWriter(allocator.buffer(fieldBytes).writerIndex(fieldBytes));
-        header.write(writer, cache, headerVersion);
-        body.write(writer, cache, version);
+        try {
+            header.write(writer, cache, headerVersion);
+            body.write(writer, cache, version);
+        } catch (RuntimeException e) {
+            writer.buildFrame(allocator).release();
+            throw e;
+        }
         return writer.buildFrame(allocator);
     }
 
