@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.gangway.testsupport.KnownIssue;
 import dev.gangway.verifier.format.RegistrySchemas;
 import dev.gangway.verifier.job.Job;
 import dev.gangway.verifier.job.JobReader;
@@ -76,6 +77,26 @@ class JobOptionsRecountTest {
 
         addRecord("unique", 1000, null, "\0\0\0\0\1\2");
         assertThat(Recount.checkRecords(job, records).provesMismatch()).isTrue();
+    }
+
+    @Test
+    void fieldSentBeforeSchemaExtensionIsNoMismatch() throws Exception {
+        Schema schema = SchemaBuilder.record("Event")
+                .fields()
+                .requiredLong("id")
+                .optionalLong("amount")
+                .endRecord();
+        Job.Source source = new Job.Source("input", schema, null, 0, 10, 0, 0, false, Job.Source.EARLIEST, null);
+        Job job = new Job(source, new Job.Deduplicate("id", 100, "unique"), List.of(), "exceptions");
+        addRecord("input", 1000, null, "\2\2\4");
+        addException("malformed", 0, "1", "2 trailing bytes after field id");
+
+        KnownIssue.expectFailure(
+                "verify-after-schema-extension",
+                "false mismatch",
+                () -> assertThat(Recount.checkRecords(job, records).provesMismatch())
+                        .as("false mismatch")
+                        .isFalse());
     }
 
     @Test
