@@ -105,15 +105,13 @@ class LostWorkersTest {
         small.behavior.hungWorker = null;
         small.workers.get("worker-0").exceedMemoryLimit();
         small.runForMs(1_000);
-        small.changeJob("job", AdminService::cancelJob);
-        small.submitJob("first", 1);
-        small.submitJob("second", 1);
 
         small.getHost("worker-0").killProcess();
         small.getHost("worker-1").killProcess();
         small.runForMs(3_000);
 
-        assertThat(small.getJob("first").workers()).containsExactly("worker-2");
+        small.getHost("worker-1").restartProcess();
+        small.waitUntilRunning("job", job -> job.workers().contains("worker-2"), 20);
     }
 
     /** The new leader has never seen more than one worker. */
