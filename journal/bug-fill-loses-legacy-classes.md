@@ -12,6 +12,6 @@ lacked its key. If a later release has run the job, only the stages of its submi
 
 **Cost.** Input from before the upgrade is decoded twice. The metadata's version is 6, within stored format 6.
 
-**Limit.** No record exists of a stage that 0.2.0 itself removed, so its key is not required. Nor is that of a stage that 0.2.0 added, if 0.3.0 or 0.4.0 has run the job since.
+**Limit (legacy-stage-keys).** No record exists of a stage that 0.2.0 itself removed, so its key is not required. Nor is that of a stage that 0.2.0 added, if 0.3.0 or 0.4.0 has run the job since.
 
 **Test.** `DecodingRulesTest.restartedReaderOfALegacyJobRequiresTheFormerWindowKeys`.

@@ -13,6 +13,7 @@ import dev.gangway.protocol.job.DecodingRules;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.UpdateHistory;
 import dev.gangway.protocol.job.WindowRules;
+import dev.gangway.testsupport.KnownIssue;
 import dev.gangway.verifier.recount.LogRecord;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -53,6 +54,31 @@ class DecodingUpgradeTest {
         updateWriter(cards, CountingFixture.createWindow("merchant", "merchants"));
         fixture.stopSending("writer");
 
+        assertThat(upgradeLegacyWriter()).containsExactly("card");
+    }
+
+    @Test
+    void legacyInputNeedsTheKeyOfARemovedStage() throws Exception {
+        JobSpec.Window cards = CountingFixture.createWindow("card", "cards");
+        fixture.submitJob(CountingFixture.createJob(
+                "writer",
+                null,
+                JobSpec.Mode.LIVE,
+                EARLIEST,
+                cards,
+                CountingFixture.createWindow("merchant", "merchants")));
+        base.runForSeconds(2);
+        updateWriter(cards);
+        base.runForSeconds(2);
+
+        List<String> keyFields = upgradeLegacyWriter();
+
+        KnownIssue.expectFailure(
+                "legacy-stage-keys", "merchant", () -> assertThat(keyFields).contains("merchant"));
+    }
+
+    /** Returns the key fields that the input of release 0.2.0 must have. */
+    private List<String> upgradeLegacyWriter() {
         base.cluster
                 .getConsensus()
                 .injectCommand(commands -> FormerRules.encodeCommand(
@@ -70,10 +96,11 @@ class DecodingUpgradeTest {
                                 .toList()));
         base.runForSeconds(5);
 
-        assertThat(FormerRules.readRules(base.cluster.getConsensus().listCommittedCommands(), "writer")
-                        .legacyStages())
-                .extracting(stage -> stage.window().keyField())
-                .containsExactly("card");
+        return FormerRules.readRules(base.cluster.getConsensus().listCommittedCommands(), "writer")
+                .legacyStages()
+                .stream()
+                .map(stage -> stage.window().keyField())
+                .toList();
     }
 
     /** Under the current rules, no exception has an id that is a window key. */
