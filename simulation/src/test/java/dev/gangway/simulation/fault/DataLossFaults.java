@@ -49,6 +49,7 @@ final class DataLossFaults {
     private final RandomGenerator random;
     private final Map<String, NavigableMap<String, byte[]>> intactFilesByNodeId = new TreeMap<>();
     private final Map<Integer, ShardInfo> damagedShardsById = new HashMap<>();
+    private final Map<Integer, List<String>> unwrittenReplicasByShardId = new HashMap<>();
     private final Set<Integer> returnedShardIds = new HashSet<>();
     private final AdminSession consentSession;
     private final int lastInitialShardId;
@@ -114,7 +115,14 @@ final class DataLossFaults {
         }
         hosts.forEach(host -> host.getDisk().setHung(true));
         simulator.runFor(RECORDING_PERIOD);
-        cluster.refreshTopology().shards().forEach(shard -> damagedShardsById.put(shard.id(), shard));
+        for (ShardInfo shard : cluster.refreshTopology().shards()) {
+            damagedShardsById.put(shard.id(), shard);
+            unwrittenReplicasByShardId.put(
+                    shard.id(),
+                    shard.replicas().stream()
+                            .filter(nodeId -> isReplicaEmpty(nodeId, shard.id()))
+                            .toList());
+        }
         int damagedPercent = chooseInt(random, 50, 80, 100);
         String prefix = choosePercent(random, 70)
                 ? toDirectory(chooseElement(random, cluster.refreshTopology().shards())
@@ -194,7 +202,9 @@ final class DataLossFaults {
                             .filter(intactFilesByNodeId::containsKey)
                             .toList();
             require(
-                    damaged != null && damagedIds.size() >= damaged.countMajority(),
+                    damaged != null
+                            && !damagedIds.isEmpty()
+                            && damagedIds.size() + countUnwrittenReplicas(shard) >= damaged.countMajority(),
                     "%s waits for lost data, although only %s were damaged",
                     shard,
                     damagedIds);
@@ -206,6 +216,25 @@ final class DataLossFaults {
                 damagedIds.forEach(nodeId -> returnFiles(nodeId, shard));
             }
         }
+    }
+
+    /** Counts the undamaged replicas that have never stored an entry. After a restart, they equal erased ones. */
+    private long countUnwrittenReplicas(ShardStatus shard) {
+        if (shard.waitsFor() != Wait.EMPTY_MAJORITY || shard.id() <= lastInitialShardId) {
+            return 0;
+        }
+        return unwrittenReplicasByShardId.getOrDefault(shard.id(), List.of()).stream()
+                .filter(nodeId -> !intactFilesByNodeId.containsKey(nodeId))
+                // The status may be older than the return of the files.
+                .filter(nodeId -> returnedShardIds.contains(shard.id()) || isReplicaEmpty(nodeId, shard.id()))
+                .count();
+    }
+
+    private boolean isReplicaEmpty(String nodeId, int shardId) {
+        SimulatedDisk disk = simulator.getHost(nodeId).getDisk();
+        return disk.listFiles().stream()
+                .filter(path -> path.startsWith(toDirectory(shardId)) && path.endsWith("/log"))
+                .allMatch(path -> disk.readFile(path).length == 0);
     }
 
     private void acceptDataLoss() {
