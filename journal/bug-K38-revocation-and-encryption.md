@@ -1,13 +1,18 @@
-# K38: no certificate can be revoked, and data is not encrypted at rest (open)
+# K38: a revoked certificate was accepted, and data is not encrypted at rest (open in part)
 
-It was known from reading the code. Neither default is a serious hole, so both stay:
+**Found by** models that read the code.
 
-- Neither admits anyone by itself. The first needs a stolen key or a client that has lost its rights, and the second needs the node's user, root or its disk. Apache Kafka has the same two defaults.
-- Access can be withdrawn without an outage, by [rotating the authority](../docs/security.md#expiry). Short-lived certificates bound the exposure until then.
-- Data directories are readable only by the node's user. A key that the node reads by itself would be open to the same people, so encryption helps only against a lost disk, which an encrypted volume covers.
+**Cause.** Netty's PEM parser skips every block that is no certificate. So an operator who appended a CRL to the CA file got no error, and the revoked certificate kept its roles.
 
-A revocation list or a key service would change no default: each protects only an operator who sets it up.
+**Fix.** `RevocationChecker` applies those CRLs to the validated chain, on every port and in the commands. A file without one gets the same trust manager as before. An invalid CRL stops the start, with the cause.
 
-The other parts of K38 are documented permissions: a plain `consume` reads every topic, every role sees job files and schemas, and each `OU` of a multi-valued RDN counts. The cluster's own authority grants all of them.
+**Rejected.** The JDK's own checker needs a current CRL of every authority. Nodes read their files only when they start, so the whole cluster would stop connecting at `nextUpdate`.
 
-**Tests.** `MutualTlsTest.refusesACertificateThatItsAuthorityHasRevoked` and `ProducerTest.storesNoValueAsPlaintext` are the expected failures.
+**Test.** `MutualTlsTest.refusesACertificateThatItsAuthorityHasRevoked` was the expected failure.
+
+| other part | why it stays |
+|---|---|
+| no encryption at rest | A node restarts unattended with only its configuration and its disks. Any default key would be on those disks, and protect against nobody who can read the data. The TLS key is optional and is replaced at each renewal, which would lose the data. A fix needs an external key service, which is a feature. An encrypted volume covers a lost disk. `ProducerTest.storesNoValueAsPlaintext` is the expected failure |
+| a plain `consume` reads the input | 0.4.0 documents it as "reading every topic", so narrowing it stops consumers that follow the docs. `consume:TOPIC` is the narrow role |
+| every role sees job files and schemas | documented for `monitor`, which every role includes. `topic produce` and `topic consume` need the schema. A registry URL with credentials is refused, so job files contain none |
+| each `OU` of a multi-valued RDN counts | such an RDN is an unordered set, so it has no first value, and cert-manager writes all units in one. The cluster's authority has signed each of them |

@@ -10,7 +10,6 @@ import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.Role;
 import dev.gangway.runtime.netty.NettyRuntime;
 import dev.gangway.runtime.tls.TlsCredentials;
-import dev.gangway.testsupport.KnownIssue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -93,7 +92,6 @@ class MutualTlsTest {
                 .isNotEqualTo(REFUSED);
     }
 
-    /** The CA file is the only place for a revocation list. */
     @Test
     void refusesACertificateThatItsAuthorityHasRevoked() throws Exception {
         Path revoking = Files.createDirectory(directory.resolve("revoking"));
@@ -109,9 +107,16 @@ class MutualTlsTest {
                     .build(authority.createSigner()));
         }
 
-        String answer = exchangeFrame(startServer("127.0.0.1", loadCredentials("revoking", Role.NODE), true), client);
+        Address address = startServer("127.0.0.1", loadCredentials("revoking", Role.NODE), true);
 
-        KnownIssue.expectFailure("K38", "[CONSUME]", () -> assertThat(answer).isEqualTo(REFUSED));
+        assertThat(exchangeFrame(address, client)).isEqualTo(REFUSED);
+        assertThat(exchangeFrame(address, loadCredentials("revoking", Role.PRODUCE)))
+                .endsWith("[PRODUCE]");
+        assertThatThrownBy(() -> loadCredentials("revoking", Role.CONSUME)).hasMessageContaining("is revoked");
+
+        Files.writeString(revoking.resolve("ca.pem"), "-----BEGIN X509 CRL-----\nMIIB", StandardOpenOption.APPEND);
+        assertThatThrownBy(() -> loadCredentials("revoking", Role.NODE))
+                .hasMessageContaining("ca.pem contains an invalid PEM CRL");
     }
 
     @Test

@@ -6,12 +6,18 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.gangway.protocol.avro.AvroLimits;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.SocketException;
 import java.net.URI;
 import java.net.URLEncoder;
+import java.net.UnknownHostException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,10 +30,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Flow;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLException;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
@@ -45,9 +55,15 @@ public final class SchemaRegistryClient implements SchemaRegistryService {
     private static final int SUBJECT_NOT_FOUND = 40401;
     private static final int SCHEMA_NOT_FOUND = 40403;
     private static final int MAX_REFERENCE_COUNT = 256;
+    private static final int MAX_BODY_BYTES = 8 << 20;
     private static final int THREAD_COUNT = 8;
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
+    interface HostResolver {
+        InetAddress[] resolveHost(String host) throws UnknownHostException;
+    }
+
+    private final HostResolver resolver;
     private final ObjectMapper mapper = new ObjectMapper();
     private final @Nullable String credentialsFile;
     private final ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT, task -> {
@@ -62,7 +78,12 @@ public final class SchemaRegistryClient implements SchemaRegistryService {
     }
 
     public SchemaRegistryClient(@Nullable String credentialsFile) {
+        this(credentialsFile, InetAddress::getAllByName);
+    }
+
+    SchemaRegistryClient(@Nullable String credentialsFile, HostResolver resolver) {
         this.credentialsFile = credentialsFile;
+        this.resolver = resolver;
     }
 
     @Override
@@ -99,8 +120,7 @@ public final class SchemaRegistryClient implements SchemaRegistryService {
             try {
                 result.complete(call.call());
             } catch (Exception e) {
-                Throwable cause = e instanceof ExecutionException && e.getCause() != null ? e.getCause() : e;
-                String detail = cause.getClass() == IOException.class ? cause.getMessage() : cause.toString();
+                String detail = e.getClass() == IOException.class ? e.getMessage() : e.toString();
                 result.completeExceptionally(new IOException("schema registry " + url + ": " + detail));
             }
         });
@@ -140,19 +160,24 @@ public final class SchemaRegistryClient implements SchemaRegistryService {
     /** Returns null for status 404 with one of {@code notFoundCodes}. A proxy's 404 has none, and is a failure. */
     private @Nullable JsonNode sendRequest(String url, String path, @Nullable String body, int... notFoundCodes)
             throws Exception {
-        HttpRequest.Builder request =
-                HttpRequest.newBuilder(URI.create(url + path)).timeout(TIMEOUT).header("Accept", CONTENT_TYPE);
+        URI uri = URI.create(url + path);
+        HttpRequest.Builder request = HttpRequest.newBuilder(uri).header("Accept", CONTENT_TYPE);
         if (body != null) {
             request.header("Content-Type", CONTENT_TYPE).POST(HttpRequest.BodyPublishers.ofString(body));
         }
-        readUserInfo(url)
-                .ifPresent(userInfo -> request.header(
-                        "Authorization", "Basic " + Base64.getEncoder().encodeToString(userInfo.getBytes(UTF_8))));
-        // The request's own timeout ends with the headers.
-        HttpResponse<byte[]> response = getClient()
-                .sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray())
-                .get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-        JsonNode answer = parseAnswer(response.body());
+        Optional<String> userInfo = readUserInfo(url);
+        if (userInfo.isPresent()) {
+            request.header(
+                    "Authorization",
+                    "Basic " + Base64.getEncoder().encodeToString(userInfo.get().getBytes(UTF_8)));
+        } else if (isLinkLocal(uri.getHost())) {
+            throw new IOException("the host has a link-local address, so the URL must be listed in the file that "
+                    + CREDENTIALS_VARIABLE + " names");
+        }
+        HttpResponse<Optional<byte[]>> response = awaitResponse(request.build());
+        JsonNode answer = parseAnswer(response.body()
+                .orElseThrow(
+                        () -> new IOException("the answer for " + path + " exceeds " + MAX_BODY_BYTES + " bytes")));
         int status = response.statusCode();
         int errorCode = answer.path("error_code").asInt();
         if (status == 200) {
@@ -168,6 +193,38 @@ public final class SchemaRegistryClient implements SchemaRegistryService {
                     default -> "";
                 };
         throw new IOException(path + " answered status=" + status + " error_code=" + errorCode + advice);
+    }
+
+    /** Cloud metadata services have such addresses. The request finds the same answer in the JVM's DNS cache. */
+    private boolean isLinkLocal(String host) {
+        try {
+            return Arrays.stream(resolver.resolveHost(host)).anyMatch(InetAddress::isLinkLocalAddress);
+        } catch (UnknownHostException e) {
+            // A proxy may resolve the name.
+            return false;
+        }
+    }
+
+    /** A request's own timeout would end with the headers. */
+    private HttpResponse<Optional<byte[]>> awaitResponse(HttpRequest request) throws Exception {
+        var response = getClient().sendAsync(request, info -> new BoundedBodySubscriber(MAX_BODY_BYTES));
+        try {
+            return response.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (TimeoutException e) {
+            response.cancel(true);
+            throw new IOException("no complete response within " + TIMEOUT.toSeconds() + " s", e);
+        } catch (ExecutionException e) {
+            Throwable cause = requireNonNull(e.getCause());
+            // The messages of the HTTP parser quote what the server has sent.
+            boolean transportFailure = cause instanceof SocketException
+                    || cause instanceof SSLException
+                    || cause instanceof HttpTimeoutException;
+            throw new IOException(
+                    transportFailure
+                            ? cause.toString()
+                            : "no valid HTTP response (" + cause.getClass().getName() + ")",
+                    e);
+        }
     }
 
     private JsonNode parseAnswer(byte[] body) {
@@ -198,5 +255,52 @@ public final class SchemaRegistryClient implements SchemaRegistryService {
                     .build();
         }
         return client;
+    }
+
+    /** Collects an HTTP body. Above {@code maxBytes} the result is empty, and the connection is closed. */
+    private static final class BoundedBodySubscriber implements HttpResponse.BodySubscriber<Optional<byte[]>> {
+        private final CompletableFuture<Optional<byte[]>> result = new CompletableFuture<>();
+        private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+        private final int maxBytes;
+        private Runnable cancellation = () -> {};
+
+        BoundedBodySubscriber(int maxBytes) {
+            this.maxBytes = maxBytes;
+        }
+
+        @Override
+        public CompletionStage<Optional<byte[]>> getBody() {
+            return result;
+        }
+
+        @Override
+        public void onSubscribe(Flow.Subscription subscription) {
+            cancellation = subscription::cancel;
+            subscription.request(Long.MAX_VALUE);
+        }
+
+        @Override
+        public void onNext(List<ByteBuffer> buffers) {
+            for (ByteBuffer buffer : buffers) {
+                if (body.size() + buffer.remaining() > maxBytes) {
+                    result.complete(Optional.empty());
+                    cancellation.run();
+                    return;
+                }
+                byte[] bytes = new byte[buffer.remaining()];
+                buffer.get(bytes);
+                body.writeBytes(bytes);
+            }
+        }
+
+        @Override
+        public void onError(Throwable error) {
+            result.completeExceptionally(error);
+        }
+
+        @Override
+        public void onComplete() {
+            result.complete(Optional.of(body.toByteArray()));
+        }
     }
 }

@@ -3,17 +3,34 @@ package dev.gangway.protocol.registry;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.gangway.testsupport.KnownIssue;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.OutputStream;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a job's {@code schema_registry} can make a coordinator send to, and disclose of, a server that is no registry. */
+@Timeout(30)
 class RegistryRequestsTest {
+    private static final byte[] SUCCESS_HEADERS = "HTTP/1.1 200 OK\r\nContent-Length: 67108864\r\n\r\n".getBytes(UTF_8);
+
     /** Returns the requests that a mock on loopback receives. It answers with a redirect and a confidential body. */
     private static List<String> recordRequests() throws IOException {
         List<String> requests = new CopyOnWriteArrayList<>();
@@ -44,6 +61,86 @@ class RegistryRequestsTest {
         assertThat(recordRequests()).containsExactly("GET /schemas/ids/1");
         assertThat(List.of("http://registry/a?", "http://registry/a#", "http://registry/a%3F", "file:///a"))
                 .noneMatch(SchemaRegistry::isValidUrl);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SSH-2.0-confidential\r\n",
+                "HTTP/1.1 200 OK\r\nconfidential name: 1\r\n\r\n",
+                "HTTP/1.1 200 OK\r\nContent-Length: confidential\r\n\r\n",
+                "confidential"
+            })
+    void failureDoesNotQuoteAnInvalidResponse(String response) throws Exception {
+        assertThat(fetchFailureMessage(output -> output.write(response.getBytes(UTF_8))))
+                .doesNotContain("confidential")
+                .contains("no valid HTTP response");
+    }
+
+    @Test
+    void oversizedResponseIsNotBuffered() throws Exception {
+        String message = fetchFailureMessage(output -> {
+            output.write(SUCCESS_HEADERS);
+            for (int index = 0; index < 64; index++) {
+                output.write(new byte[1 << 20]);
+            }
+        });
+
+        assertThat(message).contains("exceeds 8388608 bytes");
+    }
+
+    /** The mock ends only when the client closes the connection. */
+    @Test
+    void timeoutClosesTheConnectionOfAnEndlessResponse() throws Exception {
+        String message = fetchFailureMessage(output -> {
+            output.write(SUCCESS_HEADERS);
+            while (true) {
+                output.write(' ');
+                Thread.sleep(20);
+            }
+        });
+
+        assertThat(message).contains("within 5 s");
+    }
+
+    /** Only the check sees the link-local address. Every request goes to the mock on loopback. */
+    @ParameterizedTest
+    @ValueSource(strings = {"169.254.0.1", "::ffff:169.254.0.1", "fe80::1"})
+    void linkLocalHostGetsARequestOnlyIfTheOperatorHasListedIt(String address, @TempDir Path directory)
+            throws IOException {
+        SchemaRegistryClient.HostResolver resolver = host -> InetAddress.getAllByName(address);
+        HttpServer server = HttpServer.create(new InetSocketAddress("localhost", 0), 0);
+        server.start();
+        try {
+            String url = "http://localhost:" + server.getAddress().getPort();
+            Path credentialsFile = Files.createFile(directory.resolve("credentials"));
+            SchemaRegistryClient client = new SchemaRegistryClient(credentialsFile.toString(), resolver);
+            assertThatThrownBy(() -> client.fetchSchema(url, 1).get()).hasMessageContaining("link-local");
+
+            Files.writeString(credentialsFile, url + " user:password");
+            assertThatThrownBy(() -> client.fetchSchema(url, 1).get()).hasMessageContaining("status=404");
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    private interface ResponseWriter {
+        void writeResponse(OutputStream output) throws IOException, InterruptedException;
+    }
+
+    /** Requests a schema from a mock on loopback, and waits until {@code writer} has ended. */
+    private static String fetchFailureMessage(ResponseWriter writer) throws Exception {
+        try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            var answer = new SchemaRegistryClient(null).fetchSchema("http://localhost:" + server.getLocalPort(), 1);
+            try (Socket socket = server.accept()) {
+                var request = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+                assertThat(request.lines().takeWhile(line -> !line.isEmpty())).isNotEmpty();
+                writer.writeResponse(socket.getOutputStream());
+            } catch (SocketException expected) {
+                // The client has closed the connection.
+            }
+            return catchThrowable(answer::get).toString();
+        }
     }
 
     @Test

@@ -20,6 +20,7 @@ import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManager;
+import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedTrustManager;
 
 /** The certificate and key of a node or client, and the certificate authorities that it trusts. */
@@ -43,6 +44,7 @@ public final class TlsCredentials {
     /**
      * Reads PEM files.
      *
+     * @param caFile the certificate authorities, and any CRLs
      * @param certificateFile the certificate, followed by any intermediate certificates
      * @param keyFile its unencrypted private key
      * @throws IOException with a message that names the file and the cause
@@ -122,8 +124,11 @@ public final class TlsCredentials {
             try {
                 KeyManager keyManager = buildKeyManagerFactory(chain, null, key, null, null, null)
                         .getKeyManagers()[0];
-                X509ExtendedTrustManager trustManager = (X509ExtendedTrustManager)
-                        buildTrustManagerFactory(authorities, null, null).getTrustManagers()[0];
+                RevocationChecker revocations = new RevocationChecker(caFile);
+                TrustManagerFactory factory = revocations.hasRevocationLists()
+                        ? revocations.createTrustManagerFactory(authorities)
+                        : buildTrustManagerFactory(authorities, null, null);
+                X509ExtendedTrustManager trustManager = (X509ExtendedTrustManager) factory.getTrustManagers()[0];
                 trustManager.checkClientTrusted(chain, key.getAlgorithm());
                 return new TlsCredentials(keyManager, trustManager, chain, authorities);
             } catch (GeneralSecurityException e) {
