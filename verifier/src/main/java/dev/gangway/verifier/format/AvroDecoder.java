@@ -41,6 +41,9 @@ final class AvroDecoder extends RecordDecoder {
     private final Field[] fields;
     private final byte[] buffer = new byte[MAX_KEY_BYTES];
 
+    /** The last value ended before this many fields. */
+    private int defaultedFieldCount;
+
     AvroDecoder(Schema schema, List<String> keyNames, List<String> numberNames, List<String> valueNames) {
         super(keyNames, numberNames, valueNames);
         recordSchema = schema;
@@ -89,14 +92,24 @@ final class AvroDecoder extends RecordDecoder {
         // A reused decoder is in the old generation, where each of its reference updates costs a write barrier.
         BinaryDecoder decoder = DecoderFactory.get().binaryDecoder(value, null);
         byte[] source = value;
+        defaultedFieldCount = 0;
         for (Field field : fields) {
             if (field.defaultDatum() != null && field.numberIndex() < 0 && decoder.isEnd()) {
+                defaultedFieldCount++;
                 source = field.defaultDatum();
                 decoder = DecoderFactory.get().binaryDecoder(source, null);
             }
             readDatum(decoder, source, field);
         }
         return decoder.isEnd();
+    }
+
+    @Override
+    public boolean hasOptionalFieldsAfter(String field) {
+        Schema.Field last = recordSchema.getField(field);
+        return last != null
+                && last.pos() + 1 < fields.length - defaultedFieldCount
+                && Arrays.stream(fields, last.pos() + 1, fields.length).allMatch(later -> later.defaultDatum() != null);
     }
 
     /** {@code decoder} reads {@code source}. */

@@ -86,6 +86,11 @@ public abstract sealed class RecordDecoder permits AvroDecoder, JsonDecoder {
         return isWellFormed;
     }
 
+    /** Whether the last value is an Avro datum that continues after the top-level {@code field}, and all later fields are optional. */
+    public boolean hasOptionalFieldsAfter(String field) {
+        return false;
+    }
+
     /** Returns the hash that every {@link #decodeValue} call overwrites. */
     public final KeyHash getKey(String field) {
         return keys[keyFields.indexOf(field)];

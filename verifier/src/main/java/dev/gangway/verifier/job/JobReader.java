@@ -87,9 +87,7 @@ public final class JobReader {
         if (!readChoice(source, "format", "avro", "json")) {
             Path schemaFile = file.resolveSibling(requireText(source, "source", "schema"));
             String currentSchema = schemas.findSchema(root.path("name").asText());
-            schema = RegistrySchemas.parseSchema(
-                    new Schema.Parser().setValidateDefaults(false),
-                    currentSchema != null ? currentSchema : Files.readString(schemaFile));
+            schema = parseSchema(currentSchema != null ? currentSchema : Files.readString(schemaFile));
         }
         return new Job.Source(
                 requireText(source, "source", "topic"),
@@ -109,6 +107,10 @@ public final class JobReader {
                 source.hasNonNull("schema_registry")
                         ? new RegistrySchemas(source.get("schema_registry").asText())
                         : null);
+    }
+
+    public static Schema parseSchema(String text) throws IOException {
+        return RegistrySchemas.parseSchema(new Schema.Parser().setValidateDefaults(false), text);
     }
 
     private static long parseStartFrom(String text) {

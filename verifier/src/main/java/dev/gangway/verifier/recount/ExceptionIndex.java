@@ -21,6 +21,8 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,14 +34,15 @@ import org.jspecify.annotations.Nullable;
  * the thread that reads that partition.
  */
 final class ExceptionIndex {
-    /** {@code eventId} is absent if the row's is null or not a valid key text. */
+    /** {@code eventId} is absent if the row's is null or not a valid key text. {@code fieldBeforeTrailingBytes} is empty unless a raw Avro datum is reported with such bytes. */
     record Row(
             Reason reason,
             long watermarkMs,
             KeyHash eventId,
             long location,
             boolean hasMissingSchema,
-            boolean citesLoss) {}
+            boolean citesLoss,
+            String fieldBeforeTrailingBytes) {}
 
     private static final ObjectReader READER =
             new ObjectMapper().reader().with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
@@ -51,6 +54,7 @@ final class ExceptionIndex {
                     Reason.MISSING_KEY,
                     Reason.INVALID_VALUE)
             .collect(Collectors.toMap(Reason::getText, reason -> reason));
+    private static final Pattern TRAILING_BYTES = Pattern.compile("[0-9]+ trailing bytes after field ([^.;]+)");
     private static final int MAX_REMEMBERED_IDS = 1 << 16;
 
     private final Int2ObjectOpenHashMap<Long2ObjectOpenHashMap<Row>> rowsByPartition = new Int2ObjectOpenHashMap<>();
@@ -84,13 +88,15 @@ final class ExceptionIndex {
             return Recount.START_MS;
         }
         String detail = value.path("detail").asText();
+        Matcher trailingBytes = TRAILING_BYTES.matcher(detail);
         Row row = new Row(
                 reason,
                 value.path("watermark").asLong(),
                 readEventId(record, value),
                 record.packLocation(),
                 hasRegistry && reason == Reason.MALFORMED && detail.endsWith("does not exist in the registry"),
-                reason == Reason.EXPIRED && detail.endsWith("may repeat a lost one that has rows"));
+                reason == Reason.EXPIRED && detail.endsWith("may repeat a lost one that has rows"),
+                !hasRegistry && reason == Reason.MALFORMED && trailingBytes.lookingAt() ? trailingBytes.group(1) : "");
         storeRow(value.path("partition").asInt(), value.path("offset").asLong(), row, record.timestampMs(), detail);
         return row.watermarkMs();
     }

@@ -116,7 +116,7 @@ final class InputClassifier {
     /** Only an accepted loss of input lets a late record expire as a possible repeat. */
     void reportPossibleRepeats() {
         possibleRepeatLocations.forEach((long location) -> violations.addViolation(
-                Violation.WRONG_EXCEPTION,
+                Violation.UNVERIFIABLE_LOSS,
                 source.topic(),
                 () -> Locations.describeLocation(location)
                         + " is late, and no offset shows the loss that its row cites"));
@@ -149,6 +149,14 @@ final class InputClassifier {
         ExceptionIndex.Row exception = exceptions.removeRow(record.partition(), record.offset());
         if (isValid && exception != null && exception.hasMissingSchema()) {
             reportRecord(Violation.UNVERIFIABLE_SCHEMA_ID, record, "is reported with a missing id that exists now");
+            isValid = false;
+        } else if (isValid
+                && exception != null
+                && decoder.hasOptionalFieldsAfter(exception.fieldBeforeTrailingBytes())) {
+            reportRecord(
+                    Violation.UNVERIFIABLE_SCHEMA_EXTENSION,
+                    record,
+                    "is reported with trailing bytes that are optional fields now");
             isValid = false;
         }
         if (exception != null || isValid) {

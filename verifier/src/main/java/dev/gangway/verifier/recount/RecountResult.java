@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The verdict of a recount.
@@ -40,14 +41,27 @@ public record RecountResult(
         return mismatches.isEmpty();
     }
 
-    /** Whether the output is wrong whatever the watermarks and the registry's answers were. */
+    /** Whether the output is wrong whatever the facts that the recount lacks. */
     public boolean provesMismatch() {
         List<Violation> kinds = mismatches.stream().map(Mismatch::kind).toList();
         return kinds.stream()
-                .filter(kind -> kind != Violation.AMBIGUOUS_COPY
-                        && kind != Violation.UNVERIFIABLE_SCHEMA_ID
-                        && kind != Violation.UNVERIFIABLE_ACKNOWLEDGED_RECORD)
+                .filter(kind -> !kind.isMissingFact())
+                .filter(kind -> !(kind.dependsOnSchema() && kinds.contains(Violation.UNVERIFIABLE_SCHEMA)))
                 .anyMatch(kind -> !(kind.dependsOnCanonicalCopy() && kinds.contains(Violation.AMBIGUOUS_COPY)));
+    }
+
+    public RecountResult addUnverifiableSchema(String topic, String cause) {
+        Mismatch added = new Mismatch(Violation.UNVERIFIABLE_SCHEMA, topic, 1, List.of(cause));
+        return new RecountResult(
+                Stream.concat(Stream.of(added), mismatches.stream()).toList(),
+                recordCounts,
+                exceptionCounts,
+                canonicalCount,
+                lateShare,
+                confirmedAcknowledgedCount,
+                plainDifferences,
+                offsetGaps,
+                lateRecords);
     }
 
     /** Returns one line per kind and topic, each followed by its examples. */

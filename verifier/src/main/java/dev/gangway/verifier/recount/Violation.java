@@ -20,6 +20,12 @@ public enum Violation {
     LOST_ACKNOWLEDGED_RECORD,
     /** A schema id that is reported missing exists now. The registry does not tell since when. */
     UNVERIFIABLE_SCHEMA_ID,
+    /** A record's optional fields are reported as trailing bytes. No topic tells since when the job's schema has them. */
+    UNVERIFIABLE_SCHEMA_EXTENSION,
+    /** The job may read another schema than the recount. That could explain each violation that {@link #dependsOnSchema}. */
+    UNVERIFIABLE_SCHEMA,
+    /** An exception cites an accepted loss that no offset shows, as before the first new record of the loss's shard. */
+    UNVERIFIABLE_LOSS,
     /** Acknowledged records share a block with others, and their offsets are unknown or no longer retained. */
     UNVERIFIABLE_ACKNOWLEDGED_RECORD,
     /**
@@ -27,6 +33,28 @@ public enum Violation {
      * with a violation that {@link #dependsOnCanonicalCopy}.
      */
     AMBIGUOUS_COPY;
+
+    /** Whether it names a fact that the recount lacks, and no difference. */
+    boolean isMissingFact() {
+        return switch (this) {
+            case UNVERIFIABLE_SCHEMA_ID,
+                    UNVERIFIABLE_SCHEMA_EXTENSION,
+                    UNVERIFIABLE_SCHEMA,
+                    UNVERIFIABLE_LOSS,
+                    UNVERIFIABLE_ACKNOWLEDGED_RECORD,
+                    AMBIGUOUS_COPY -> true;
+            default -> false;
+        };
+    }
+
+    /** Whether correct output can have this violation if the recount decodes the input with the wrong schema. */
+    boolean dependsOnSchema() {
+        return switch (this) {
+            case WRONG_RECORD_KEY, WINDOW_OUT_OF_ORDER, OFFSET_GAP, APPEND_TIME_DECREASED, LOST_ACKNOWLEDGED_RECORD ->
+                false;
+            default -> true;
+        };
+    }
 
     /** Whether correct output has this violation if the recount assumes the wrong canonical copy. */
     boolean dependsOnCanonicalCopy() {

@@ -142,7 +142,9 @@ public final class VerifyCommand implements Callable<Integer> {
         }
         faultLines.forEach(Fault::parseFault);
         outageLines.forEach(Outage::parseOutage);
-        VerifyReport report = verifyJob(options.share.selectStages(readJob()));
+        JobSchemaCheck schemaCheck = new JobSchemaCheck(name ->
+                JobSchemas.fetchSchema(client, name, command.commandLine().getErr()));
+        VerifyReport report = verifyJob(options.share.selectStages(readJob(schemaCheck)), schemaCheck);
         if (reportFile != null) {
             JsonFiles.writeAtomically(reportFile, report);
         }
@@ -150,13 +152,9 @@ public final class VerifyCommand implements Callable<Integer> {
         return report.verdict().isFailure() ? 1 : 0;
     }
 
-    private Job readJob() throws IOException {
+    private Job readJob(JobSchemaCheck schemaCheck) throws IOException {
         Job job = statusFile == null
-                ? JobReader.readJobWithSchema(
-                        jobFile,
-                        startFrom,
-                        name -> JobSchemas.fetchSchema(
-                                client, name, command.commandLine().getErr()))
+                ? JobReader.readJobWithSchema(jobFile, startFrom, schemaCheck)
                 : JobReader.readJob(jobFile, startFrom, statusFile);
         job.history()
                 .rowRangesByTopic()
@@ -166,7 +164,7 @@ public final class VerifyCommand implements Callable<Integer> {
         return job;
     }
 
-    private VerifyReport verifyJob(Job job) throws IOException {
+    private VerifyReport verifyJob(Job job, JobSchemaCheck schemaCheck) throws IOException {
         Consumers consumers = Consumers.fromOptions(client);
         boolean measuresLatency = mode != Mode.RECOUNT && options.isFollowingInput();
         ScheduledExecutorService progressTimer = Executors.newSingleThreadScheduledExecutor();
@@ -203,7 +201,7 @@ public final class VerifyCommand implements Callable<Integer> {
                 recount = verification.runRecount();
             }
             return VerifyReport.createReport(
-                    recount,
+                    recount == null ? null : schemaCheck.qualifyResult(job.source(), recount),
                     recount == null ? null : attributeLateRecords(job, recount),
                     verification.getAcknowledgedCount(),
                     latency);

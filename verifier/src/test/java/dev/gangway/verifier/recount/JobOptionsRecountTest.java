@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.gangway.testsupport.KnownIssue;
 import dev.gangway.verifier.format.RegistrySchemas;
 import dev.gangway.verifier.job.Job;
 import dev.gangway.verifier.job.JobReader;
@@ -80,7 +79,7 @@ class JobOptionsRecountTest {
     }
 
     @Test
-    void fieldSentBeforeSchemaExtensionIsNoMismatch() throws Exception {
+    void fieldSentBeforeSchemaExtensionIsNoMismatch() {
         Schema schema = SchemaBuilder.record("Event")
                 .fields()
                 .requiredLong("id")
@@ -89,14 +88,18 @@ class JobOptionsRecountTest {
         Job.Source source = new Job.Source("input", schema, null, 0, 10, 0, 0, false, Job.Source.EARLIEST, null);
         Job job = new Job(source, new Job.Deduplicate("id", 100, "unique"), List.of(), "exceptions");
         addRecord("input", 1000, null, "\2\2\4");
-        addException("malformed", 0, "1", "2 trailing bytes after field id");
+        addException("malformed", 0, "1", "2 trailing bytes after field id; expected one raw Avro datum");
 
-        KnownIssue.expectFailure(
-                "verify-after-schema-extension",
-                "false mismatch",
-                () -> assertThat(Recount.checkRecords(job, records).provesMismatch())
-                        .as("false mismatch")
-                        .isFalse());
+        assertThat(listViolations(job)).containsExactly(Violation.UNVERIFIABLE_SCHEMA_EXTENSION);
+        assertThat(Recount.checkRecords(job, records).provesMismatch()).isFalse();
+
+        addRecord("unique", 1000, null, "\2\2\4");
+        assertThat(Recount.checkRecords(job, records).provesMismatch()).isTrue();
+
+        records.clear();
+        addRecord("input", 1000, null, "\2");
+        addException("malformed", 0, "1", "2 trailing bytes after field id; expected one raw Avro datum");
+        assertThat(listViolations(job)).contains(Violation.WRONG_EXCEPTION);
     }
 
     @Test

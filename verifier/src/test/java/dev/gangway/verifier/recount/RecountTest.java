@@ -206,6 +206,7 @@ class RecountTest {
                                 expired.getBytes(UTF_8))));
 
         assertThat(result.isExact()).as(result.describeMismatches()).isEqualTo(isExact);
+        assertThat(result.provesMismatch()).as(result.describeMismatches()).isFalse();
     }
 
     @Test
