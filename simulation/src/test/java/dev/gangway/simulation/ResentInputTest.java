@@ -1,11 +1,14 @@
 package dev.gangway.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
+import dev.gangway.protocol.registry.SchemaPrefix;
+import dev.gangway.protocol.registry.SchemaRegistry;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulatedruntime.Simulator;
 import dev.gangway.testsupport.KnownIssue;
@@ -13,9 +16,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.avro.SchemaBuilder;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An application sends an event again after an accepted loss. The event's row was visible, but not yet committed. */
@@ -24,6 +29,9 @@ class ResentInputTest {
     private static final int INTACT_PARTITION = 3;
     private static final JobSpec EVENT_TIME_JOB =
             CountingFixture.createJob("job", null, JobSpec.Mode.LIVE, JobSpec.Source.EARLIEST);
+    private static final JobSpec.Deduplicate LONG_RETENTION = new JobSpec.Deduplicate("id", 60_000, "job-unique");
+    private static final JobSpec.Window CARD_WINDOW =
+            CountingFixture.createWindow("card", 120, "cards").replaceStageId(1);
 
     private final RecoveryFixture base = new RecoveryFixture(new Simulator(1), 3, "");
     private final CountingFixture fixture = new CountingFixture(base);
@@ -58,20 +66,116 @@ class ResentInputTest {
     }
 
     @Test
-    void jobWithoutEventTimeEmitsEventOnce() throws Exception {
+    void stageThatIsAddedAfterTheRetentionOmitsTheExpiredEvent() {
+        resendAfterLoss(EVENT_TIME_JOB.replaceStages("job", LONG_RETENTION, List.of()), LOST_PARTITION);
+        assertThat(fixture.readRows("job-exceptions"))
+                .singleElement()
+                .asString()
+                .contains("accepted loss");
+        base.simulator.runFor(Duration.ofMillis(LONG_RETENTION.retentionMs()));
+        fixture.sendEventToAllPartitions(fixture.getTimeMs());
+        base.runForSeconds(3);
+
+        fixture.updateJob(EVENT_TIME_JOB.replaceStages("job", LONG_RETENTION, List.of(CARD_WINDOW)));
+
+        assertThat(countAnotherEvent()).singleElement().asString().endsWith(":1}");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, INPUT", "3, INPUT", "0, CHANGELOG"})
+    void jobWithoutEventTimeEmitsAndCountsEventOnce(int partition, TopicKind lostKind) {
+        resendAfterLoss(createJobWithoutEventTime(LONG_RETENTION), partition, lostKind);
+
+        assertThat(readUniqueRows(77)).hasSize(1);
+        assertThat(countAnotherEvent()).hasSize(2).last().asString().endsWith(":2}");
+        assertThat(fixture.readRows("job-unique")).doesNotHaveDuplicates();
+        assertThat(fixture.readRows("job-exceptions")).isEmpty();
+    }
+
+    /** Each key group needs several responses for its unique rows. Half of them are also in the input, and none has a card. */
+    @Test
+    void rebuiltJobWithoutEventTimeRegainsTheIdsOfLostInput() {
+        fixture.submitJob(createJobWithoutEventTime(LONG_RETENTION));
+        fixture.stopSending("job");
+        Runnable restore = saveShards(TopicKind.CHANGELOG);
+        sendLargeEvents();
+        restore.run();
+        acceptLoss();
+
+        sendLargeEvents();
+
+        assertThat(fixture.readRows("job-unique")).hasSize(600).doesNotHaveDuplicates();
+        assertThat(fixture.readRows("job-exceptions")).hasSize(600).allMatch(row -> row.contains("missing_key"));
+        assertThat(base.getJob("job").totals().duplicate()).isEqualTo(600);
+    }
+
+    private void sendLargeEvents() {
+        for (int id = 0; id < 600; id++) {
+            fixture.appendValue(
+                    id % 4,
+                    "{\"id\":%d,\"note\":\"%s\"}"
+                            .formatted(id, "x".repeat(2_000))
+                            .getBytes(UTF_8));
+            base.simulator.runFor(Duration.ofMillis(2));
+        }
+        fixture.stopSending("job");
+    }
+
+    @Test
+    void uniqueRowIsRestoredWithItsWriterSchema() {
+        String schema = SchemaBuilder.record("Event")
+                .fields()
+                .requiredLong("id")
+                .endRecord()
+                .toString();
+        JobSpec.Source source = new SourceBuilder(RecoveryFixture.TOPIC, JobSpec.Format.AVRO)
+                .setSchema(schema)
+                .setEventTimeField(null)
+                .setMaxOutOfOrdernessMs(0)
+                .buildSource();
+        fixture.submitJob(new JobSpec("job", 2, 1, 4, source, LONG_RETENTION, List.of(), "job-exceptions")
+                .replaceRegistry(new SchemaRegistry("http://registry")));
+        fixture.stopSending("job");
+        Runnable restore = saveShards(TopicKind.CHANGELOG);
+        byte[] value = SchemaPrefix.addPrefix(base.cluster.schemaRegistry.addSchema(schema), new byte[] {2});
+        fixture.appendValue(LOST_PARTITION, value);
+        fixture.stopSending("job");
+        restore.run();
+        acceptLoss();
+
+        fixture.appendValue(LOST_PARTITION, value);
+        fixture.stopSending("job");
+
+        assertThat(fixture.readValues("job-unique")).containsExactly(value);
+    }
+
+    @Test
+    void jobWithoutEventTimeAndUniqueRowsCountsEventOnce() throws Exception {
+        resendAfterLoss(createJobWithoutEventTime(new JobSpec.Deduplicate("id", 60_000, null)), LOST_PARTITION);
+
+        List<String> rows = countAnotherEvent();
+        KnownIssue.expectFailure(
+                "repeat-without-event-time",
+                "but was: 3",
+                () -> assertThat(rows).hasSize(2));
+    }
+
+    private static JobSpec createJobWithoutEventTime(JobSpec.Deduplicate deduplicate) {
         JobSpec.Source source = new SourceBuilder(RecoveryFixture.TOPIC, JobSpec.Format.JSON)
                 .setEventTimeField(null)
                 .setMaxOutOfOrdernessMs(0)
                 .setFailoverTimeoutMs(5_000)
                 .buildSource();
-        JobSpec.Deduplicate deduplicate = new JobSpec.Deduplicate("id", 600_000, "job-unique");
-        resendAfterLoss(new JobSpec("job", 2, 1, 4, source, deduplicate, List.of(), "job-exceptions"), LOST_PARTITION);
+        return new JobSpec("job", 2, 1, 4, source, deduplicate, List.of(CARD_WINDOW), "job-exceptions");
+    }
 
-        List<String> rows = readUniqueRows(77);
-        KnownIssue.expectFailure(
-                "repeat-without-event-time",
-                "but was: 2",
-                () -> assertThat(rows).hasSize(1));
+    /** Sends a new event with the card of the resent one, and returns the count rows of that card. */
+    private List<String> countAnotherEvent() {
+        fixture.sendEvent(77, fixture.getTimeMs());
+        fixture.stopSending("job");
+        return fixture.readRows("cards").stream()
+                .filter(row -> row.contains("\"card\":77"))
+                .toList();
     }
 
     /** The shard of {@link #LOST_PARTITION} and all shards of {@code lostKinds} lose their ends. */
@@ -80,29 +184,38 @@ class ResentInputTest {
         fixture.startTraffic();
         base.runForSeconds(2);
         fixture.stopSending("job");
-        List<String> directories = new ArrayList<>(List.of("shards/" + findShardId(LOST_PARTITION)));
-        for (TopicKind kind : lostKinds) {
-            directories.addAll(base.listShardDirectories(kind));
-        }
-        Runnable restore = base.saveDirectories(directories);
+        Runnable restore = saveShards(lostKinds);
         fixture.startTraffic();
         base.runForSeconds(2);
         fixture.stopSending("job");
 
-        long rowCount = countUniqueRows();
+        String rowTopic = job.windows().isEmpty() ? "job-unique" : "cards";
+        long rowCount = countRows(rowTopic);
         byte[] value = CountingFixture.encodeEvent(new CountingFixture.Event(-1, 77, 0, fixture.getTimeMs()));
         fixture.appendValue(LOST_PARTITION, value);
         base.simulator.runFor(Duration.ofMillis(job.source().maxOutOfOrdernessMs() * 2 / 3));
         base.cluster.getCoordinators().forEach(SimulatedHost::killProcess);
-        base.simulator.runUntil(() -> countUniqueRows() > rowCount, Duration.ofSeconds(5));
+        base.simulator.runUntil(() -> countRows(rowTopic) > rowCount, Duration.ofSeconds(5));
         base.cluster.getWorkers().forEach(SimulatedHost::restartProcess);
         restore.run();
         base.cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
+        acceptLoss();
+        fixture.appendValue(resendPartition, value);
+        fixture.stopSending("job");
+    }
+
+    private Runnable saveShards(TopicKind... lostKinds) {
+        List<String> directories = new ArrayList<>(List.of("shards/" + findShardId(LOST_PARTITION)));
+        for (TopicKind kind : lostKinds) {
+            directories.addAll(base.listShardDirectories(kind));
+        }
+        return base.saveDirectories(directories);
+    }
+
+    private void acceptLoss() {
         base.runForSeconds(5);
         base.acceptDataLoss();
         base.awaitReplication();
-        fixture.appendValue(resendPartition, value);
-        fixture.stopSending("job");
     }
 
     private int findShardId(int partition) {
@@ -115,9 +228,9 @@ class ResentInputTest {
                 .toList();
     }
 
-    private long countUniqueRows() {
-        return IntStream.range(0, base.cluster.getTopic("job-unique").partitionCount())
-                .mapToLong(partition -> base.findEndOffset("job-unique", partition))
+    private long countRows(String topic) {
+        return IntStream.range(0, base.cluster.getTopic(topic).partitionCount())
+                .mapToLong(partition -> base.findEndOffset(topic, partition))
                 .sum();
     }
 }

@@ -25,7 +25,7 @@ final class CanonicalCopies {
         return recordIndexes[copyIndex];
     }
 
-    /** Whether the released record repeats an id. Among copies with equal times, the first to arrive does not. */
+    /** Whether the released record repeats an id. Among copies with equal times, the canonical one does not. */
     boolean isDuplicate(int recordIndex) {
         return idBatch.results[recordIndex] < 0;
     }
@@ -68,6 +68,8 @@ final class CanonicalCopies {
                 released.getArray(), released.getOffset(duplicateIndex), released.getOffset(selectedIndex));
         if (order < 0) {
             recordIndexes[copyIndex] = duplicateIndex;
+            idBatch.results[duplicateIndex] = positions[copyIndex];
+            idBatch.results[selectedIndex] = ~positions[copyIndex];
         }
     }
 }

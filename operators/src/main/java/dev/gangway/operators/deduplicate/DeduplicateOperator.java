@@ -71,7 +71,7 @@ final class DeduplicateOperator implements StageOperator {
 
     private void countDuplicates(IdSet ids) {
         for (int index = 0; index < released.getRecordCount(); index++) {
-            if (copies.isDuplicate(index)) {
+            if (copies.isDuplicate(index) && !EventRecords.isRestored(released.getArray(), released.getOffset(index))) {
                 counts.countRecord(StepCounts.Kind.DUPLICATE, released.getEffectiveTime(index));
                 if (startCheck.appliesTo(released.getEffectiveTime(index)) && hasNewEventTime(index, ids)) {
                     startCheck.markAmbiguous();

@@ -41,8 +41,12 @@ public final class EventProblems {
             byte[] text = String.join("; ", fieldDetails).getBytes(UTF_8);
             record.writeZigzag(text.length);
             record.writeBytes(text);
-            fieldDetails.clear();
         }
+        clearDetails();
+    }
+
+    void clearDetails() {
+        details.forEach(Set::clear);
         empty = true;
     }
 }

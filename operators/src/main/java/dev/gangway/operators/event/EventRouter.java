@@ -41,7 +41,9 @@ public final class EventRouter implements EventSink {
         for (EventProjection projection : projections) {
             projection.projectEvent(event, record, problems);
         }
-        if (!problems.isEmpty()) {
+        if (partition == EventRecords.RESTORED) {
+            problems.clearDetails();
+        } else if (!problems.isEmpty()) {
             EventRecords.appendProblems(record, statusOffset, event.getWatermark(), problems);
         }
         if (includesValue) {

@@ -122,7 +122,6 @@ final class BatchReader {
         }
         state.nextOffset = endOffset;
         state.watermark.observeBatch(summary);
-        classifier.removeExpiredLosses(state);
         return decodedBytes;
     }
 

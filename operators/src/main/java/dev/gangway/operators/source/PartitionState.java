@@ -23,7 +23,10 @@ final class PartitionState {
     final long endOffset;
     final long committedWatermark;
     final PartitionWatermark watermark;
+
+    /** None is ever removed, because a fill or a rebuild may read any retained record again. */
     final List<InputLoss> losses = new ArrayList<>();
+
     final BacklogDetector backlogDetector;
     /** In a live job that continues a backfill, the records below this offset may be in any order. Otherwise 0. */
     private final long backfillEndOffset;
@@ -93,11 +96,8 @@ final class PartitionState {
 
     /** Adds the checkpoint's prefixes to {@code losses}, and returns the rest of its state. */
     private static ByteReader readLosses(SourceCheckpoint checkpoint, List<InputLoss> losses) {
-        byte[] bytes = checkpoint.state();
-        for (InputLoss loss = InputLoss.readPrefix(bytes); loss != null; loss = InputLoss.readPrefix(bytes)) {
-            losses.add(loss);
-            bytes = InputLoss.removePrefix(bytes);
-        }
+        losses.addAll(checkpoint.listLosses());
+        byte[] bytes = checkpoint.removeLossPrefixes();
         return new ByteReader().wrapArray(bytes, 0, bytes.length);
     }
 

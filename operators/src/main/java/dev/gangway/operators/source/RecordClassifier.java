@@ -14,7 +14,6 @@ import dev.gangway.operators.format.WriterSchemas;
 import dev.gangway.operators.watermark.BatchSummary;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.UpdatedDuration;
-import dev.gangway.protocol.job.Watermarks;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,14 +112,6 @@ final class RecordClassifier {
             sink.onEvent(event, effectiveTime, late, state.partition, offset);
         }
         state.watermark.observeEventTime(eventTimeMs);
-    }
-
-    /** Removes the losses that affect no class any more, because every earlier event time is expired. */
-    void removeExpiredLosses(PartitionState state) {
-        if (!state.losses.isEmpty()) {
-            long expiryMs = Math.max(Watermarks.MIN, expiry.subtractFrom(state.watermark.getWatermark()));
-            state.losses.removeIf(loss -> loss.minWatermark() <= expiryMs);
-        }
     }
 
     private static String describeInvalidLength(int length) {

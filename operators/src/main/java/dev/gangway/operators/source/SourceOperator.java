@@ -23,6 +23,7 @@ public final class SourceOperator {
 
     final RecordFilter filter;
     final BatchReader batchReader;
+    final @Nullable WriterSchemas schemas;
 
     private final JobSpec.Source source;
     private final long budgetBytes;
@@ -33,7 +34,6 @@ public final class SourceOperator {
 
     private final RecordClassifier classifier;
     private final StartCheck startCheck = new StartCheck();
-    private final @Nullable WriterSchemas schemas;
 
     /** A source that defers no record. */
     public SourceOperator(JobSpec job, EventSink sink) {

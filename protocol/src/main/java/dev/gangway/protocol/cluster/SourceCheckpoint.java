@@ -1,5 +1,7 @@
 package dev.gangway.protocol.cluster;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,11 +14,27 @@ public record SourceCheckpoint(int partition, long offset, byte[] state) {
     /** The version of the state that release 0.2.0 wrote. */
     public static final int LAST_LEGACY_VERSION = 3;
 
-    public boolean hasLegacyVersion() {
+    public List<InputLoss> listLosses() {
+        List<InputLoss> losses = new ArrayList<>();
+        byte[] bytes = state;
+        for (InputLoss loss = InputLoss.readPrefix(bytes); loss != null; loss = InputLoss.readPrefix(bytes)) {
+            losses.add(loss);
+            bytes = InputLoss.removePrefix(bytes);
+        }
+        return losses;
+    }
+
+    /** Returns {@code state} without its {@link InputLoss} prefixes. */
+    public byte[] removeLossPrefixes() {
         byte[] bytes = state;
         while (InputLoss.readPrefix(bytes) != null) {
             bytes = InputLoss.removePrefix(bytes);
         }
+        return bytes;
+    }
+
+    public boolean hasLegacyVersion() {
+        byte[] bytes = removeLossPrefixes();
         return bytes.length > 0 && bytes[0] <= LAST_LEGACY_VERSION;
     }
 

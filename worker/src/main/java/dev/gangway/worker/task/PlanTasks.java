@@ -240,7 +240,11 @@ final class PlanTasks {
 
     /** The last barrier that has passed all rounds. */
     long getWatermark() {
-        return rounds.get(rounds.size() - 1).pass.getWatermark();
+        return getRoundWatermark(rounds.size() - 1);
+    }
+
+    long getRoundWatermark(int round) {
+        return rounds.get(round).pass.getWatermark();
     }
 
     /** The log has synced everything that a commit at the returned time needs. Deferred rows may lag. */
