@@ -7,7 +7,7 @@ that sends its lost events again: 1,908 ids twice.
 With it, it lacks the ids of the rows after its last commit, and an old disk has lost more.
 
 **Fix.** After a gap, a record is `expired` if its event time is before the end of the job's rows at the loss. That class already means "may be a copy of a counted event".
-The watermark had passed that time, so any other such record is late anyway. A reader now keeps an `InputLoss` until all earlier event times are expired; before, only until the watermark had passed it.
+The watermark had passed that time, so any other such record is late anyway. A reader now keeps an `InputLoss` until all earlier event times are expired; before, only until the watermark had passed it. [That was still too short](bug-fill-forgets-input-loss.md).
 
 | rejected | why |
 |---|---|
@@ -17,7 +17,7 @@ The watermark had passed that time, so any other such record is late anyway. A r
 **Costs and limits.** Each repeated record gets an exception row, also where its id would have dropped it. A new event from before the loss gets only that row, and lost state does not regain these events.
 
 **Open (repeat-without-event-time).** A job without `event_time` cannot recognize repeats: their only time is the new append time. It drops them only by the ids that it still has.
-Without `deduplicate`, a repeat and a new event are indistinguishable. With it, reading the uncommitted ids back from the unique topic might work, and was not tried.
+Without `deduplicate`, a repeat and a new event are indistinguishable. With it, the job now [reads the lost events back](bug-repeat-without-event-time.md).
 
 **Open (repeat-of-uncommitted-row).** If the output is lost too, the end of the rows is known only up to the last commit. In the tester's run with a whole old disk, Kafka got 36 ids twice instead of 3,252 to 6,337.
 No surviving disk distinguishes a row that was visible from one that was never written. Any later bound would expire on-time events that have no row, and so only replace the repeat by a loss.

@@ -1,12 +1,16 @@
-# `verify` reports a false MISMATCH for a field that was sent before the schema had it (open)
+# `verify` reported a false MISMATCH if it had another schema than the job
 
-**Found by** a tester of f3278a82. With the job's former file, 0.4.0 reports EXACT.
+**Found by** a model tester of f3278a82. The last case came from reading the code. The job's rows were right in each.
 
-**Symptom.** Ten records with a new field, sent before `topic alter --schema`, give ten `WRONG_EXCEPTION`. The job's rows are right.
+| case | cause | now |
+|---|---|---|
+| ten records with a new field, sent before `topic alter --schema`, gave ten `WRONG_EXCEPTION` | `verify` applies the current schema to all input | they are recounted as `malformed`, and reported as `UNVERIFIABLE_SCHEMA_EXTENSION` |
+| the cluster did not return the job's schema | `verify` used the file's, with only a warning | `UNVERIFIABLE_SCHEMA` |
+| the schema was extended while `verify` ran | it asked only at its start | it asks again after a mismatch; `UNVERIFIABLE_SCHEMA` |
 
-**Cause.** `verify` applies the cluster's current schema to all input, and does not know from which record it applies.
+The verdict is `INCONCLUSIVE` in each. It stays `MISMATCH` if the record has no bytes after the field that its exception names, if it has rows too, if the second answer
+confirms the schema, or for a violation that no schema explains, such as a lost acknowledged record.
 
-**No fix was tried,** for lack of time. `InputClassifier` could treat a valid raw Avro record that is reported with trailing bytes as it treats a schema id that was missing: as `INCONCLUSIVE`.
-Using the file's schema again would bring back the false MISMATCH for producers that follow the documented order.
+**Rejected.** Using the file's schema again would bring back the false MISMATCH for producers that follow the documented order.
 
-**Test.** `JobOptionsRecountTest.fieldSentBeforeSchemaExtensionIsNoMismatch`, an expected failure.
+**Tests.** `JobOptionsRecountTest.fieldSentBeforeSchemaExtensionIsNoMismatch`, which was an expected failure, and `JobSchemaCheckTest`.

@@ -6,7 +6,9 @@ Simulation seeds 701201 and 701426 found it: "is late, but is reported as expire
 
 **Fix.** It accepts such a row for a late record if some input offset shows an accepted loss.
 
-**Limit.** The recount does not know where the job's rows ended at the loss, so it would not notice a job that expires too many late records this way. It still reports a mismatch
-while the shard with the loss has no new record.
+**Limit.** The recount does not know where the job's rows ended at the loss, so it would not notice a job that expires too many late records this way.
+
+**Before an offset shows the loss,** it still reported a mismatch: the resent records may all be in other shards. That is now `UNVERIFIABLE_LOSS`, and `INCONCLUSIVE`.
+Later records in every partition do not disprove a loss, since a job that lags expires records that were appended before it.
 
 **Test.** `RecountTest.acceptsAPossibleRepeatOnlyAfterALoss`.
