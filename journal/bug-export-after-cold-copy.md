@@ -15,6 +15,6 @@ The skip timestamp is now a separate field. The export reads the record before i
 
 **Rejected.** Leader epochs, as in the import: stored batches have none, and a restored cluster would repeat them. A new topic id or an offset gap: a cluster cannot know that all of it was restored.
 
-**Limits.** A partition from which the export has copied nothing since the upgrade, or since `--from latest`, has no fingerprint. Nor has one between a consent and the next fetch. Rows with exactly the last copied timestamp count as copied.
+**Limits.** See also [positions without a fingerprint](bug-export-without-fingerprint.md). Rows with exactly the last copied timestamp count as copied.
 
 **Test.** `ExportAfterRestoreTest`, with a paused and a restarted export, with a job that writes its rows again after the consent, and with a second restore.

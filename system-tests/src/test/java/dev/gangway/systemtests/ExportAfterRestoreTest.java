@@ -6,6 +6,7 @@ import dev.gangway.systemtests.support.Command;
 import dev.gangway.systemtests.support.Event;
 import dev.gangway.systemtests.support.EventProducer;
 import dev.gangway.systemtests.support.KafkaBroker;
+import dev.gangway.systemtests.support.ShardBackup;
 import dev.gangway.systemtests.support.TestCluster;
 import dev.gangway.systemtests.support.TestJob;
 import dev.gangway.systemtests.support.Waiting;
@@ -13,12 +14,23 @@ import dev.gangway.testsupport.TestPorts;
 import dev.gangway.verifier.recount.LogRecord;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After the restore of a cold copy, new records have offsets that an export has already passed. */
 class ExportAfterRestoreTest {
@@ -94,11 +106,13 @@ class ExportAfterRestoreTest {
         }
     }
 
-    @Test
-    void reportsSecondRestoreAfterAcceptedLoss(@TempDir Path directory, @TempDir Path olderDirectory) throws Exception {
+    @ParameterizedTest(name = "killedAtConsent={0}")
+    @ValueSource(booleans = {false, true})
+    void reportsSecondRestoreAfterAcceptedLoss(
+            boolean killedAtConsent, @TempDir Path directory, @TempDir Path olderDirectory) throws Exception {
         try (KafkaBroker broker = new KafkaBroker(directory, TestPorts.getBasePort() + 990)) {
             Path kafkaConfig = broker.writeClientConfig("secret");
-            sourceTopic = "restored-twice";
+            sourceTopic = "restored-twice-" + killedAtConsent;
             CLUSTER.getClients().createTopic(sourceTopic, 1);
             sendRecords(10);
             takeColdCopy(olderDirectory);
@@ -115,6 +129,9 @@ class ExportAfterRestoreTest {
                 Waiting.waitUntil(() -> countPositionRecords(broker), count -> count >= expectedCount);
                 assertThat(export.requireRunning().readStderr()).contains("accepted data loss");
             }
+            if (killedAtConsent) {
+                revertPosition(broker, expectedCount - 2);
+            }
             restoreColdCopy(olderDirectory);
             sendRecords(30);
             try (Command export = startExport("", kafkaConfig)) {
@@ -126,9 +143,110 @@ class ExportAfterRestoreTest {
         }
     }
 
+    @ParameterizedTest(name = "fromLatest={0}, retentionDeletesRecords={1}")
+    @CsvSource({"true, false", "true, true", "false, true"})
+    void reportsRestoreWithoutRetainedCopiedRecord(
+            boolean fromLatest, boolean retentionDeletesRecords, @TempDir Path directory) throws Exception {
+        try (KafkaBroker broker = new KafkaBroker(directory, TestPorts.getBasePort() + 990)) {
+            Path kafkaConfig = broker.writeClientConfig("secret");
+            sourceTopic = "latest-" + fromLatest + "-deleted-" + retentionDeletesRecords;
+            CLUSTER.getClients().createTopic(sourceTopic, 1);
+            takeColdCopy(directory);
+            sendRecords(10);
+            if (fromLatest) {
+                sentCount = 0;
+            } else {
+                assertExportRun("", broker, kafkaConfig);
+            }
+            if (retentionDeletesRecords) {
+                CLUSTER.runSuccessfully("topic alter", sourceTopic, "--retention=1s");
+                Waiting.waitUntil(() -> CLUSTER.getClients().sumStartOffsets(sourceTopic), offset -> offset == 10);
+            }
+            assertExportRun(" --from=latest", broker, kafkaConfig);
+
+            restoreColdCopy(directory);
+            sendRecords(30);
+            try (Command export = startExport("", kafkaConfig)) {
+                assertLossReport(export);
+            }
+            assertExportRun(" --accept-data-loss", broker, kafkaConfig);
+        }
+    }
+
+    /** The row is exported after the job's last commit, so no disk of the cluster knows of it after the loss. */
+    @Test
+    void repeatsNoUncommittedRowAfterLossOfInputAndOutput(@TempDir Path directory) throws Exception {
+        try (KafkaBroker broker = new KafkaBroker(directory, TestPorts.getBasePort() + 990)) {
+            Path kafkaConfig = broker.writeClientConfig("secret");
+            TestJob job = CLUSTER.createJob("uncommitted", 1)
+                    .setField("/source/mode", "bridged")
+                    .submitJob();
+            sourceTopic = job.getTopic(TestJob.UNIQUE);
+            long timeMs = System.currentTimeMillis() - 10_000;
+            Event[] events = IntStream.range(0, 5)
+                    .mapToObj(index -> new Event(index, 1, timeMs + 2_000L * index))
+                    .toArray(Event[]::new);
+            ShardBackup backup = new ShardBackup(CLUSTER, directory.resolve("shards"));
+            backup.saveShards();
+            try (Command export = startExport("", kafkaConfig)) {
+                job.sendEvents(events[0], events[1]);
+                job.waitForCommit(timeMs + 1);
+                waitForRecords(broker, export, 1);
+                CLUSTER.killNode("coordinator-0");
+                job.sendEvents(events[2]);
+                waitForRecords(broker, export, 2);
+                CLUSTER.killNode("worker-0");
+                CLUSTER.startNode("coordinator-0");
+                backup.restoreShards();
+                CLUSTER.startNode("worker-0");
+
+                job.sendEvents(events);
+                assertLossReport(export);
+            }
+            try (Command export = startExport(" --accept-data-loss", kafkaConfig)) {
+                assertThat(waitForRecords(broker, export, 4))
+                        .extracting(LogRecord::value)
+                        .containsExactlyInAnyOrderElementsOf(Arrays.stream(events, 0, 4)
+                                .map(Event::encodeAvro)
+                                .toList());
+            }
+        }
+    }
+
+    /** Leaves the position of an export that was killed after it had written the record with {@code recordIndex}. */
+    private void revertPosition(KafkaBroker broker, int recordIndex) throws Exception {
+        List<TopicPartition> partitions = List.of(new TopicPartition(getPositionTopic(), 0));
+        try (KafkaConsumer<byte[], byte[]> consumer =
+                        broker.getClients().createConsumer(Map.of("isolation.level", "read_committed"));
+                KafkaProducer<byte[], byte[]> producer = broker.getClients().createProducer(Map.of())) {
+            consumer.assign(partitions);
+            consumer.seekToBeginning(partitions);
+            List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
+            Waiting.waitUntil(
+                    () -> {
+                        consumer.poll(Duration.ofMillis(100)).forEach(records::add);
+                        return records.size();
+                    },
+                    count -> count > recordIndex);
+            ConsumerRecord<byte[], byte[]> record = records.get(recordIndex);
+            producer.send(new ProducerRecord<>(record.topic(), 0, record.key(), record.value(), record.headers()))
+                    .get();
+        }
+    }
+
+    private void assertExportRun(String options, KafkaBroker broker, Path kafkaConfig) throws Exception {
+        try (Command export = startExport(options, kafkaConfig)) {
+            assertExportedRecords(broker, export);
+        }
+    }
+
+    private String getPositionTopic() {
+        return "gangway-export." + sourceTopic + "." + TOPIC;
+    }
+
     private int countPositionRecords(KafkaBroker broker) {
         return broker.getClients()
-                .readTopics(List.of("gangway-export." + sourceTopic + "." + TOPIC), "read_committed")
+                .readTopics(List.of(getPositionTopic()), "read_committed")
                 .size();
     }
 

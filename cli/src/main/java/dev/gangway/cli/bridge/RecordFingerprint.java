@@ -15,6 +15,10 @@ record RecordFingerprint(long timestampMs, long checksum, long skipTimestampMs) 
     static final long NO_SKIP_TIMESTAMP = Long.MIN_VALUE;
     private static final long NO_CHECKSUM = -1;
 
+    /** Of a record that retention had deleted before it was read. No record has this checksum. */
+    static final RecordFingerprint DELETED =
+            new RecordFingerprint(Long.MIN_VALUE, 1L << Integer.SIZE, NO_SKIP_TIMESTAMP);
+
     static RecordFingerprint computeFingerprint(ConsumerRecord<byte[], byte[]> record) {
         CRC32C crc = new CRC32C();
         Stream.of(record.key(), record.value()).filter(Objects::nonNull).forEach(crc::update);

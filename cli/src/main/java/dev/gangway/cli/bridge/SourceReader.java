@@ -3,6 +3,7 @@ package dev.gangway.cli.bridge;
 import static dev.gangway.cli.bridge.RecordFingerprint.computeFingerprint;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,11 +27,14 @@ import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** Reads all partitions of a source topic from their stored positions, and never skips a record unreported. */
 final class SourceReader implements AutoCloseable {
     private static final long TOPIC_CHECK_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
+    private static final long FINGERPRINT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(15);
+    private static final Duration FINGERPRINT_POLL_TIMEOUT = Duration.ofMillis(100);
 
     private final Endpoint source;
     private final TopicDescription topic;
@@ -70,9 +74,9 @@ final class SourceReader implements AutoCloseable {
      */
     void seekPositions(IntFunction<@Nullable SourcePosition> findPosition) {
         List<TopicPartition> partitions = Endpoint.listPartitions(topic);
-        consumer.assign(partitions);
         Map<TopicPartition, OffsetAndMetadata> earliestOffsets = source.fetchPositions(topic, OffsetSpec.earliest());
         Map<TopicPartition, OffsetAndMetadata> latestOffsets = source.fetchPositions(topic, OffsetSpec.latest());
+        Set<TopicPartition> unreadPartitions = new HashSet<>();
         for (TopicPartition partition : partitions) {
             SourcePosition stored = findPosition.apply(partition.partition());
             boolean sameTopic = stored != null && stored.topicId().equals(topic.topicId());
@@ -91,9 +95,47 @@ final class SourceReader implements AutoCloseable {
             nextOffsets.put(partition.partition(), Objects.requireNonNull(next));
             if (stored != null && sameTopic && stored.fingerprints().containsKey(partition.partition())) {
                 fingerprints.put(partition.partition(), stored.fingerprints().get(partition.partition()));
+            } else if (usesFingerprints && next.offset() > 0) {
+                long startOffset =
+                        Objects.requireNonNull(earliestOffsets.get(partition)).offset();
+                if (next.offset() <= startOffset) {
+                    fingerprints.put(partition.partition(), RecordFingerprint.DELETED);
+                } else if (next.offset()
+                        <= Objects.requireNonNull(latestOffsets.get(partition)).offset()) {
+                    unreadPartitions.add(partition);
+                }
             }
-            seekPartition(partition);
         }
+        readFingerprints(unreadPartitions);
+        assignPartitions(partitions);
+    }
+
+    /** Reads the record before each position of {@code --from latest}, or of a release that stored no fingerprints. */
+    private void readFingerprints(Set<TopicPartition> partitions) {
+        consumer.assign(partitions);
+        partitions.forEach(partition -> consumer.seek(partition, getNextOffset(partition) - 1));
+        long lastRecordNs = System.nanoTime();
+        while (!consumer.assignment().isEmpty()) {
+            if (System.nanoTime() - lastRecordNs > FINGERPRINT_TIMEOUT_NS) {
+                throw new TimeoutException("cannot read the record before the position in " + consumer.assignment());
+            }
+            for (ConsumerRecord<byte[], byte[]> record : consumer.poll(FINGERPRINT_POLL_TIMEOUT)) {
+                lastRecordNs = System.nanoTime();
+                if (record.offset() < getPosition().getOffset(record.partition())) {
+                    fingerprints.put(record.partition(), computeFingerprint(record));
+                }
+            }
+            consumer.assign(consumer.assignment().stream()
+                    .filter(partition -> consumer.position(partition) < getNextOffset(partition))
+                    .toList());
+        }
+    }
+
+    /** Discards the prefetched records. */
+    private void assignPartitions(Collection<TopicPartition> partitions) {
+        consumer.unsubscribe();
+        consumer.assign(partitions);
+        partitions.forEach(this::seekPartition);
     }
 
     private void seekPartition(TopicPartition partition) {
@@ -102,6 +144,9 @@ final class SourceReader implements AutoCloseable {
         if (copied != null && !copied.isLost()) {
             unverifiedPartitions.add(partition);
             consumer.seek(partition, next.offset() - 1);
+        } else if (copied != null && next.offset() > 0 && findUncopiedOffset(partition, copied) < next.offset()) {
+            // The source was restored again before a record replaced the lost fingerprint.
+            skipReplacedRecords(partition);
         } else {
             consumer.seek(partition, next);
         }
@@ -133,11 +178,7 @@ final class SourceReader implements AutoCloseable {
         if (connectionCount == previousCount) {
             return false;
         }
-        Set<TopicPartition> partitions = consumer.assignment();
-        // Discards the prefetched records.
-        consumer.unsubscribe();
-        consumer.assign(partitions);
-        partitions.forEach(this::seekPartition);
+        assignPartitions(consumer.assignment());
         return true;
     }
 
@@ -149,10 +190,15 @@ final class SourceReader implements AutoCloseable {
             List<ConsumerRecord<byte[], byte[]>> records = polled.records(partition);
             ConsumerRecord<byte[], byte[]> first = records.get(0);
             // After an accepted loss of the copied record, the first one is that after the gap.
-            boolean isCopiedOffset = unverifiedPartitions.remove(partition)
-                    && first.offset() < getPosition().getOffset(partition.partition());
+            boolean isCopiedOffset =
+                    unverifiedPartitions.remove(partition) && first.offset() < getNextOffset(partition);
             RecordFingerprint copied = fingerprints.get(partition.partition());
-            if (isCopiedOffset && !Objects.requireNonNull(copied).matchesRecord(first)) {
+            // After an offset gap, a job writes the lost rows again that followed its last commit.
+            boolean mayRepeat = copied != null
+                    && !copied.hasSkipTimestamp()
+                    && first.offset() > getNextOffset(partition)
+                    && first.timestamp() <= copied.timestampMs();
+            if (mayRepeat || (isCopiedOffset && !Objects.requireNonNull(copied).matchesRecord(first))) {
                 skipReplacedRecords(partition);
                 continue;
             }
@@ -182,16 +228,25 @@ final class SourceReader implements AutoCloseable {
         Sessions.reportLoss(
                 options,
                 source + " has lost records: the copied one at offset="
-                        + (getPosition().getOffset(partition.partition()) - 1) + " of partition="
+                        + (getNextOffset(partition) - 1) + " of partition="
                         + partition.partition() + " is missing or replaced, as after the restore of a cold copy");
-        long endOffset = Objects.requireNonNull(source.fetchEndOffsets(current).get(partition))
-                .offset();
-        OffsetAndTimestamp found = consumer.offsetsForTimes(Map.of(partition, Math.max(0, lost.skipTimestampMs() + 1)))
-                .get(partition);
-        long nextOffset = found == null ? endOffset : found.offset();
+        long nextOffset = findUncopiedOffset(partition, lost);
         // The next poll skips the record before nextOffset and stores its fingerprint, which detects another restore.
         resetPosition(partition, nextOffset > fetchStartOffset(current, partition) ? nextOffset - 1 : nextOffset);
         fingerprints.put(partition.partition(), lost);
+    }
+
+    /** Returns the first offset after the last copied timestamp, or the partition's end. */
+    private long findUncopiedOffset(TopicPartition partition, RecordFingerprint lost) {
+        long endOffset = Objects.requireNonNull(source.fetchEndOffsets(topic).get(partition))
+                .offset();
+        OffsetAndTimestamp found = consumer.offsetsForTimes(Map.of(partition, Math.max(0, lost.skipTimestampMs() + 1)))
+                .get(partition);
+        return found == null ? endOffset : found.offset();
+    }
+
+    private long getNextOffset(TopicPartition partition) {
+        return getPosition().getOffset(partition.partition());
     }
 
     private long fetchStartOffset(TopicDescription current, TopicPartition partition) {
@@ -200,12 +255,12 @@ final class SourceReader implements AutoCloseable {
                 .offset();
     }
 
+    /** Keeps the fingerprint: a record before {@code nextOffset} can return only by a restore. */
     private void resetPosition(TopicPartition partition, long nextOffset) {
         unverifiedPartitions.remove(partition);
-        fingerprints.computeIfPresent(
-                partition.partition(), (index, copied) -> copied.hasSkipTimestamp() ? copied.markLost() : null);
-        nextOffsets.put(partition.partition(), new OffsetAndMetadata(nextOffset));
-        seekPartition(partition);
+        OffsetAndMetadata next = new OffsetAndMetadata(nextOffset);
+        nextOffsets.put(partition.partition(), next);
+        consumer.seek(partition, next);
     }
 
     private TopicDescription describeUnchangedTopic() {
