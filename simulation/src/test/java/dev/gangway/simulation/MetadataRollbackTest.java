@@ -596,6 +596,51 @@ class MetadataRollbackTest {
                 .doesNotContain("log-3");
     }
 
+    @Test
+    void removalsAndDrainsOfRunningNodesOutlastARestore() {
+        fixture.callAdmin((service, id) -> service.removeNode(new AdminRequest.ChangeNode(id, "log-0")));
+        ConsensusGroup.Backup backup = cluster.getConsensus().takeBackup();
+        fixture.callAdmin((service, id) -> service.undrainNode(new AdminRequest.ChangeNode(id, "log-0")));
+        fixture.callAdmin((service, id) -> service.drainNode(new AdminRequest.ChangeNode(id, "log-1")));
+        fixture.callAdmin((service, id) -> service.removeNode(new AdminRequest.ChangeNode(id, "log-3")));
+        fixture.callAdmin((service, id) -> service.removeNode(new AdminRequest.ChangeNode(id, "worker-0")));
+        fixture.waitUntil(
+                status -> cluster.refreshTopology().shards().stream().noneMatch(shard -> shard.hasCopy("log-3")));
+        fixture.runForSeconds(2);
+        List<String> expectedStates = listNodeStates();
+        restoreCoordinators(backup);
+        awaitRollback();
+        fixture.acceptDataLoss();
+        fixture.runForSeconds(60);
+
+        assertThat(cluster.refreshTopology().shards()).noneMatch(shard -> shard.hasCopy("log-3"));
+        assertThat(listNodeStates()).isEqualTo(expectedStates);
+    }
+
+    @Test
+    void workerThatWasRemovedAndStoppedAfterTheBackupStaysRemoved() {
+        ConsensusGroup.Backup backup = cluster.getConsensus().takeBackup();
+        fixture.callAdmin((service, id) -> service.removeNode(new AdminRequest.ChangeNode(id, "worker-0")));
+        fixture.simulator.getHost("worker-0").killProcess();
+        fixture.waitUntil(
+                status -> status.nodes().stream().noneMatch(node -> node.id().equals("worker-0")));
+        fixture.runForSeconds(2);
+        restoreCoordinators(backup);
+        awaitRollback();
+        fixture.acceptDataLoss();
+
+        assertThat(fixture.awaitReplication().nodes())
+                .extracting(NodeStatus::id)
+                .doesNotContain("worker-0");
+    }
+
+    private List<String> listNodeStates() {
+        return fixture.getStatus().nodes().stream()
+                .filter(node -> !node.id().startsWith("coordinator-"))
+                .map(node -> node.id() + "=" + node.state())
+                .toList();
+    }
+
     private TopicSchema readSchema(String topic) {
         return fixture.callAdmin((service, id) -> service.getTopicSchema(topic));
     }

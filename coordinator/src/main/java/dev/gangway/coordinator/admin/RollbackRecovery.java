@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * Builds the command with which coordinators continue from metadata that is older than the log.
  *
  * <ol>
- *   <li>Take jobs, topics, shards, replicas and deletions from the newest copy that a log node has stored. The metadata
+ *   <li>Take nodes, jobs, topics, shards, replicas and deletions from the newest copy that a log node has stored. The metadata
  *       need not be its ancestor: after the restore of a cold copy, two histories have given other meanings to the same ids.
  *   <li>Skip every id, attempt and leader epoch that the lost metadata may have used.
  *   <li>Restart the jobs from their commits, without the workers' newer state.
@@ -65,9 +65,9 @@ final class RollbackRecovery {
     }
 
     DataLossReport acceptRollback(Rollback rollback, LogWitnesses witnesses, List<String> missingNodeIds, long timeMs) {
-        Collection<MetadataCopy> copies = witnesses.getCopies();
+        Collection<MetadataCopy> copies = witnesses.getSummaries();
         losses.add("the metadata after " + rollback.metadataPosition()
-                + ": consumer offsets, changes of input topics' schemas, and drains");
+                + ": consumer offsets, and changes of input topics' schemas");
         long recordedVersion = rollback.recordedTopologyVersion();
         long recordedTermNumber = rollback.recordedPosition().termNumber();
         for (MetadataCopy copy : copies) {
@@ -80,13 +80,8 @@ final class RollbackRecovery {
                         .filter(copy -> !copy.topology().nodes().isEmpty())
                         .toList())
                 .filter(this::isOutsideHistory)
-                .ifPresent(copy -> {
-                    adoptJobs(JobBackup.decodeJobs(copy.encodedJobs()));
-                    deleteFormerTopics(copy.topology(), witnesses);
-                    adoptTopology(copy.topology());
-                    adoptIncarnations(copy.topology(), witnesses);
-                    JobBackup.decodeOffsetFloors(copy.encodedJobs()).forEach(this::adoptOffsetFloor);
-                });
+                .map(summary -> witnesses.findNewerCopy(summary.position().termId()))
+                .ifPresent(copy -> adoptCopy(copy, witnesses));
         acceptMissingNodes(rollback, witnesses, missingNodeIds);
         long termNumber = Math.max(
                 recordedTermNumber, metadata.getLossRecords().getPosition().termNumber());
@@ -95,6 +90,21 @@ final class RollbackRecovery {
                 .filter(job -> !job.state().hasEnded())
                 .forEach(this::restartJob);
         return new DataLossReport(timeMs, losses, affectedJobs);
+    }
+
+    private void adoptCopy(MetadataCopy copy, LogWitnesses witnesses) {
+        JobBackup backup = JobBackup.decodeBackup(copy.encodedJobs());
+        if (backup.nodes() != null) {
+            // Precedes the topology, in which a log node may have a former worker's id.
+            List.copyOf(metadata.getWorkers())
+                    .forEach(worker -> transaction.addChange(new Change.DeleteNode(worker.id())));
+        }
+        adoptJobs(backup.jobs());
+        deleteFormerTopics(copy.topology(), witnesses);
+        adoptTopology(copy.topology());
+        adoptIncarnations(copy.topology(), witnesses);
+        adoptNodes(backup.nodes());
+        backup.offsetFloors().forEach(this::adoptOffsetFloor);
     }
 
     /**
@@ -235,6 +245,20 @@ final class RollbackRecovery {
                         registration.zone(),
                         registration.incarnation(),
                         metadata.getLogNode(node.id()).mode())));
+            }
+        }
+    }
+
+    private void adoptNodes(JobBackup.@Nullable Nodes nodes) {
+        if (nodes == null) {
+            losses.add("later drains, and removals of workers and of running log nodes");
+            return;
+        }
+        nodes.workers().forEach(worker -> transaction.addChange(new Change.PutWorker(worker)));
+        for (LogNodeRecord node : List.copyOf(metadata.getLogNodes())) {
+            NodeMode mode = nodes.logNodeModes().getOrDefault(node.id(), node.mode());
+            if (mode != node.mode()) {
+                transaction.addChange(new Change.PutLogNode(node.withMode(mode)));
             }
         }
     }

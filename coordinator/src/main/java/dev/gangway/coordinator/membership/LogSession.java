@@ -23,10 +23,11 @@ public final class LogSession extends Session {
 
     LogSession(NodeConnection connection, NodeMessage.RegisterLogNode registration, long nowMs) {
         super(connection, registration.nodeId(), registration.incarnation(), registration.host(), nowMs);
-        this.registration = registration;
+        this.registration = registration.createSummary();
         lastHeartbeatMs = nowMs;
     }
 
+    /** Has only the summary of the node's metadata. */
     public NodeMessage.RegisterLogNode getRegistration() {
         return registration;
     }

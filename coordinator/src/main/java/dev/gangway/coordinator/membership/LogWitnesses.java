@@ -40,7 +40,8 @@ public final class LogWitnesses {
     private final LeaderClock clock;
     private final MetadataStore store;
     private final long termStartNs;
-    private final Map<String, MetadataCopy> copiesByNodeId = new TreeMap<>();
+    private final Map<String, MetadataCopy> summariesByNodeId = new TreeMap<>();
+    private final Map<Long, MetadataCopy> newerCopiesByTermId = new TreeMap<>();
     private final Map<String, NodeMessage.RegisterLogNode> registrationsByNodeId = new TreeMap<>();
     private boolean confirmed;
 
@@ -100,20 +101,33 @@ public final class LogWitnesses {
                 .anyMatch(registration -> registration.storedShardIds().contains(shardId));
     }
 
-    public Collection<MetadataCopy> getCopies() {
-        return Collections.unmodifiableCollection(copiesByNodeId.values());
+    /** The {@linkplain MetadataCopy#createSummary summary} of each node's copy. */
+    public Collection<MetadataCopy> getSummaries() {
+        return Collections.unmodifiableCollection(summariesByNodeId.values());
+    }
+
+    /** The newest complete copy from the term with {@code termId}; null if the metadata's history contains it. */
+    public @Nullable MetadataCopy findNewerCopy(long termId) {
+        return newerCopiesByTermId.get(termId);
     }
 
     /** {@code registration} is that of a node of this cluster. */
     void checkRegistration(NodeMessage.RegisterLogNode registration) {
-        registrationsByNodeId.put(registration.nodeId(), registration);
+        registrationsByNodeId.put(registration.nodeId(), registration.createSummary());
         MetadataCopy copy = registration.metadata();
         if (copy == null) {
             return;
         }
-        copiesByNodeId.put(registration.nodeId(), copy);
+        summariesByNodeId.put(registration.nodeId(), copy.createSummary());
         Metadata metadata = store.getCommitted();
-        boolean contained = metadata.getLossRecords().getHistory().containsPosition(copy.position())
+        boolean inHistory = metadata.getLossRecords().getHistory().containsPosition(copy.position());
+        if (!inHistory) {
+            newerCopiesByTermId.merge(
+                    copy.position().termId(),
+                    copy,
+                    (known, other) -> known.position().precedes(other.position()) ? other : known);
+        }
+        boolean contained = inHistory
                 && copy.topology().version() <= metadata.getTopologyVersion()
                 && registration.storedShardIds().stream().allMatch(shardId -> shardId < metadata.getNextShardId());
         if (!contained && findRollback() == null) {

@@ -189,7 +189,7 @@ public final class Membership {
                 : new LogSession(connection, (NodeMessage.RegisterLogNode) registration, nowMs);
         Session previous = sessions.get(session.getNodeId());
         isolation.recordContact(session.getNodeId());
-        CoordinatorMessage.Refused refusal = validator.findRefusal(session, previous);
+        CoordinatorMessage.Refused refusal = validator.findRefusal(registration, session, previous);
         if (refusal != null) {
             session.sendMessage(refusal);
             connection.closeLater();

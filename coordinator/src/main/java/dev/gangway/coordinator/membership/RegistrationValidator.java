@@ -41,12 +41,12 @@ final class RegistrationValidator {
 
     /** Returns null if {@code session} is accepted. {@code previous} is the open session with the same node id. */
     @Nullable
-    Refused findRefusal(Session session, @Nullable Session previous) {
+    Refused findRefusal(NodeMessage.Registration registration, Session session, @Nullable Session previous) {
         Metadata metadata = store.getProposed();
-        String mismatch = session instanceof LogSession logSession
-                ? findLogNodeMismatch(logSession.getRegistration(), metadata)
+        String mismatch = registration instanceof NodeMessage.RegisterLogNode node
+                ? findLogNodeMismatch(node, metadata)
                 : findWorkerMismatch(((WorkerSession) session).getRegistration(), metadata);
-        MetadataCopy copy = findCopy(session);
+        MetadataCopy copy = registration instanceof NodeMessage.RegisterLogNode node ? node.metadata() : null;
         if (mismatch != null) {
             if (copy != null
                     && metadata.findLogNode(session.getNodeId()) != null
@@ -56,8 +56,8 @@ final class RegistrationValidator {
             }
             return recordRefusal(session, new Refused(mismatch, false));
         }
-        if (session instanceof LogSession logSession) {
-            witnesses.checkRegistration(logSession.getRegistration());
+        if (registration instanceof NodeMessage.RegisterLogNode node) {
+            witnesses.checkRegistration(node);
         }
         Rollback rollback = witnesses.findRollback();
         if (rollback != null) {

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The jobs, as log nodes store them. A changelog keeps only the state of a job's recent commits, so
@@ -13,33 +14,36 @@ import java.util.TreeMap;
  *
  * @param formerClusterIds they relate the log node's directory to a backup from before a change of the cluster id
  * @param offsetFloors by the id of each shard that has one
+ * @param nodes null in a copy that a release before 0.5.0 has stored
  */
-public record JobBackup(List<Job> jobs, List<String> formerClusterIds, Map<Integer, Long> offsetFloors) {
+public record JobBackup(
+        List<Job> jobs,
+        List<String> formerClusterIds,
+        Map<Integer, Long> offsetFloors,
+        @Nullable Nodes nodes) {
+    /** What the topology lacks of the nodes, so that a restore undoes no drain or removal. */
+    public record Nodes(List<WorkerRecord> workers, Map<String, NodeMode> logNodeModes) {}
+
     public static ByteBuffer encodeJobs(Metadata metadata) {
         Map<Integer, Long> offsetFloors = new TreeMap<>();
         metadata.getLossRecords().listShardPositions().stream()
                 .filter(position -> position.offsetFloor() > 0)
                 .forEach(position -> offsetFloors.put(position.shardId(), position.offsetFloor()));
+        Map<String, NodeMode> logNodeModes = new TreeMap<>();
+        metadata.getLogNodes().forEach(node -> logNodeModes.put(node.id(), node.mode()));
         return ByteBuffer.wrap(MetadataCodec.encodeValue(new JobBackup(
                 metadata.getCopiesAndFills().stream()
                         .map(job -> needsCheckpoints(job) ? job : job.withoutCheckpoints())
                         .toList(),
                 metadata.getLossRecords().getOrigin().formerClusterIds(),
-                offsetFloors)));
+                offsetFloors,
+                new Nodes(List.copyOf(metadata.getWorkers()), logNodeModes))));
     }
 
     /** A finished backfill needs its end offsets to continue as a live job. */
     static boolean needsCheckpoints(Job job) {
         return !job.state().hasEnded()
                 || (job.state() == JobState.FINISHED && job.spec().source().mode() == JobSpec.Mode.BACKFILL);
-    }
-
-    public static List<Job> decodeJobs(ByteBuffer encoded) {
-        return decodeBackup(encoded).jobs();
-    }
-
-    public static Map<Integer, Long> decodeOffsetFloors(ByteBuffer encoded) {
-        return decodeBackup(encoded).offsetFloors();
     }
 
     /** Empty if {@code encoded}, which may be from any cluster or release, cannot be read. */
@@ -51,7 +55,7 @@ public record JobBackup(List<Job> jobs, List<String> formerClusterIds, Map<Integ
         }
     }
 
-    private static JobBackup decodeBackup(ByteBuffer encoded) {
+    public static JobBackup decodeBackup(ByteBuffer encoded) {
         byte[] bytes = new byte[encoded.remaining()];
         encoded.duplicate().get(bytes);
         return MetadataCodec.decodeValue(bytes, JobBackup.class);

@@ -43,6 +43,9 @@ final class MetadataUpgrade {
         if (version < 5 && type == JobBackup.class) {
             record.putObject("offsetFloors");
         }
+        if (version < 7 && type == JobBackup.class) {
+            record.putNull("nodes");
+        }
         if (version < 3) {
             for (JsonNode source : record.findParents("failoverTimeoutMs")) {
                 ((ObjectNode) source)

@@ -2,6 +2,7 @@ package dev.gangway.protocol.cluster;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /**
  * What a log node stores of the coordinators' metadata, and presents when it registers.
@@ -22,6 +23,16 @@ public record MetadataCopy(
     public static MetadataCopy createWithoutPosition(LogTopology topology) {
         return new MetadataCopy(
                 MetadataPosition.INITIAL, MetadataPosition.INITIAL, topology, ByteBuffer.allocate(0), 0);
+    }
+
+    /** Omits the topics, shards, deletions and jobs, which may take tens of megabytes. */
+    public MetadataCopy createSummary() {
+        return new MetadataCopy(
+                firstPosition,
+                position,
+                new LogTopology(topology.clusterId(), topology.version(), topology.nodes(), List.of(), List.of()),
+                ByteBuffer.allocate(0),
+                servedVersion);
     }
 
     /** Upgrades a copy that a release before 0.5.0 has stored. */

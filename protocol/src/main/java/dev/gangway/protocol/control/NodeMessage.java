@@ -89,7 +89,21 @@ public sealed interface NodeMessage {
             @Nullable MetadataCopy metadata,
             List<Integer> storedShardIds,
             boolean hasOpenShards)
-            implements Registration {}
+            implements Registration {
+        /** Returns this registration with the {@linkplain MetadataCopy#createSummary summary} of {@code metadata}. */
+        public RegisterLogNode createSummary() {
+            return new RegisterLogNode(
+                    nodeId,
+                    incarnation,
+                    host,
+                    zone,
+                    address,
+                    kafkaAddress,
+                    metadata == null ? null : metadata.createSummary(),
+                    storedShardIds,
+                    hasOpenShards);
+        }
+    }
 
     /**
      * The only message of a connection from the inactive coordinator {@code nodeId}. It opens no session.
