@@ -4,19 +4,20 @@ import dev.gangway.protocol.control.GroupMembership;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.protocol.types.SchemaException;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
@@ -97,11 +98,16 @@ final class ConsumerGroupMember {
 
     /** Empty unless the member has a subscription for {@code protocolName} in the format of Kafka's consumers. */
     Set<String> getTopics(String protocolName) {
+        return parseElements(
+                toStored().getSubscription(protocolName),
+                buffer -> ConsumerProtocol.deserializeSubscription(buffer).topics());
+    }
+
+    /** A client may send any {@code bytes}, and Kafka's parsers throw a plain RuntimeException for most invalid ones. */
+    private static <T> Set<T> parseElements(byte[] bytes, Function<ByteBuffer, List<T>> parser) {
         try {
-            ByteBuffer subscription = ByteBuffer.wrap(toStored().getSubscription(protocolName));
-            return Set.copyOf(
-                    ConsumerProtocol.deserializeSubscription(subscription).topics());
-        } catch (SchemaException e) {
+            return new LinkedHashSet<>(parser.apply(ByteBuffer.wrap(bytes)));
+        } catch (RuntimeException e) {
             return Set.of();
         }
     }
@@ -121,13 +127,10 @@ final class ConsumerGroupMember {
 
     /** False if the assignment is not in the format of Kafka's consumers. */
     boolean ownsPartitions(List<TopicPartition> partitions) {
-        try {
-            return Set.copyOf(ConsumerProtocol.deserializeAssignment(ByteBuffer.wrap(assignment))
-                            .partitions())
-                    .containsAll(partitions);
-        } catch (SchemaException e) {
-            return false;
-        }
+        return parseElements(
+                        assignment,
+                        buffer -> ConsumerProtocol.deserializeAssignment(buffer).partitions())
+                .containsAll(partitions);
     }
 
     byte[] getAssignment() {
