@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** librdkafka against the endpoint. Skipped unless kcat is on the PATH. */
 class KcatTest {
@@ -96,14 +97,38 @@ class KcatTest {
     }
 
     /** Node 0 serves the group and the partition, so no other node has a request in which to report its silence. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", " -X group.instance.id=instance"})
+    @Timeout(120)
+    void repeatsNoRecordAfterItsOnlyNodeFallsSilent(String memberOptions) throws Exception {
+        String output = consumeThroughPause(findGroupOfNode(0) + memberOptions);
+
+        assertThat(output).containsOnlyOnce("record=first").contains("record=second");
+        KnownIssue.expectFailure(
+                "F94", "session timed out", () -> assertThat(output).doesNotContain("session timed out"));
+    }
+
     @Test
     @Timeout(120)
-    void repeatsNoRecordAfterItsOnlyNodeFallsSilent() throws Exception {
+    void restartedStaticMemberIsNotFencedByItsOwnFormerId() throws Exception {
+        String groupOptions = findGroupOfNode(0) + " -X group.instance.id=instance";
+        runKcat(0, "", "-G " + groupOptions + " -e -X fetch.wait.max.ms=10 events");
+
+        String output = consumeThroughPause(groupOptions);
+
+        assertThat(output).doesNotContain("fenced");
+        assertThat(output.lines().filter(line -> line.contains("record="))).hasSize(2);
+        KnownIssue.expectFailure(
+                "F94", "record=second", () -> assertThat(output).contains("record=second"));
+    }
+
+    /** Returns the output of a consumer of two records. Node 0 is paused after the first. */
+    private String consumeThroughPause(String groupOptions) throws Exception {
         runKcat(0, "first\n", "-P -t events");
         Path outputFile = outputDirectory.resolve("consumer");
         Process consumer = startKcat(
                 outputFile,
-                "-G " + findGroupOfNode(0) + " -E -u -c 2 -f record=%s\\n -X auto.offset.reset=earliest"
+                "-G " + groupOptions + " -E -u -c 2 -f record=%s\\n -X auto.offset.reset=earliest"
                         + " -X auto.commit.interval.ms=600000 -X session.timeout.ms=3000 -X heartbeat.interval.ms=300"
                         + " -X socket.timeout.ms=6000 -X socket.connection.setup.timeout.ms=2000"
                         + " -X api.version.request.timeout.ms=2000 -X fetch.wait.max.ms=100 events");
@@ -117,11 +142,7 @@ class KcatTest {
         } finally {
             consumer.destroyForcibly();
         }
-
-        String output = Files.readString(outputFile);
-        assertThat(output).containsOnlyOnce("record=first").contains("record=second");
-        KnownIssue.expectFailure(
-                "F94", "session timed out", () -> assertThat(output).doesNotContain("session timed out"));
+        return Files.readString(outputFile);
     }
 
     private String findGroupOfNode(int brokerId) throws Exception {

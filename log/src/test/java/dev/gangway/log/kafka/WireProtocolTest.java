@@ -738,20 +738,8 @@ class WireProtocolTest {
         JoinGroupResponseData joined =
                 sendAndReceive(client, join, instanceId == null ? 3 : 5, JoinGroupResponseData.class);
         String memberId = joined.memberId();
-        SyncGroupRequestData sync = createSync(memberId, joined.generationId());
-        sync.assignments()
-                .add(new SyncGroupRequestData.SyncGroupRequestAssignment()
-                        .setMemberId(memberId)
-                        .setAssignment(Utils.toArray(ConsumerProtocol.serializeAssignment(
-                                new ConsumerPartitionAssignor.Assignment(List.of(new TopicPartition("events", 0)))))));
-        sendAndReceive(client, sync, 2, SyncGroupResponseData.class);
-        OffsetCommitRequestData commit = new OffsetCommitRequestData()
-                .setGroupId("group")
-                .setGenerationIdOrMemberEpoch(joined.generationId() - generationLag)
-                .setTopics(List.of(new OffsetCommitRequestData.OffsetCommitRequestTopic()
-                        .setName("events")
-                        .setPartitions(List.of(new OffsetCommitRequestData.OffsetCommitRequestPartition()
-                                .setPartitionIndex(partition)))));
+        assignFirstPartition(client, joined);
+        OffsetCommitRequestData commit = createCommitWithoutMemberId(joined.generationId() - generationLag, partition);
 
         OffsetCommitResponseData response = sendAndReceive(client, commit, 7, OffsetCommitResponseData.class);
 
@@ -764,6 +752,45 @@ class WireProtocolTest {
                                 HeartbeatResponseData.class)
                         .errorCode())
                 .isEqualTo((accepted ? Errors.UNKNOWN_MEMBER_ID : Errors.NONE).code());
+    }
+
+    @Test
+    void commitWithoutAMemberIdCountsForAStaticOwnerUntilItHasASuccessor() {
+        RawClient client = connectClient();
+        JoinGroupRequestData join = createJoin().setGroupInstanceId("instance");
+        JoinGroupResponseData joined = sendAndReceive(client, join, 5, JoinGroupResponseData.class);
+        assignFirstPartition(client, joined);
+        OffsetCommitRequestData commit =
+                createCommitWithoutMemberId(joined.generationId(), 0).setGroupInstanceId("instance");
+
+        for (Errors expected : List.of(Errors.NONE, Errors.FENCED_INSTANCE_ID)) {
+            OffsetCommitResponseData response = sendAndReceive(client, commit, 7, OffsetCommitResponseData.class);
+            assertThat(response.topics().get(0).partitions().get(0).errorCode()).isEqualTo(expected.code());
+            assertThat(sendAndReceive(client, join, 5, JoinGroupResponseData.class)
+                            .generationId())
+                    .isEqualTo(joined.generationId());
+        }
+    }
+
+    private void assignFirstPartition(RawClient client, JoinGroupResponseData joined) {
+        String memberId = joined.memberId();
+        SyncGroupRequestData sync = createSync(memberId, joined.generationId());
+        sync.assignments()
+                .add(new SyncGroupRequestData.SyncGroupRequestAssignment()
+                        .setMemberId(memberId)
+                        .setAssignment(Utils.toArray(ConsumerProtocol.serializeAssignment(
+                                new ConsumerPartitionAssignor.Assignment(List.of(new TopicPartition("events", 0)))))));
+        sendAndReceive(client, sync, 2, SyncGroupResponseData.class);
+    }
+
+    private static OffsetCommitRequestData createCommitWithoutMemberId(int generation, int partition) {
+        return new OffsetCommitRequestData()
+                .setGroupId("group")
+                .setGenerationIdOrMemberEpoch(generation)
+                .setTopics(List.of(new OffsetCommitRequestData.OffsetCommitRequestTopic()
+                        .setName("events")
+                        .setPartitions(List.of(new OffsetCommitRequestData.OffsetCommitRequestPartition()
+                                .setPartitionIndex(partition)))));
     }
 
     @Test

@@ -4,11 +4,12 @@ import dev.gangway.protocol.control.GroupMembership;
 import dev.gangway.runtime.EventLoop;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.UUID;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -67,6 +68,9 @@ final class ConsumerGroup {
     /** Ids that were issued and not yet used in a join, with their deadlines. */
     private final Map<String, Long> reservedIds = new LinkedHashMap<>();
 
+    /** The loaded members that have sent no heartbeat since. */
+    private final Set<String> unconfirmedIds = new HashSet<>();
+
     private GroupState state = GroupState.EMPTY;
     private int generation;
     private String protocolType = "";
@@ -86,6 +90,7 @@ final class ConsumerGroup {
             protocolName = stored.protocolName();
             stored.members()
                     .forEach(member -> members.put(member.id(), new ConsumerGroupMember(member, stateChangeNs)));
+            unconfirmedIds.addAll(members.keySet());
         } else {
             // An empty group is forgotten, but a former member may still commit with its generation and no id.
             generation = loop.getRandom().nextInt(Integer.MAX_VALUE / 2);
@@ -96,9 +101,7 @@ final class ConsumerGroup {
     void handleJoin(
             JoinGroupRequestData request, String clientId, short version, Consumer<JoinGroupResponseData> callback) {
         boolean isFirstJoin = request.memberId().isEmpty();
-        String id = isFirstJoin
-                ? new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong()).toString()
-                : request.memberId();
+        String id = isFirstJoin ? ConsumerGroupMember.createId(loop.getRandom(), generation) : request.memberId();
         ConsumerGroupMember member = new ConsumerGroupMember(id, clientId, request, callback);
         Errors error = checkJoin(member, request.protocolType(), isFirstJoin);
         ConsumerGroupMember predecessor = isFirstJoin ? findStaticMember(request.groupInstanceId()) : null;
@@ -203,6 +206,9 @@ final class ConsumerGroup {
 
     Errors handleHeartbeat(String memberId, @Nullable String instanceId, int memberGeneration) {
         Errors error = checkMember(memberId, instanceId, memberGeneration);
+        if (error == Errors.NONE) {
+            unconfirmedIds.remove(memberId);
+        }
         return error == Errors.NONE && state == GroupState.PREPARING_REBALANCE ? Errors.REBALANCE_IN_PROGRESS : error;
     }
 
@@ -222,20 +228,26 @@ final class ConsumerGroup {
         if (memberGeneration < 0 && state == GroupState.EMPTY) {
             return Errors.NONE;
         }
+        ConsumerGroupMember staticMember = findStaticMember(instanceId);
+        if (memberId.isEmpty() && staticMember != null && unconfirmedIds.contains(staticMember.getId())) {
+            // The sender may be that member, whose session ended on the previous node. FENCED_INSTANCE_ID is fatal.
+            return Errors.UNKNOWN_MEMBER_ID;
+        }
         Errors error = checkMember(memberId, instanceId, memberGeneration);
         return error == Errors.NONE && state == GroupState.COMPLETING_REBALANCE ? Errors.REBALANCE_IN_PROGRESS : error;
     }
 
     /**
-     * The dynamic member that owns {@code partitions} in {@code memberGeneration}; null unless that is the current one. No
-     * other process can have owned them in it, whereas a static member may have a successor.
+     * The member with {@code instanceId} that owns {@code partitions} in {@code memberGeneration}. Null unless that is the
+     * current one, and no other process can have owned them in it.
      */
     @Nullable
-    String findOwnerId(int memberGeneration, List<TopicPartition> partitions) {
+    String findOwnerId(@Nullable String instanceId, int memberGeneration, List<TopicPartition> partitions) {
         return memberGeneration != generation || partitions.isEmpty()
                 ? null
                 : members.values().stream()
-                        .filter(member -> member.getInstanceId() == null && member.ownsPartitions(partitions))
+                        .filter(member -> Objects.equals(member.getInstanceId(), instanceId))
+                        .filter(member -> !member.mayHavePredecessorIn(generation) && member.ownsPartitions(partitions))
                         .map(ConsumerGroupMember::getId)
                         .findFirst()
                         .orElse(null);

@@ -9,9 +9,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** A member of a {@link ConsumerGroup}, with the request that it is waiting on, if any. */
 final class ConsumerGroupMember {
     private static final int OVERHEAD_BYTES = 128;
+    private static final String GENERATION_SEPARATOR = "-g";
     private static final byte[] NO_ASSIGNMENT = new byte[0];
 
     private final String id;
@@ -63,6 +66,17 @@ final class ConsumerGroupMember {
         stored.protocols().forEach(protocol -> subscriptions.put(protocol.name(), protocol.subscription()));
         assignment = stored.assignment();
         lastContactNs = nowNs;
+    }
+
+    /** The id ends with the group's {@code generation} at the first join, which is thus stored with it. */
+    static String createId(RandomGenerator random, int generation) {
+        return new UUID(random.nextLong(), random.nextLong()) + GENERATION_SEPARATOR + generation;
+    }
+
+    /** A static member that restarts may keep its predecessor's {@code generation}. The ids of 0.4.0 do not tell. */
+    boolean mayHavePredecessorIn(int generation) {
+        return instanceId != null
+                && (!id.contains(GENERATION_SEPARATOR) || id.endsWith(GENERATION_SEPARATOR + generation));
     }
 
     GroupMembership.Member toStored() {

@@ -44,17 +44,19 @@ public final class OffsetCommitHandler {
 
     /**
      * When its session ends on a silent node, librdkafka forgets its member id, commits without one, and joins as a new
-     * member. That commit counts as the former member's, which then leaves, so that the join does not wait for it.
+     * member. That commit counts as the former member's. A dynamic one then leaves, so that the join does not wait for it.
      */
     private void commitToGroup(
             KafkaRequest<OffsetCommitRequestData> request, ConsumerGroup group, GroupRegistry.ChangeSender sender) {
         OffsetCommitRequestData body = request.getBody();
         int generation = body.generationIdOrMemberEpoch();
-        String formerId = body.memberId().isEmpty() ? group.findOwnerId(generation, listPartitions(body)) : null;
+        String formerId = body.memberId().isEmpty()
+                ? group.findOwnerId(body.groupInstanceId(), generation, listPartitions(body))
+                : null;
         Errors error =
                 group.checkCommit(formerId == null ? body.memberId() : formerId, body.groupInstanceId(), generation);
         commitOffsets(request, error, sender, () -> {
-            if (formerId != null) {
+            if (formerId != null && body.groupInstanceId() == null) {
                 group.handleLeave(formerId, null);
             }
         });

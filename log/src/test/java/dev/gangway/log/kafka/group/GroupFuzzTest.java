@@ -112,7 +112,7 @@ class GroupFuzzTest {
             }
             case 6 -> group.handleLeave(memberId, instanceId);
             default -> {
-                String ownerId = group.findOwnerId(generation, PARTITIONS);
+                String ownerId = group.findOwnerId(instanceId, generation, PARTITIONS);
                 group.checkCommit(ownerId == null ? memberId : ownerId, instanceId, generation);
             }
         }
