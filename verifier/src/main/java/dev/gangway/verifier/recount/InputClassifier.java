@@ -7,7 +7,7 @@ import dev.gangway.verifier.format.RecordDecoder;
 import dev.gangway.verifier.job.DurationHistory;
 import dev.gangway.verifier.job.Job;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -26,6 +26,7 @@ final class InputClassifier {
     private static final class PartitionState {
         long appendTimeMs = Long.MIN_VALUE;
         long minWatermarkMs = Recount.START_MS;
+        long nextOffsetFloor = TopicSink.OFFSET_FLOOR_UNIT;
     }
 
     private final Int2ObjectOpenHashMap<PartitionState> partitions = new Int2ObjectOpenHashMap<>();
@@ -37,7 +38,7 @@ final class InputClassifier {
     private final long maxRetentionMs;
     private final DurationHistory outOfOrderness;
     private final long liveFromMs;
-    private final LongArrayList possibleRepeatLocations = new LongArrayList();
+    private final Long2LongLinkedOpenHashMap repeatEventTimesByLocation = new Long2LongLinkedOpenHashMap();
     private final RecordDecoder decoder;
     private final @Nullable KeyHash eventId;
 
@@ -50,7 +51,7 @@ final class InputClassifier {
     private final ExceptionIndex exceptions;
     private final LongSupplier horizonMs;
     private final Violations violations;
-    private boolean hasRecordAfterLoss;
+    private long maxRepeatTimeMs = Long.MIN_VALUE;
     private long maxDelayMs;
 
     InputClassifier(
@@ -109,17 +110,22 @@ final class InputClassifier {
         return maxDelayMs;
     }
 
-    boolean hasRecordAfterLoss() {
-        return hasRecordAfterLoss;
+    /** Bounds the end of the job's rows at each loss that an offset shows. {@link Long#MIN_VALUE} without one. */
+    long getMaxRepeatTimeMs() {
+        return maxRepeatTimeMs;
     }
 
-    /** Only an accepted loss of input lets a late record expire as a possible repeat. */
-    void reportPossibleRepeats() {
-        possibleRepeatLocations.forEach((long location) -> violations.addViolation(
-                Violation.UNVERIFIABLE_LOSS,
-                source.topic(),
-                () -> Locations.describeLocation(location)
-                        + " is late, and no offset shows the loss that its row cites"));
+    /** A late record expires as a possible repeat only if its event time precedes an accepted loss of input. */
+    void reportPossibleRepeats(long maxEventTimeMs) {
+        repeatEventTimesByLocation.long2LongEntrySet().forEach(repeat -> {
+            if (repeat.getLongValue() > maxEventTimeMs) {
+                violations.addViolation(
+                        Violation.UNVERIFIABLE_LOSS,
+                        source.topic(),
+                        () -> Locations.describeLocation(repeat.getLongKey())
+                                + " is late, and no offset shows the loss that its row cites");
+            }
+        });
     }
 
     /** Returns the partition's progress: the append time, or in backfill mode the watermark. */
@@ -131,7 +137,11 @@ final class InputClassifier {
             reportRecord(Violation.APPEND_TIME_DECREASED, record, "follows append time " + partition.appendTimeMs);
         }
         partition.appendTimeMs = record.timestampMs();
-        hasRecordAfterLoss |= record.offset() >= TopicSink.OFFSET_FLOOR_UNIT;
+        if (record.offset() >= partition.nextOffsetFloor) {
+            partition.nextOffsetFloor =
+                    (record.offset() / TopicSink.OFFSET_FLOOR_UNIT + 1) * TopicSink.OFFSET_FLOOR_UNIT;
+            maxRepeatTimeMs = Math.max(maxRepeatTimeMs, Math.max(liveFromMs, record.timestampMs()));
+        }
         if (!record.isOnlyProgress()) {
             classifyRecord(record, valueHash, partition);
         }
@@ -172,7 +182,7 @@ final class InputClassifier {
         long watermarkMs = partition.minWatermarkMs;
         Reason reason = isValid ? classifyTime(eventTimeMs, record.timestampMs(), watermarkMs) : Reason.MALFORMED;
         if (reason == Reason.LATE && exception != null && exception.citesLoss()) {
-            possibleRepeatLocations.add(record.packLocation());
+            repeatEventTimesByLocation.put(record.packLocation(), eventTimeMs);
             reason = Reason.EXPIRED;
         }
         if (exception != null) {

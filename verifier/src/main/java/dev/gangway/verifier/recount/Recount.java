@@ -198,9 +198,10 @@ public final class Recount {
     public RecountResult finishRecount(LogDigest acknowledged, LogDigest.RangeReader inputReader) {
         matchers.forEach(matcher -> matcher.reportUnmatchedThrough(Long.MAX_VALUE));
         exceptions.reportUnmatchedRows();
-        if (classifiers.stream().noneMatch(InputClassifier::hasRecordAfterLoss)) {
-            classifiers.forEach(InputClassifier::reportPossibleRepeats);
-        }
+        long maxRepeatTimeMs = classifiers.stream()
+                .mapToLong(InputClassifier::getMaxRepeatTimeMs)
+                .reduce(Long.MIN_VALUE, Math::max);
+        classifiers.forEach(classifier -> classifier.reportPossibleRepeats(maxRepeatTimeMs));
         exceptions
                 .getFieldProblems()
                 .values()

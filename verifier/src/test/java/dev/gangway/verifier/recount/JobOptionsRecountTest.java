@@ -13,10 +13,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Small logs for missing keys, jobs without an event time and jobs with a start time. */
 class JobOptionsRecountTest {
@@ -100,6 +104,20 @@ class JobOptionsRecountTest {
         addRecord("input", 1000, null, "\2");
         addException("malformed", 0, "1", "2 trailing bytes after field id; expected one raw Avro datum");
         assertThat(listViolations(job)).contains(Violation.WRONG_EXCEPTION);
+    }
+
+    /** The gap is in partition 1, and the expired record in partition 0. */
+    @ParameterizedTest
+    @CsvSource({"1500, 850,", "800, 850, UNVERIFIABLE_LOSS", "1500, 900, WRONG_EXCEPTION"})
+    void possibleRepeatMustBeLateAndPrecedeTheLoss(long gapEndMs, long eventTimeMs, @Nullable Violation expected) {
+        Job job = createJob("time", Job.Source.EARLIEST);
+        addRecord("input", 2000, null, "{'id':1,'card':7,'time':" + eventTimeMs + "}");
+        records.add(new LogRecord("input", 1, 2 * TopicSink.OFFSET_FLOOR_UNIT, gapEndMs, null, null, true));
+        addException("expired", 0, "1", "the record may repeat a lost one that has rows");
+
+        assertThat(listViolations(job).stream()
+                        .filter(kind -> kind != Violation.MISSING_ROW && kind != Violation.DROPPED_RECORD))
+                .containsExactlyElementsOf(Stream.ofNullable(expected).toList());
     }
 
     @Test
