@@ -77,7 +77,7 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
         executor = new JobExecutor(clock, store, membership, config.epochIntervalMs(), this::scheduleJobsSoon);
         scheduler = new Scheduler(clock, store, membership, executor);
         switches = new SwitchSupervisor(clock, store, membership, executor, scheduler);
-        schemas = new SchemaSupervisor(clock, loop, store, executor, schemaRegistry);
+        schemas = new SchemaSupervisor(clock, loop, store, membership, executor, schemaRegistry);
         movePlanner = new MovePlanner(clock, store, membership, executor);
         publisher = new TopologyPublisher(clock, store, membership, movePlanner::findRestoreWatermark);
         leaderSupervisor = new ShardLeaderSupervisor(clock, store, membership);

@@ -47,8 +47,10 @@ class CompleteRowsTest {
         base.runForSeconds(6);
     }
 
-    @Test
-    void latestCountsRetainedEventsAndDropsTheirCopies() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20, -20})
+    void latestCountsRetainedEventsAndDropsTheirCopies(int coordinatorClockErrorSeconds) {
+        base.setCoordinatorClockError(coordinatorClockErrorSeconds);
         CountingFixture.Event last = fixture.sendEvent(7, fixture.getTimeMs());
         for (int index = 0; index < 3; index++) {
             base.simulator.runFor(Duration.ofMillis(10));

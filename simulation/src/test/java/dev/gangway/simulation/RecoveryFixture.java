@@ -90,6 +90,10 @@ final class RecoveryFixture {
         simulator.runFor(Duration.ofSeconds(seconds));
     }
 
+    void setCoordinatorClockError(int seconds) {
+        cluster.getCoordinators().forEach(host -> host.setClockOffset(Duration.ofSeconds(seconds)));
+    }
+
     SimulatedHost getLogNode(int index) {
         return cluster.getLogNodes().get(index);
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.protocol.admin.AdminRequest;
+import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
@@ -54,6 +55,52 @@ class ResentInputTest {
                 .singleElement()
                 .asString()
                 .contains("expired", "accepted loss");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {LOST_PARTITION, INTACT_PARTITION})
+    void lateEventFromAfterTheLossIsEmitted(int partition) {
+        resendAfterLoss(EVENT_TIME_JOB, partition);
+        base.runForSeconds(3);
+
+        fixture.appendValue(partition, encodeEvent(78, fixture.getTimeMs() - 1_500));
+        fixture.stopSending("job");
+
+        assertThat(readUniqueRows(78)).hasSize(1);
+        assertThat(fixture.readRows("job-exceptions")).hasSize(2).anyMatch(row -> row.contains("\"late\""));
+    }
+
+    /** If the backfill has ended before the lost event, that has no row, and is only late. */
+    @ParameterizedTest
+    @CsvSource({"0, true, expired", "3, true, expired", "0, false, late"})
+    void backfillThatContinuesAfterTheLossEmitsEventOnce(int partition, boolean readsLostEvent, String reason) {
+        JobSpec live = EVENT_TIME_JOB.replaceStages("job", LONG_RETENTION, List.of());
+        JobSpec backfill = live.replaceSource(live.source().replaceTiming(300, JobSpec.Mode.BACKFILL));
+        byte[] value = encodeEvent(77, fixture.getTimeMs() - 1_000);
+        fixture.sendEventToAllPartitions(fixture.getTimeMs());
+        base.runForSeconds(1);
+        Runnable restore = saveShards();
+        if (!readsLostEvent) {
+            fixture.submitJob(backfill);
+        }
+        fixture.appendValue(LOST_PARTITION, value);
+        base.runForSeconds(2);
+        if (readsLostEvent) {
+            fixture.submitJob(backfill);
+        }
+        fixture.waitForJob("job", job -> job.state() == JobState.FINISHED);
+        restore.run();
+        acceptLoss();
+
+        fixture.updateJob(live);
+        fixture.appendValue(partition, value);
+        fixture.stopSending("job");
+
+        assertThat(readUniqueRows(77)).hasSize(1);
+        assertThat(fixture.readRows("job-exceptions"))
+                .singleElement()
+                .asString()
+                .contains("\"" + reason + "\"");
     }
 
     @Test
@@ -191,7 +238,7 @@ class ResentInputTest {
 
         String rowTopic = job.windows().isEmpty() ? "job-unique" : "cards";
         long rowCount = countRows(rowTopic);
-        byte[] value = CountingFixture.encodeEvent(new CountingFixture.Event(-1, 77, 0, fixture.getTimeMs()));
+        byte[] value = encodeEvent(77, fixture.getTimeMs());
         fixture.appendValue(LOST_PARTITION, value);
         base.simulator.runFor(Duration.ofMillis(job.source().maxOutOfOrdernessMs() * 2 / 3));
         base.cluster.getCoordinators().forEach(SimulatedHost::killProcess);
@@ -202,6 +249,10 @@ class ResentInputTest {
         acceptLoss();
         fixture.appendValue(resendPartition, value);
         fixture.stopSending("job");
+    }
+
+    private static byte[] encodeEvent(int card, long timeMs) {
+        return CountingFixture.encodeEvent(new CountingFixture.Event(-card, card, 0, timeMs));
     }
 
     private Runnable saveShards(TopicKind... lostKinds) {

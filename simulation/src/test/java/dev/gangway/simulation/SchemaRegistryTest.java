@@ -340,8 +340,10 @@ class SchemaRegistryTest {
                 .containsOnly("http://moved");
     }
 
-    @Test
-    void idThatWasOnceMissingGetsTheSameSecond() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20})
+    void idThatWasOnceMissingGetsTheSameSecond(int coordinatorClockErrorSeconds) {
+        base.setCoordinatorClockError(coordinatorClockErrorSeconds);
         submitJob();
         int id = registry.addSchema(VERSION_1) + 1;
         sendEvent(id, VERSION_2);
@@ -354,8 +356,10 @@ class SchemaRegistryTest {
         assertThat(readField("cards", "card")).containsExactly(1L);
     }
 
-    @Test
-    void updateOfASuspendedJobLeavesItsBacklogTheFormerSchema() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20, -20})
+    void updateOfASuspendedJobLeavesItsBacklogTheFormerSchema(int coordinatorClockErrorSeconds) {
+        base.setCoordinatorClockError(coordinatorClockErrorSeconds);
         String required = createSchema("id", "card", "time", "amount");
         submitJob();
         base.callAdmin((service, requestId) -> service.suspendJob(new AdminRequest.ChangeJob(requestId, "job")));

@@ -76,9 +76,14 @@ final class JobOperations {
         if (input != null) {
             JobSchemas.requireSameAppendedFields(metadata, input, spec);
         }
+        long logTimeMs = membership.estimateLogTimeOrWallClockMs();
         JobDefinition definition;
         try {
-            definition = JobDefinitions.defineJob(transaction, jobId, spec, clock.getWallClockMs());
+            definition = JobDefinitions.defineJob(transaction, jobId, spec, logTimeMs);
+            if (spec.source().startFromMs() == JobSpec.Source.LATEST
+                    && membership.estimateLogTimeMs().isEmpty()) {
+                throw new AdminException(Kind.UNAVAILABLE, "no log node has reported the time for start_from=latest");
+            }
         } catch (AdminException e) {
             if (e.getError().kind() == Kind.UNAVAILABLE) {
                 // A refusal must not wait for log nodes.
@@ -89,7 +94,7 @@ final class JobOperations {
         }
         TopicOperations.applyOutputRetentions(transaction, spec);
         requireFreeSlots(metadata, spec, SlotAllocator.countFullSlots(spec), "");
-        transaction.addChange(new Change.DefineJob(jobId, definition, clock.getWallClockMs()));
+        transaction.addChange(new Change.DefineJob(jobId, definition, logTimeMs));
         transaction.addChange(new Change.FenceJob(jobId, null));
         if (spec.replicas() > 1) {
             transaction.addChange(new Change.AddCopy(jobId));
@@ -105,7 +110,10 @@ final class JobOperations {
         Metadata metadata = transaction.getMetadata();
         if (LiveContinuation.isRequested(requireJob(metadata, update.name()), update)) {
             LiveContinuation.reopenJob(
-                    transaction, requireJob(metadata, update.name()), request, clock.getWallClockMs());
+                    transaction,
+                    requireJob(metadata, update.name()),
+                    request,
+                    membership.estimateLogTimeOrWallClockMs());
             resumeJob(transaction, update.name());
             return;
         }
@@ -117,8 +125,8 @@ final class JobOperations {
         }
         JobSpec spec = JobUpdates.mergeUpdate(job.definition(), request);
         Topic input = metadata.getTopic(job.definition().inputTopicId());
-        JobSpec.Source merged =
-                JobSchemas.mergeSchema(input, job, update, metadata.findInputTimeMs(job, clock.getWallClockMs()));
+        JobSpec.Source merged = JobSchemas.mergeSchema(
+                input, job, update, metadata.findInputTimeMs(job, membership.estimateLogTimeOrWallClockMs()));
         spec = spec.replaceSource(spec.source().replaceSchema(merged.schema(), merged.decoding()));
         if (JobSwitches.hasStarted(job)) {
             spec = spec.replaceDecoding(

@@ -106,10 +106,11 @@ final class JobStatusReader {
     }
 
     private List<Incident> listIncidents(Job job) {
+        long submittedAtMs = timelinessReader.findSubmissionWallClockMs(job);
         return store.getCommitted().getIncidents().incidents().stream()
                 .filter(incident -> incident.kind() == Incident.Kind.DELAYED_RESULTS
-                        ? incident.subject().equals(job.spec().name()) && incident.startMs() >= job.submittedAtMs()
-                        : incident.endMs() == null || incident.endMs() >= job.submittedAtMs())
+                        ? incident.subject().equals(job.spec().name()) && incident.startMs() >= submittedAtMs
+                        : incident.endMs() == null || incident.endMs() >= submittedAtMs)
                 .toList();
     }
 

@@ -45,7 +45,7 @@ public final class LeaderAdminService implements AdminService {
 
     private static final long TRANSFER_INTERVAL_MS = 500;
 
-    private final LeaderClock clock;
+    private final Membership membership;
     private final MetadataStore store;
     private final MovePlanner movePlanner;
     private final CoordinatorGroup coordinators;
@@ -65,7 +65,7 @@ public final class LeaderAdminService implements AdminService {
             MovePlanner movePlanner,
             CoordinatorGroup coordinators,
             TopicLimit topicLimit) {
-        this.clock = clock;
+        this.membership = membership;
         this.store = store;
         this.movePlanner = movePlanner;
         this.coordinators = coordinators;
@@ -312,7 +312,7 @@ public final class LeaderAdminService implements AdminService {
             return Optional.empty();
         }
         JobStatus status = jobReader.describeJob(job);
-        if (Math.abs(clock.getWallClockMs() - status.submittedAtMs())
+        if (Math.abs(membership.estimateLogTimeOrWallClockMs() - status.submittedAtMs())
                 < JobDefinitions.computeSubmissionDelayMs(job.spec().source())) {
             return Optional.empty();
         }

@@ -6,6 +6,7 @@ import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.coordinator.scheduling.InputLosses;
 import dev.gangway.coordinator.shard.ShardPlacer;
 import dev.gangway.coordinator.topic.TopicOperations;
 import dev.gangway.protocol.admin.AdminError;
@@ -103,6 +104,7 @@ final class LiveContinuation {
                         true,
                         JobDefinition.ReadBack.CHECKED),
                 timeMs));
+        InputLosses.continueBackfill(transaction, transaction.getMetadata().getJob(job.id()));
         transaction.addChange(new Change.FenceJob(job.id(), null));
         TopicOperations.applyOutputRetentions(transaction, update);
     }

@@ -81,9 +81,10 @@ final class TimelinessReader {
             return new Timeliness(State.ON_TIME, lagMs, allowedLagMs, null, "");
         }
         String fault = describeFault(job, copy);
+        long submittedAtMs = findSubmissionWallClockMs(job);
         long deadlineMs = Math.max(
-                // The submission is in the future if this coordinator's clock is behind.
-                job.submittedAtMs() > nowMs ? 0 : job.submittedAtMs() + STARTUP_MS,
+                // A wrong clock may have put the submission into the future.
+                submittedAtMs > nowMs + STARTUP_MS ? 0 : submittedAtMs + STARTUP_MS,
                 lagMs == null ? job.progress().commitTimeMs() + MAX_PROCESSING_LAG_MS : nowMs - lagMs + allowedLagMs);
         if (!live && (fault.isEmpty() || nowMs < deadlineMs)) {
             return new Timeliness(State.NO_DEADLINE, null, allowedLagMs, null, "the job is a backfill");
@@ -141,6 +142,11 @@ final class TimelinessReader {
     private static @Nullable WatermarkHold findHold(@Nullable AttemptMetrics metrics) {
         JobStatus.WatermarkHolder holder = metrics == null ? null : metrics.findWatermarkHolder();
         return holder == null ? null : holder.hold();
+    }
+
+    /** The time of the submission on this coordinator's wall clock, which also dates the incidents. */
+    long findSubmissionWallClockMs(Job job) {
+        return job.submittedAtMs() - estimateLogClockOffsetMs();
     }
 
     /** It keeps its last value while no log node is alive. */

@@ -3,6 +3,7 @@ package dev.gangway.coordinator.execution;
 import static java.util.Objects.requireNonNull;
 
 import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.membership.Session;
 import dev.gangway.coordinator.membership.WorkerSession;
 import dev.gangway.coordinator.metadata.Change;
@@ -51,6 +52,7 @@ public final class SchemaSupervisor {
     private final LeaderClock clock;
     private final EventLoop loop;
     private final MetadataStore store;
+    private final Membership membership;
     private final JobExecutor executor;
     private final SchemaRegistryService service;
 
@@ -63,11 +65,13 @@ public final class SchemaSupervisor {
             LeaderClock clock,
             EventLoop loop,
             MetadataStore store,
+            Membership membership,
             JobExecutor executor,
             SchemaRegistryService service) {
         this.clock = clock;
         this.loop = loop;
         this.store = store;
+        this.membership = membership;
         this.executor = executor;
         this.service = service;
         clock.schedulePeriodicTask(CHECK_INTERVAL_MS, this::superviseJobs);
@@ -97,7 +101,7 @@ public final class SchemaSupervisor {
                 // not tell when it was.
                 long propagatedThroughMs = job.spec().source().decoding().readsOutput()
                         ? Long.MIN_VALUE
-                        : clock.getWallClockMs() - PROPAGATION_MS;
+                        : membership.estimateLogTimeMs().orElse(message.appendTimeMs()) - PROPAGATION_MS;
                 fetchSchema(
                         registry.url(),
                         request,
@@ -115,8 +119,11 @@ public final class SchemaSupervisor {
             String url, Request request, long appendTimeMs, long decidedThroughMs, @Nullable Execution execution) {
         awaitAnswer(request, service.fetchSchema(url, request.id()), (job, schema) -> {
             if (schema.isEmpty() && appendTimeMs > decidedThroughMs) {
-                long throughMs =
-                        Math.max(appendTimeMs, store.getProposed().findInputTimeMs(job, clock.getWallClockMs()));
+                long throughMs = Math.max(
+                        appendTimeMs,
+                        store.getProposed()
+                                .findInputTimeMs(
+                                        job, membership.estimateLogTimeMs().orElse(appendTimeMs)));
                 clock.scheduleMs(PROPAGATION_MS, () -> fetchSchema(url, request, appendTimeMs, throughMs, execution));
                 return;
             }

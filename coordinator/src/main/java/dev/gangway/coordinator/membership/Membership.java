@@ -139,6 +139,11 @@ public final class Membership {
         return timesMs.length == 0 ? OptionalLong.empty() : OptionalLong.of(timesMs[timesMs.length / 2]);
     }
 
+    /** For a time that is compared with append times or watermarks. */
+    public long estimateLogTimeOrWallClockMs() {
+        return estimateLogTimeMs().orElse(clock.getWallClockMs());
+    }
+
     public boolean isAwaited(String nodeId) {
         return awaited.getNodeIds().contains(nodeId);
     }

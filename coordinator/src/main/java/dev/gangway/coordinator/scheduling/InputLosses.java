@@ -23,16 +23,41 @@ public final class InputLosses {
     /** The caller fences a live job. A backfill ends at {@code endOffsets} instead. */
     public static void rewindInput(Transaction transaction, Job job, Map<Integer, Long> endOffsets) {
         long minWatermark = job.spec().source().mode() == JobSpec.Mode.BACKFILL ? Watermarks.MIN : InputLoss.PENDING;
+        if (minWatermark != InputLoss.PENDING && hasLostBackfillInput(job, endOffsets)) {
+            // It changes no class, and only tells continueBackfill that lost records may have rows.
+            transaction.addChange(new Change.RewindInput(job.id(), createRepeatLosses(job, Watermarks.MIN)));
+        }
         Map<Integer, InputLoss> losses = new TreeMap<>();
         if (minWatermark == InputLoss.PENDING) {
-            // A producer may send a lost event again to any partition.
-            for (SourceCheckpoint checkpoint : job.committed().checkpoints()) {
-                losses.put(checkpoint.partition(), new InputLoss(InputLoss.NO_LOST_OFFSET, minWatermark));
-            }
+            losses.putAll(createRepeatLosses(job, minWatermark));
         }
         endOffsets.forEach((partition, offset) -> losses.put(partition, new InputLoss(offset, minWatermark)));
         listReaders(transaction, job)
                 .forEach(reader -> transaction.addChange(new Change.RewindInput(reader.id(), losses)));
+    }
+
+    /** A backfill that may have rows of lost records continues as a live job. The caller fences it. */
+    public static void continueBackfill(Transaction transaction, Job job) {
+        if (job.committed().checkpoints().stream()
+                .flatMap(checkpoint -> checkpoint.listLosses().stream())
+                .anyMatch(loss -> loss.offset() == InputLoss.NO_LOST_OFFSET)) {
+            transaction.addChange(new Change.RewindInput(job.id(), createRepeatLosses(job, InputLoss.PENDING)));
+        }
+    }
+
+    private static boolean hasLostBackfillInput(Job job, Map<Integer, Long> endOffsets) {
+        return job.committed().checkpoints().stream()
+                .anyMatch(checkpoint ->
+                        checkpoint.readEndOffset() > endOffsets.getOrDefault(checkpoint.partition(), Long.MAX_VALUE));
+    }
+
+    /** A producer may send a lost event again to any partition. */
+    private static Map<Integer, InputLoss> createRepeatLosses(Job job, long minWatermark) {
+        Map<Integer, InputLoss> losses = new TreeMap<>();
+        for (SourceCheckpoint checkpoint : job.committed().checkpoints()) {
+            losses.put(checkpoint.partition(), new InputLoss(InputLoss.NO_LOST_OFFSET, minWatermark));
+        }
+        return losses;
     }
 
     /** The fence of {@code job} has shown that it has no row at or after {@code endWatermark}. */

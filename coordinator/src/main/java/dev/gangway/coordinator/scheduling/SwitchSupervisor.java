@@ -196,7 +196,7 @@ public final class SwitchSupervisor {
 
     /** A new max_out_of_orderness must not apply to a batch that has been read: that could change the holds after it. */
     private long estimateLogTimeMs() {
-        return membership.estimateLogTimeMs().orElse(clock.getWallClockMs());
+        return membership.estimateLogTimeOrWallClockMs();
     }
 
     /** Whether a removed stage still has rows to emit below the committed watermark. */

@@ -1,14 +1,17 @@
 package dev.gangway.protocol.cluster;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.avro.io.DecoderFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Where the replay of one input partition starts. Every record before {@code offset} has an effective time below the
  * committed watermark. An older checkpoint stays valid, so an epoch need not renew it.
  *
- * @param state the reader's watermark state at {@code offset}; only its version is read outside the source operator
+ * @param state the reader's watermark state at {@code offset}; only its version and end offset are read outside the source operator
  */
 public record SourceCheckpoint(int partition, long offset, byte[] state) {
     /** The version of the state that release 0.2.0 wrote. */
@@ -36,6 +39,18 @@ public record SourceCheckpoint(int partition, long offset, byte[] state) {
     public boolean hasLegacyVersion() {
         byte[] bytes = removeLossPrefixes();
         return bytes.length > 0 && bytes[0] <= LAST_LEGACY_VERSION;
+    }
+
+    /** The offset at which a backfill ends. It follows the version, as a zigzag varint. */
+    public long readEndOffset() {
+        byte[] bytes = removeLossPrefixes();
+        try {
+            return DecoderFactory.get()
+                    .binaryDecoder(bytes, 1, bytes.length - 1, null)
+                    .readLong();
+        } catch (IOException e) {
+            throw new UncheckedIOException("the checkpoint of partition=" + partition + " has no end offset", e);
+        }
     }
 
     /** Continues at {@code loss.offset()} at the latest. {@code loss} absorbs a pending one. */
