@@ -12,4 +12,7 @@ has reached that end. Such a record has no row yet. A record with a lower waterm
 
 **Cost.** In intact partitions too, a late event from before the loss that is no copy gets only an exception row.
 
-**Tests.** `ResentInputTest.eventIsExpired` and `BridgeProgressTest.intactPartitionExpiresOnlyRecordsWithoutRows`.
+**Two lost shards.** A model's review found that a partition's own pending loss absorbed that of the other shard. So a copy that had reached the second shard before its loss was emitted again.
+Pending losses now merge only if both or neither have a lost offset.
+
+**Tests.** `ResentInputTest.eventIsExpired`, `copyThatPrecedesTheLossOfItsOwnShardIsExpired` and `BridgeProgressTest.intactPartitionExpiresOnlyRecordsWithoutRows`.

@@ -33,6 +33,8 @@ class ResentInputTest {
     private static final JobSpec.Deduplicate LONG_RETENTION = new JobSpec.Deduplicate("id", 60_000, "job-unique");
     private static final JobSpec.Window CARD_WINDOW =
             CountingFixture.createWindow("card", 120, "cards").replaceStageId(1);
+    private static final JobSpec COUNTING_JOB =
+            EVENT_TIME_JOB.replaceStages("job", LONG_RETENTION, List.of(CARD_WINDOW));
 
     private final RecoveryFixture base = new RecoveryFixture(new Simulator(1), 3, "");
     private final CountingFixture fixture = new CountingFixture(base);
@@ -51,6 +53,48 @@ class ResentInputTest {
         resendAfterLoss(EVENT_TIME_JOB, partition);
 
         assertThat(readUniqueRows(77)).hasSize(1);
+        assertThat(fixture.readRows("job-exceptions"))
+                .singleElement()
+                .asString()
+                .contains("expired", "accepted loss");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {LOST_PARTITION, INTACT_PARTITION})
+    void eventIsCountedOnceAfterTheLossOfBothShardsAndARestart(int partition) {
+        byte[] value = loseEvent(COUNTING_JOB, TopicKind.INPUT);
+        acceptLoss();
+        fixture.stopSending("job");
+        base.cluster.getWorkers().forEach(SimulatedHost::restartProcess);
+
+        fixture.appendValue(partition, value);
+
+        assertEventHasOneRow();
+    }
+
+    /** The second shard loses its end after it has received the copy, and one command accepts both losses. */
+    @Test
+    void copyThatPrecedesTheLossOfItsOwnShardIsExpired() {
+        byte[] value = loseEvent(COUNTING_JOB);
+        base.runForSeconds(5);
+        fixture.appendValue(INTACT_PARTITION, value);
+        base.runForSeconds(1);
+        Runnable restore = base.saveDirectories(List.of("shards/" + findShardId(INTACT_PARTITION)));
+        fixture.appendValue(INTACT_PARTITION, encodeEvent(78, fixture.getTimeMs()));
+        base.runForSeconds(3);
+        restore.run();
+        acceptLoss();
+
+        assertThat(base.getStatus().lastDataLoss().losses()).hasSize(2);
+        assertEventHasOneRow();
+    }
+
+    private void assertEventHasOneRow() {
+        fixture.stopSending("job");
+        assertThat(readUniqueRows(77)).hasSize(1);
+        assertThat(fixture.readRows("cards"))
+                .filteredOn(row -> row.contains("\"card\":77"))
+                .hasSize(1);
         assertThat(fixture.readRows("job-exceptions"))
                 .singleElement()
                 .asString()
@@ -109,7 +153,9 @@ class ResentInputTest {
 
         List<String> rows = readUniqueRows(77);
         KnownIssue.expectFailure(
-                "repeat-of-uncommitted-row", "card", () -> assertThat(rows).isEmpty());
+                "repeat-of-uncommitted-row",
+                "but was: 1 ",
+                () -> assertThat(rows).hasSize(0));
     }
 
     @Test
@@ -123,7 +169,7 @@ class ResentInputTest {
         fixture.sendEventToAllPartitions(fixture.getTimeMs());
         base.runForSeconds(3);
 
-        fixture.updateJob(EVENT_TIME_JOB.replaceStages("job", LONG_RETENTION, List.of(CARD_WINDOW)));
+        fixture.updateJob(COUNTING_JOB);
 
         assertThat(countAnotherEvent()).singleElement().asString().endsWith(":1}");
     }
@@ -225,8 +271,15 @@ class ResentInputTest {
                 .toList();
     }
 
-    /** The shard of {@link #LOST_PARTITION} and all shards of {@code lostKinds} lose their ends. */
     private void resendAfterLoss(JobSpec job, int resendPartition, TopicKind... lostKinds) {
+        byte[] value = loseEvent(job, lostKinds);
+        acceptLoss();
+        fixture.appendValue(resendPartition, value);
+        fixture.stopSending("job");
+    }
+
+    /** The shard of {@link #LOST_PARTITION} and all shards of {@code lostKinds} lose their ends. Returns the lost event. */
+    private byte[] loseEvent(JobSpec job, TopicKind... lostKinds) {
         fixture.submitJob(job);
         fixture.startTraffic();
         base.runForSeconds(2);
@@ -246,9 +299,7 @@ class ResentInputTest {
         base.cluster.getWorkers().forEach(SimulatedHost::restartProcess);
         restore.run();
         base.cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
-        acceptLoss();
-        fixture.appendValue(resendPartition, value);
-        fixture.stopSending("job");
+        return value;
     }
 
     private static byte[] encodeEvent(int card, long timeMs) {

@@ -40,7 +40,7 @@ public final class InputLosses {
     public static void continueBackfill(Transaction transaction, Job job) {
         if (job.committed().checkpoints().stream()
                 .flatMap(checkpoint -> checkpoint.listLosses().stream())
-                .anyMatch(loss -> loss.offset() == InputLoss.NO_LOST_OFFSET)) {
+                .anyMatch(loss -> !loss.hasLostOffset())) {
             transaction.addChange(new Change.RewindInput(job.id(), createRepeatLosses(job, InputLoss.PENDING)));
         }
     }
@@ -64,16 +64,18 @@ public final class InputLosses {
     static void completeLosses(Transaction transaction, Job job, long endWatermark) {
         long minWatermark = Math.max(endWatermark, job.progress().visibleWatermark());
         for (Job reader : listReaders(transaction, job)) {
-            Map<Integer, InputLoss> losses = new TreeMap<>();
+            // After the loss of two shards, a partition has one pending loss with an offset, and one without.
+            Map<Boolean, Map<Integer, InputLoss>> lossesByKind = new TreeMap<>();
             for (SourceCheckpoint checkpoint : reader.committed().checkpoints()) {
-                InputLoss pending = checkpoint.findPendingLoss();
-                if (pending != null) {
-                    losses.put(checkpoint.partition(), new InputLoss(pending.offset(), minWatermark));
+                for (InputLoss loss : checkpoint.listLosses()) {
+                    if (loss.minWatermark() == InputLoss.PENDING) {
+                        lossesByKind
+                                .computeIfAbsent(loss.hasLostOffset(), kind -> new TreeMap<>())
+                                .put(checkpoint.partition(), new InputLoss(loss.offset(), minWatermark));
+                    }
                 }
             }
-            if (!losses.isEmpty()) {
-                transaction.addChange(new Change.RewindInput(reader.id(), losses));
-            }
+            lossesByKind.values().forEach(losses -> transaction.addChange(new Change.RewindInput(reader.id(), losses)));
         }
     }
 

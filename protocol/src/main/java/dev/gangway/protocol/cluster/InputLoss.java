@@ -24,6 +24,10 @@ public record InputLoss(long offset, long minWatermark) {
     private static final byte MARKER = 0;
     private static final int BYTES = 1 + 2 * Long.BYTES;
 
+    public boolean hasLostOffset() {
+        return offset != NO_LOST_OFFSET;
+    }
+
     /** Returns null if {@code state} has no such prefix. */
     public static @Nullable InputLoss readPrefix(byte[] state) {
         ByteBuffer buffer = ByteBuffer.wrap(state);

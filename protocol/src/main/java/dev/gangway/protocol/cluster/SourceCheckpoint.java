@@ -5,7 +5,6 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.avro.io.DecoderFactory;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Where the replay of one input partition starts. Every record before {@code offset} has an effective time below the
@@ -53,18 +52,20 @@ public record SourceCheckpoint(int partition, long offset, byte[] state) {
         }
     }
 
-    /** Continues at {@code loss.offset()} at the latest. {@code loss} absorbs a pending one. */
+    /** Continues at {@code loss.offset()} at the latest. {@code loss} absorbs a pending one, if both or neither have a lost offset. */
     public SourceCheckpoint addLoss(InputLoss loss) {
-        InputLoss pending = findPendingLoss();
-        byte[] newState = pending == null
-                ? loss.addPrefix(state)
-                : new InputLoss(Math.min(pending.offset(), loss.offset()), loss.minWatermark())
-                        .addPrefix(InputLoss.removePrefix(state));
-        return new SourceCheckpoint(partition, Math.min(offset, loss.offset()), newState);
-    }
-
-    public @Nullable InputLoss findPendingLoss() {
-        InputLoss loss = InputLoss.readPrefix(state);
-        return loss != null && loss.minWatermark() == InputLoss.PENDING ? loss : null;
+        byte[] newState = removeLossPrefixes();
+        long lostOffset = loss.offset();
+        for (InputLoss earlier : listLosses()) {
+            if (earlier.minWatermark() == InputLoss.PENDING && earlier.hasLostOffset() == loss.hasLostOffset()) {
+                lostOffset = Math.min(lostOffset, earlier.offset());
+            } else {
+                newState = earlier.addPrefix(newState);
+            }
+        }
+        return new SourceCheckpoint(
+                partition,
+                Math.min(offset, loss.offset()),
+                new InputLoss(lostOffset, loss.minWatermark()).addPrefix(newState));
     }
 }
