@@ -416,7 +416,7 @@ class FaultEventsTest {
     }
 
     @Test
-    void refusalByAFullProducerTableIsReported() throws Exception {
+    void refusalByAFullProducerTableIsReported() {
         LogCluster fullCluster =
                 new LogCluster(2, 3, config -> config.withSegmentBytes(64 << 20).withCacheBytes(32 << 20));
         Set<PartitionService.Status> statuses = new HashSet<>();
@@ -435,13 +435,8 @@ class FaultEventsTest {
         List<FaultReport> reports = decodeReports(new EventPoller(fullCluster).pollEvents(500));
         assertThat(reports).anyMatch(report -> report.containsFault(REFUSAL) && report.irregularProducers());
 
-        // The batches are older than MAX_DELAY_MS. Only that value keeps the start of their first refusal's hold.
-        KnownIssue.expectFailure(
-                "full-producer-table",
-                "reported ages",
-                () -> assertThat(reports)
-                        .as("reported ages")
-                        .anyMatch(report -> report.delayMs() >= FaultReport.MAX_DELAY_MS));
+        // The batches are older than any delivery timeout.
+        assertThat(reports).as("reported ages").anyMatch(report -> report.delayMs() >= 300_000);
     }
 
     @Test
@@ -652,13 +647,74 @@ class FaultEventsTest {
         assertThat(pollReports(5_000)).isEmpty();
     }
 
-    @ParameterizedTest(name = "idempotent={0}")
-    @ValueSource(booleans = {false, true})
-    void silenceRequestsOneMetadataRefreshFromEachIdempotentProducer(boolean idempotent) {
+    /** Keeps the topic's producers irregular. */
+    private void produceIrregularly(long durationMs) {
+        for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 1_000) {
+            pollReports(1_000);
+            produceRecord(1, 3);
+        }
+    }
+
+    private PartitionService.Status produceFirstBatch(long producerId) {
+        return cluster.produceBatch(producerId, 0, TestBatches.createBatch(producerId, 0, 0, 1, 0, 0, 0))
+                .status();
+    }
+
+    @Test
+    void refusalLongAfterALeaderChangeRequestsOneMetadataRefresh() {
+        cluster.getCoordinator().appointLeader(2, "log2");
+        produceIrregularly(12_000);
+        assertThat(produceFirstBatch(5)).isEqualTo(PartitionService.Status.OK);
+
+        cluster.callService("log1", service -> appendRecord(service, 3));
+        pollReports(300);
+        assertThat(produceFirstBatch(6)).isEqualTo(PartitionService.Status.NOT_LEADER);
+        assertThat(produceFirstBatch(6)).isEqualTo(PartitionService.Status.OK);
+
+        produceIrregularly(3_000);
+        cluster.callService("log1", service -> appendRecord(service, 3));
+        pollReports(300);
+        assertThat(produceFirstBatch(7)).isEqualTo(PartitionService.Status.OK);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, true", "3000, false"})
+    void producerThatGetsItsIdJustBeforeAFailoverIsIrregular(long leadMs, boolean expectedIrregular) {
+        cluster.callService("log2", PartitionService::recordProducerStart);
+        assertThat(pollReports(leadMs)).isEmpty();
+        cluster.getHost("log0").pauseProcess();
+        cluster.runForMs(2_000);
+
+        assertThat(pollReports(200).get(0).irregularProducers()).isEqualTo(expectedIrregular);
+    }
+
+    /** The producer serves two partitions in turn, one in each request. */
+    @ParameterizedTest
+    @CsvSource({"30, false", "300, true"})
+    void saturatedProducerIsADelayOnceItsBatchesWaitForHalfASecond(int roundCount, boolean expectedDelay) {
+        LimitedProducer producer = new LimitedProducer(cluster);
+        pollReports(500);
+        for (int round = 0; round < roundCount; round++) {
+            producer.sendRequests(1, 0);
+            producer.sendRequests(1, 1);
+        }
+        cluster.getSimulator().runUntil(producer::isIdle, LogCluster.TIMEOUT);
+
+        assertThat(pollReports(1_500).stream()
+                        .anyMatch(report -> report.containsFault(DELAY) && report.delayMs() > 1_000))
+                .isEqualTo(expectedDelay);
+        assertThat(pollReports(1_000)).isEmpty();
+    }
+
+    @ParameterizedTest(name = "idempotent={0} delayMs={1}")
+    @CsvSource({"false, 0", "true, 0", "true, 50000"})
+    void silenceRequestsOneMetadataRefreshFromEachIdempotentProducer(boolean idempotent, long delayMs) {
         pollReports(1_000);
         produceRecord(1, 3);
         pollReports(200);
         cluster.getHost("log1").cutPower();
+        cluster.runForMs(delayMs);
+        produceIrregularly(Math.min(delayMs, 3_000));
         pollReports(4_000);
         List<PartitionService.Status> statuses = new ArrayList<>();
         for (long connectionId : new long[] {5, 5, 6, 6}) {

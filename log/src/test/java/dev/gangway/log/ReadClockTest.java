@@ -208,6 +208,37 @@ class ReadClockTest {
         assertThat(getTimeMs() - creationMs).as("simulated time of 40 commits").isLessThan(40 * 6);
     }
 
+    /** The producer writes only to partition 1, like a sticky one. Returns the time of its last batch. */
+    private long sendBatches(int batchCount, long gapMs) {
+        cluster.runForMs(500);
+        for (int index = 0; index < batchCount; index++) {
+            cluster.runForMs(gapMs);
+            sendBatch();
+        }
+        return getTimeMs();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {35, 85})
+    void backlogOfAFrequentProducerStoresTheStartOfItsShortPause(long pauseMs) {
+        long pauseStartMs = sendBatches(10, 10);
+        cluster.runForMs(pauseMs);
+        sendBatch();
+        cluster.runForMs(10);
+        sendBatch();
+
+        assertThat(readStoredClockMs(11)).isBetween(pauseStartMs - 15, pauseStartMs + 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, 100, 130", "40, 10, 40"})
+    void fetchWaitsBrieflyForAFrequentProducerThatHasLeft(long gapMs, long minWaitMs, long maxWaitMs) {
+        long endMs = sendBatches(10, gapMs);
+        fetchPartition(endMs + 10, 1 << 20);
+
+        assertThat(getTimeMs() - endMs).isBetween(minWaitMs, maxWaitMs);
+    }
+
     @Test
     void producerThatGetsNoResponseStopsTheReadClockForOneSecond() {
         cluster.callService("log0", PartitionService::addBlockedProducer);

@@ -31,6 +31,11 @@ public final class ClientQueue {
     /** For how long a partition's last batch, and the last time at the limit, are remembered. */
     private static final long MEMORY_NS = TimeUnit.SECONDS.toNanos(1);
 
+    private static final long WAIT_FACTOR = 3;
+
+    /** Half of the longest lag of the read clock. */
+    private static final long LONG_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private final ClientQueueMonitor monitor;
     /** When the client built each partition's last batch at the earliest, oldest first. */
     private final Map<Integer, Map<Integer, Long>> batchTimesByTopicIdNs = new HashMap<>();
@@ -181,9 +186,15 @@ public final class ClientQueue {
                 : 0;
     }
 
+    /** For how long a record of the topic may wait in the client, if a recent batch has waited for {@link #LONG_WAIT_NS}, or 0. */
+    long findLongWaitNs(int topicId, long nowNs) {
+        long waitNs = Math.max(longestWaitNs, previousLongestWaitNs);
+        return waitNs >= LONG_WAIT_NS && findWaitNs(topicId, nowNs) > 0 ? WAIT_FACTOR * waitNs : 0;
+    }
+
     private long computeWaitNs(Map<Integer, Long> batchTimesNs, long nowNs) {
         // The records that are served next have also waited since the last request.
-        long expectedNs = 3 * Math.max(longestWaitNs, previousLongestWaitNs)
+        long expectedNs = WAIT_FACTOR * Math.max(longestWaitNs, previousLongestWaitNs)
                 + TimeUnit.MILLISECONDS.toNanos(AGE_TOLERANCE_MS)
                 + nowNs
                 - lastRequestNs;

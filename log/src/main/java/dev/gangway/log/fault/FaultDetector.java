@@ -37,7 +37,7 @@ public final class FaultDetector {
     private static final long VANISHED_MEMORY_MS = 300_000;
 
     /** For how long slow producers are expected to find out, one by one, that a former leader has ended. */
-    private static final long UNSEEN_REFUSAL_PERIOD_MS = 10_000;
+    static final long UNSEEN_REFUSAL_PERIOD_MS = 10_000;
 
     private static final long UNSEEN_REFUSAL_INTERVAL_MS = 500;
     private static final long RELAY_PERIOD_MS = 150;
@@ -46,7 +46,10 @@ public final class FaultDetector {
     private static final long FAILOVER_LIMIT_MS = 3_000;
 
     /** Refusals that request a metadata refresh end within the default {@code failover_timeout}, so they add no stall. */
-    private static final long MAX_REFRESH_SILENCE_MS = 40_000;
+    private static final long MAX_REFRESH_SILENCE_MS = 70_000;
+
+    /** A producer that got its id this recently may not have appended yet. */
+    private static final long PRODUCER_START_MS = 1_000;
 
     private final LocalNode node;
     private final PauseDetector pauses;
@@ -64,6 +67,7 @@ public final class FaultDetector {
 
     private Runnable rejoinListener = () -> {};
     private long rejoinDeadlineMs = Long.MIN_VALUE;
+    private long producerStartMs = Long.MIN_VALUE;
 
     private static final class InputShard {
         final int topicId;
@@ -176,12 +180,28 @@ public final class FaultDetector {
                 .filter(topicId -> getUnavailableMs(topicId) > 0)
                 .collect(Collectors.toSet());
         long runningMs = pauses.getRunningTimeMs();
+        protectStartingProducer();
         recordUnseenRefusals(runningMs);
         topicsById.forEach(this::updateMetadataRefresh);
         // A Java client whose connections close while a node is silent may then retry only that node.
         if (findPeerSilenceMs() == NO_SILENCE && runningMs <= rejoinDeadlineMs) {
             rejoinDeadlineMs = Long.MIN_VALUE;
             rejoinListener.run();
+        }
+    }
+
+    /** A producer has requested an id from this node. Its topic is unknown. */
+    public void recordProducerStart() {
+        producerStartMs = getTimeMs();
+    }
+
+    /** Its first batch may wait for a failed leader, and no reader knows it. So it is irregular in each unavailable topic. */
+    private void protectStartingProducer() {
+        long nowMs = getTimeMs();
+        if (producerStartMs > nowMs - PRODUCER_START_MS) {
+            for (int topicId : blockedTopicIds) {
+                getTopic(topicId).extendIrregularPeriod(nowMs + ProducerMonitor.MIN_IRREGULAR_MEMORY_MS);
+            }
         }
     }
 
@@ -213,10 +233,11 @@ public final class FaultDetector {
      */
     private void updateMetadataRefresh(int topicId, TopicFaults topic) {
         long silenceMs = findSilenceMs(topic);
-        topic.setMetadataStale(silenceMs > RECONNECT_THRESHOLD_MS
-                && silenceMs < MAX_REFRESH_SILENCE_MS
-                && !blockedTopicIds.contains(topicId)
-                && topic.getIrregularForMs(getTimeMs()) > 0);
+        boolean followsLeaderChange = topic.updateLeaderRefresh(getTimeMs());
+        topic.setMetadataStale(
+                (followsLeaderChange || (silenceMs > RECONNECT_THRESHOLD_MS && silenceMs < MAX_REFRESH_SILENCE_MS))
+                        && !blockedTopicIds.contains(topicId)
+                        && topic.getIrregularForMs(getTimeMs()) > 0);
     }
 
     /** Whether to refuse a request, so that its client refreshes its metadata. True at most once per connection and silence. */

@@ -20,6 +20,9 @@ public final class FaultReporter {
     /** Every reader gets each log event, so shorter delays are reported only at a limited rate. */
     private static final long LONG_DELAY_MS = 100;
 
+    /** The interval of the {@code DELAY} reports for a client whose records wait for longer than the read clock may trail. */
+    private static final long QUEUE_REPORT_INTERVAL_MS = 200;
+
     private final FaultDetector detector;
     private final TopicFaults topic;
     private final int topicId;
@@ -36,6 +39,7 @@ public final class FaultReporter {
     private long reportedSilenceStartMs;
     private boolean commitStalled;
     private long delayReportMs;
+    private long nextQueueReportMs = Long.MIN_VALUE;
 
     /** {@code clockAgeMs} is the time since the shard's last entry, or -1 for a new shard, which has delayed nobody. */
     public FaultReporter(FaultDetector detector, Leader leader, int topicId, long clockAgeMs) {
@@ -105,6 +109,9 @@ public final class FaultReporter {
                 leader.awaitCommit(committed -> commitStalled = false);
             }
         }
+        if (report.containsFault(Fault.DELAY)) {
+            nextQueueReportMs = detector.getTimeMs() + QUEUE_REPORT_INTERVAL_MS;
+        }
         lastReport = report;
         reportedSilenceStartMs = detector.getTimeMs() - report.silenceMs();
         seenPauseMs = detector.getTotalPauseMs();
@@ -142,6 +149,9 @@ public final class FaultReporter {
         topic.getLastTimesMs()
                 .forEach((fault, timeMs) -> addIf(occurred, fault, !timeMs.equals(reportedTimesMs.get(fault))));
         addIf(occurred, Fault.DELAY, pauseMs > 0);
+        // The hold of a delay lasts for twice its duration.
+        long queueDelayMs = detector.getClientQueues().findLongWaitMs(topicId) / 2;
+        addIf(occurred, Fault.DELAY, queueDelayMs > 0 && nowMs >= nextQueueReportMs);
         occurred.removeAll(ongoing);
 
         boolean irregular = wasIrregular || topic.getIrregularForMs(nowMs) > 0;
@@ -160,6 +170,7 @@ public final class FaultReporter {
         long delayMs = Math.max(
                 Math.max(pauseMs, ongoing.contains(Fault.DELAY) ? stalledMs : 0),
                 occurred.contains(Fault.UNAVAILABLE) ? topic.unavailableMs : unavailableMs);
+        delayMs = Math.min(Math.max(delayMs, queueDelayMs), FaultReport.MAX_DELAY_MS);
         delayMs = Math.max(delayMs, occurred.contains(Fault.REFUSAL) ? topic.refusedAgeMs : 0);
         return new FaultReport(ongoing, occurred, irregular, delayMs, silenceMs == NO_SILENCE ? 0 : silenceMs);
     }

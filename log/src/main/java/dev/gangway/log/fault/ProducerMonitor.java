@@ -42,6 +42,9 @@ public final class ProducerMonitor {
     /** Above the requests that are in flight while a sticky partitioner moves on. */
     private static final int MAX_STICKY_RETURN_COUNT = 16;
 
+    /** After this many appends without a pause, another one is expected. */
+    private static final int FREQUENT_APPEND_COUNT = 8;
+
     private static final long NEVER = Long.MAX_VALUE;
     private static final long IDLE_TIMEOUT_MS = 60_000;
     private static final int MAX_PRODUCER_COUNT = 10_000;
@@ -56,6 +59,8 @@ public final class ProducerMonitor {
     private final List<Long> resumedProducerIds = new ArrayList<>();
     /** Each pause causes two log events, which every reader of the shard gets. */
     private final RateLimiter eventLimiter = new RateLimiter(2000, 1000);
+
+    private final ProducerSilences silences = new ProducerSilences();
 
     private long irregularForMs;
     private long firstAppendMs = NEVER;
@@ -99,6 +104,8 @@ public final class ProducerMonitor {
         long connectionId;
         int lastPartitionIndex;
         boolean continuous;
+        /** The appends at distinct times since the last pause. */
+        long appendCount;
 
         Producer(long id, int partitionCount, long irregularAfterMs) {
             this.id = id;
@@ -130,7 +137,9 @@ public final class ProducerMonitor {
 
         /** Returns whether the producer covers the shard. */
         boolean recordAppend(int partitionIndex, long timeMs) {
+            appendCount += timeMs > lastAppendMs ? 1 : 0;
             if (timeMs - lastAppendMs > PAUSE_MS) {
+                appendCount = 1;
                 resumeMs = timeMs;
                 pauseLimiter.recordOccurrence(timeMs);
             }
@@ -212,6 +221,8 @@ public final class ProducerMonitor {
         boolean dedicated = producer.extendRun(partition - firstPartition, batchBytes, timeMs);
         boolean covering = producer.recordAppend(partition - firstPartition, timeMs);
         producer.connectionId = connectionId;
+        silences.recordAppend(
+                producerId, !covering && !dedicated && producer.appendCount >= FREQUENT_APPEND_COUNT, timeMs);
         if (!covering && timeMs > producer.irregularAfterMs) {
             irregularForMs = Math.max(irregularForMs, producer.recordIrregularAppend(timeMs));
         }
@@ -261,6 +272,11 @@ public final class ProducerMonitor {
         Transitions transitions = new Transitions(List.copyOf(resumedProducerIds), pausedProducerIds);
         resumedProducerIds.clear();
         return transitions;
+    }
+
+    /** By how much the read clock must trail {@code timeMs}; see {@link ProducerSilences}. */
+    public long findWaitMs(long timeMs) {
+        return silences.findWaitMs(timeMs);
     }
 
     /** For how long the irregular producers that have appended since the last call are expected to send again, or 0. */

@@ -17,6 +17,14 @@ final class TopicFaults {
     /** Above the largest retry backoff of stock clients, so that a lack of space is one fault while they retry. */
     private static final long NO_SPACE_MEMORY_MS = 1_500;
 
+    /** By then, producers that use all partitions know a new leader, and no refusals by the former one's host are assumed. */
+    private static final long LEADER_DISCOVERY_MS = FaultDetector.UNSEEN_REFUSAL_PERIOD_MS + 1_000;
+
+    private static final long LEADER_REFRESH_DURATION_MS = 2_000;
+
+    /** The default of stock clients. */
+    private static final long MAX_METADATA_AGE_MS = 300_000;
+
     /** When a former process or address fell silent, by the peer that reports it. The silence continues if that peer ends. */
     final Map<String, Long> formerSilenceStartsByReporterMs = new HashMap<>();
 
@@ -36,12 +44,28 @@ final class TopicFaults {
 
     private final Map<Fault, Long> lastTimesMs = new EnumMap<>(Fault.class);
     private long irregularUntilMs = Long.MIN_VALUE;
+    private long leaderRefreshEndMs = Long.MIN_VALUE;
 
     /** Null unless the metadata of the topic's producers may name a silent node. */
     private @Nullable Set<Long> refreshedConnectionIds;
 
     void setMetadataStale(boolean stale) {
         refreshedConnectionIds = stale ? Objects.requireNonNullElseGet(refreshedConnectionIds, HashSet::new) : null;
+    }
+
+    /**
+     * Whether the refresh that follows a change of a leader is in progress. It begins with the first refusal that shows that
+     * producers find the new leader one by one, each with a hold of its own.
+     */
+    boolean updateLeaderRefresh(long nowMs) {
+        Long changeMs = lastTimesMs.get(Fault.LEADER_CHANGE);
+        if (changeMs != null
+                && leaderRefreshEndMs < changeMs + LEADER_DISCOVERY_MS
+                && nowMs - changeMs < MAX_METADATA_AGE_MS
+                && hasOccurredSince(Fault.REFUSAL, changeMs + LEADER_DISCOVERY_MS)) {
+            leaderRefreshEndMs = nowMs + LEADER_REFRESH_DURATION_MS;
+        }
+        return nowMs < leaderRefreshEndMs;
     }
 
     boolean claimMetadataRefresh(long connectionId) {

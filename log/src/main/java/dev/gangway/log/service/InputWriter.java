@@ -58,9 +58,9 @@ final class InputWriter {
         this.leader = leader;
         state = leader.getStore().getState();
         topicId = topic.id();
-        readClock = new ReadClock(node.getLoop(), leader, services.faults(), topicId, readClockListener);
-        clientQueues = services.faults().getClientQueues();
         producers = new ProducerMonitor(topic, shardId);
+        readClock = new ReadClock(node.getLoop(), leader, services.faults(), producers, topicId, readClockListener);
+        clientQueues = services.faults().getClientQueues();
         long clockAgeMs = state.getClockMs() == 0 ? -1 : Math.max(0, clock.getTimeMs() - state.getClockMs());
         faults = new FaultReporter(services.faults(), leader, topicId, clockAgeMs);
         if (hasRecords(topic, shardId)) {
@@ -169,7 +169,10 @@ final class InputWriter {
                 faults.extendIrregularPeriod(ProducerMonitor.MIN_IRREGULAR_MEMORY_MS);
             }
             // With MAX_DELAY_MS, each hold would inherit the previous start, and the watermark would stop.
-            services.reportRefusal(topicId, List.of(batch), Status.NOT_LEADER, FaultReport.MAX_DELAY_MS - 1);
+            long maxAgeMs = verdict == ProducerTable.Verdict.TABLE_FULL
+                    ? FaultReport.MAX_REFUSED_AGE_MS
+                    : FaultReport.MAX_DELAY_MS - 1;
+            services.reportRefusal(topicId, List.of(batch), Status.NOT_LEADER, maxAgeMs);
         }
         return new Answer(batch.callback(), createRefusal(status));
     }

@@ -152,6 +152,11 @@ final class LocalPartitionService implements PartitionService {
     }
 
     @Override
+    public void recordProducerStart() {
+        services.faults().recordProducerStart();
+    }
+
+    @Override
     public Runnable addBlockedProducer() {
         return services.faults().getReadBarrier().addBlockedProducer();
     }

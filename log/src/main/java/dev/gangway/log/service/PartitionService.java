@@ -33,6 +33,9 @@ public interface PartitionService {
     /** Reports a producer that cannot send before its next response. Watermarks wait until the returned action has run. */
     Runnable addBlockedProducer();
 
+    /** A producer has received its id, so its first batch may follow. */
+    void recordProducerStart();
+
     /** For a new connection. Watermarks wait for the records that may be queued in its client. */
     ClientQueue createClientQueue();
 

@@ -2,6 +2,7 @@ package dev.gangway.log.service;
 
 import dev.gangway.log.fault.ClientQueueMonitor;
 import dev.gangway.log.fault.FaultDetector;
+import dev.gangway.log.fault.ProducerMonitor;
 import dev.gangway.log.fault.ReadBarrier;
 import dev.gangway.log.replication.Leader;
 import dev.gangway.runtime.EventLoop;
@@ -10,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * The time up to which an input shard's leader has appended every batch that reached its sockets, during one term.
  * Watermarks follow it, so a request that waits in a socket buffer does not become late. It also waits for the
- * records that the log keeps waiting in a client. Each batch stores it.
+ * records that the log keeps waiting in a client, and briefly for a frequent producer that falls silent. Each batch stores it.
  *
  * <p>Invariants: it never decreases, also between terms, and is between the shard's clock and {@link #MAX_LAG_MS} before.
  */
@@ -24,6 +25,7 @@ final class ReadClock {
     private final Leader leader;
     private final ReadBarrier barrier;
     private final ClientQueueMonitor clientQueues;
+    private final ProducerMonitor producers;
     private final int topicId;
     private final Runnable commitListener;
     private long timeMs;
@@ -33,11 +35,18 @@ final class ReadClock {
     private boolean retryScheduled;
 
     /** {@code commitListener} runs when {@link #getCommittedMs} advances without a commit. */
-    ReadClock(EventLoop loop, Leader leader, FaultDetector faults, int topicId, Runnable commitListener) {
+    ReadClock(
+            EventLoop loop,
+            Leader leader,
+            FaultDetector faults,
+            ProducerMonitor producers,
+            int topicId,
+            Runnable commitListener) {
         this.loop = loop;
         this.leader = leader;
         barrier = faults.getReadBarrier();
         clientQueues = faults.getClientQueues();
+        this.producers = producers;
         this.topicId = topicId;
         this.commitListener = commitListener;
         timeMs = leader.getStore().getState().getClockMs();
@@ -46,9 +55,13 @@ final class ReadClock {
 
     /** The value for a batch that is appended now, at {@code appendTimeMs}. */
     long updateTimeMs(long appendTimeMs) {
-        long lagMs = Math.max(barrier.getLagMs(), clientQueues.findWaitMs(topicId));
+        long lagMs = Math.max(barrier.getLagMs(), findClientWaitMs(appendTimeMs));
         timeMs = Math.max(timeMs, appendTimeMs - Math.min(lagMs, MAX_LAG_MS));
         return timeMs;
+    }
+
+    private long findClientWaitMs(long clockMs) {
+        return Math.max(clientQueues.findWaitMs(topicId), producers.findWaitMs(clockMs));
     }
 
     /** Every batch that is not yet committed has at least this value. */
@@ -70,7 +83,7 @@ final class ReadClock {
     private void awaitReads(long clockMs, long startNs) {
         barrier.awaitReads(() -> {
             long elapsedMs = TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - startNs);
-            long lagMs = Math.min(clientQueues.findWaitMs(topicId), MAX_LAG_MS) - elapsedMs;
+            long lagMs = Math.min(findClientWaitMs(clockMs + elapsedMs), MAX_LAG_MS) - elapsedMs;
             publishTime(clockMs - Math.max(0, lagMs));
             if (lagMs > 0 && !retryScheduled) {
                 retryScheduled = true;

@@ -232,6 +232,9 @@ final class InMemoryCluster {
         }
 
         @Override
+        public void recordProducerStart() {}
+
+        @Override
         public Runnable addBlockedProducer() {
             return () -> {};
         }

@@ -98,7 +98,9 @@ final class FaultHolds {
                 addHold(new Hold(fault, holdStartMs, timeMs), report);
             }
         }
-        for (Hold hold : holds) {
+        // Newest first, so that a silence ends before the earlier one that contains it.
+        for (int index = holds.size() - 1; index >= 0; index--) {
+            Hold hold = holds.get(index);
             hold.irregularProducers |= report.irregularProducers();
             if (hold.ongoing) {
                 updateExpiry(hold, report, timeMs);
@@ -131,7 +133,7 @@ final class FaultHolds {
     /** When the refused batch was created. A node that resumes may refuse its backlog for longer than any wait. */
     private long findCreationMs(FaultReport report, long timeMs) {
         long creationMs = timeMs - report.delayMs();
-        return report.delayMs() < FaultReport.MAX_DELAY_MS ? creationMs : Math.min(creationMs, getEarliestStartMs());
+        return report.delayMs() != FaultReport.MAX_DELAY_MS ? creationMs : Math.min(creationMs, getEarliestStartMs());
     }
 
     /** A fault that ends, explains or prolongs another concerns the same waiting producers, so it takes over its start. */
@@ -197,9 +199,10 @@ final class FaultHolds {
                 && silence.faultBeginMs < hold.expiryMs;
     }
 
+    /** Of overlapping silences only the earliest counts, which ends last. */
     private void resumeReconnectWaits(Hold ended, long timeMs) {
         for (Hold hold : holds) {
-            if (interruptsWait(ended, hold)) {
+            if (interruptsWait(ended, hold) && !isInterrupted(hold, timeMs)) {
                 long limitMs = Math.max(hold.expiryMs, hold.faultBeginMs + source.failoverTimeoutMs());
                 hold.expiryMs += Math.min(limitMs - hold.expiryMs, timeMs - ended.faultBeginMs);
             }

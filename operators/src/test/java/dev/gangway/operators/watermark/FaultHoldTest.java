@@ -177,6 +177,38 @@ class FaultHoldTest extends PartitionDriver {
         assertThat(nowMs - watermark.getWatermark()).isLessThan(expectedStallMs + 2 * (cutMs + gapMs));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void overlappingSilencesSuspendTheWaitForReconnectionsOnce(boolean endTogether) {
+        reportPastFaults(1, RECONNECT);
+        advanceTime(1000);
+        long firstStartMs = nowMs;
+        reportSilence(firstStartMs, true);
+        advanceTime(1000);
+        reportSilence(nowMs, true);
+        advanceTime(8000);
+        if (!endTogether) {
+            reportSilence(firstStartMs, true);
+        }
+        reportOngoingFaults();
+        assertHeldFor(startMs, 11_000);
+        assertFollowsClock();
+    }
+
+    @Test
+    void holdsAtTheCreationOfABatchThatIsRefusedForMinutes() {
+        for (long ageMs = 1; ageMs < 300_000; ageMs += 1000) {
+            reportFaults(1, new FaultReport(Set.of(), Set.of(Fault.REFUSAL), true, ageMs, 0));
+            advanceTime(999);
+        }
+        assertHeldAt(startMs);
+
+        long creationMs = nowMs - 59_999;
+        reportFaults(1, new FaultReport(Set.of(), Set.of(Fault.REFUSAL), true, 60_000, 0));
+        assertHeldFor(creationMs, 2500);
+        assertFollowsClock();
+    }
+
     @Test
     void silenceThatIsReportedLateHoldsFromTheLastAnswer() {
         reportPastFaults(1000, LEADER_CHANGE);

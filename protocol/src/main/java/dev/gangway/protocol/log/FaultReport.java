@@ -7,8 +7,8 @@ import java.util.Set;
  * What a shard's leader knows about its topic's faults. A report replaces the previous one: a fault that it does not
  * list as ongoing has ended.
  *
- * <p>Stored layout, from the lowest bit: ongoing (9 bits), separatesSilences (1), occurred (10), irregularProducers (1),
- * delayMs (15), silenceMs (27), and a bit that release 0.3.0 left clear. Longer durations are clamped.
+ * <p>Stored layout, from the lowest bit: ongoing (9 bits), separatesSilences (1), occurred (9), whether delayMs is stored in
+ * units of 10 ms (1), irregularProducers (1), delayMs (15), silenceMs (27), and a bit that release 0.3.0 left clear. Longer durations are clamped.
  *
  * @param occurred the faults that ended since the previous report, which may not have listed them
  * @param irregularProducers whether the topic has recently had a producer that omits partitions, which a partition's
@@ -30,11 +30,17 @@ public record FaultReport(
         boolean separatesSilences) {
     public static final long MAX_DELAY_MS = Short.MAX_VALUE;
 
+    private static final long COARSE_UNIT_MS = 10;
+
+    /** The limit of {@code delayMs} with a {@code REFUSAL}. It exceeds the default delivery timeouts of stock producers. */
+    public static final long MAX_REFUSED_AGE_MS = COARSE_UNIT_MS * MAX_DELAY_MS;
+
     /** Silences whose starts differ by at most this are the same. Stored reports depend on the value. */
     public static final long SILENCE_START_TOLERANCE_MS = 300;
 
     private static final int SEPARATES_SILENCES_SHIFT = 9;
     private static final int OCCURRED_SHIFT = 10;
+    private static final int COARSE_DELAY_SHIFT = 19;
     private static final int IRREGULAR_SHIFT = 20;
     private static final int DELAY_SHIFT = 21;
     private static final int SILENCE_SHIFT = 36;
@@ -50,11 +56,14 @@ public record FaultReport(
     }
 
     public long encodeReport() {
+        boolean isCoarse = separatesSilences && occurred.contains(Fault.REFUSAL) && delayMs > MAX_DELAY_MS;
+        long storedDelay = isCoarse ? (delayMs - 1) / COARSE_UNIT_MS + 1 : delayMs;
         return encodeFaults(ongoing)
                 | (separatesSilences ? 1L : 0L) << SEPARATES_SILENCES_SHIFT
                 | encodeFaults(occurred) << OCCURRED_SHIFT
                 | (irregularProducers ? 1L : 0L) << IRREGULAR_SHIFT
-                | Math.min(delayMs, MAX_DELAY_MS) << DELAY_SHIFT
+                | (isCoarse ? 1L : 0L) << COARSE_DELAY_SHIFT
+                | Math.min(storedDelay, MAX_DELAY_MS) << DELAY_SHIFT
                 | Math.min(silenceMs, MAX_SILENCE_MS) << SILENCE_SHIFT
                 | (legacy ? 0 : Long.MIN_VALUE);
     }
@@ -64,7 +73,7 @@ public record FaultReport(
                 decodeFaults(bits),
                 decodeFaults(bits >>> OCCURRED_SHIFT),
                 (bits >>> IRREGULAR_SHIFT & 1) != 0,
-                bits >>> DELAY_SHIFT & MAX_DELAY_MS,
+                (bits >>> DELAY_SHIFT & MAX_DELAY_MS) * ((bits >>> COARSE_DELAY_SHIFT & 1) != 0 ? COARSE_UNIT_MS : 1),
                 bits >>> SILENCE_SHIFT & MAX_SILENCE_MS,
                 bits >= 0,
                 bits < 0 && (bits >>> SEPARATES_SILENCES_SHIFT & 1) != 0);

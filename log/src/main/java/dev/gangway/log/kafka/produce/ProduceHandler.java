@@ -63,6 +63,7 @@ public final class ProduceHandler {
             response.setErrorCode(Errors.CLUSTER_AUTHORIZATION_FAILED.code());
         } else {
             response.setProducerId(random.nextLong(Long.MAX_VALUE));
+            service.recordProducerStart();
         }
         request.sendResponse(response);
     }
