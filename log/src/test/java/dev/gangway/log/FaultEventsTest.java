@@ -690,8 +690,8 @@ class FaultEventsTest {
 
     /** The producer serves two partitions in turn, one in each request. */
     @ParameterizedTest
-    @CsvSource({"30, false", "300, true"})
-    void saturatedProducerIsADelayOnceItsBatchesWaitForHalfASecond(int roundCount, boolean expectedDelay) {
+    @CsvSource({"2, 0, 0", "30, 100, 400", "300, 1000, 6000"})
+    void saturatedProducerIsADelayThatGrowsWithTheWaitOfItsBatches(int roundCount, long minDelayMs, long maxDelayMs) {
         LimitedProducer producer = new LimitedProducer(cluster);
         pollReports(500);
         for (int round = 0; round < roundCount; round++) {
@@ -701,8 +701,11 @@ class FaultEventsTest {
         cluster.getSimulator().runUntil(producer::isIdle, LogCluster.TIMEOUT);
 
         assertThat(pollReports(1_500).stream()
-                        .anyMatch(report -> report.containsFault(DELAY) && report.delayMs() > 1_000))
-                .isEqualTo(expectedDelay);
+                        .filter(report -> report.containsFault(DELAY))
+                        .mapToLong(FaultReport::delayMs)
+                        .max()
+                        .orElse(0))
+                .isBetween(minDelayMs, maxDelayMs);
         assertThat(pollReports(1_000)).isEmpty();
     }
 

@@ -33,7 +33,7 @@ public final class ClientQueue {
 
     private static final long WAIT_FACTOR = 3;
 
-    /** Half of the longest lag of the read clock. */
+    /** Half of the longest lag of the read clock. Below it, that clock provides the margin for a growing wait. */
     private static final long LONG_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final ClientQueueMonitor monitor;
@@ -186,10 +186,13 @@ public final class ClientQueue {
                 : 0;
     }
 
-    /** For how long a record of the topic may wait in the client, if a recent batch has waited for {@link #LONG_WAIT_NS}, or 0. */
-    long findLongWaitNs(int topicId, long nowNs) {
-        long waitNs = Math.max(longestWaitNs, previousLongestWaitNs);
-        return waitNs >= LONG_WAIT_NS && findWaitNs(topicId, nowNs) > 0 ? WAIT_FACTOR * waitNs : 0;
+    /** For how long a record of the topic that is created now is expected to wait in the client at most, or 0. */
+    long predictWaitNs(int topicId, long nowNs) {
+        long waitNs = Math.min(Math.max(longestWaitNs, previousLongestWaitNs), nowNs - saturationStartNs);
+        if (TimeUnit.NANOSECONDS.toMillis(waitNs) <= AGE_TOLERANCE_MS || findWaitNs(topicId, nowNs) == 0) {
+            return 0;
+        }
+        return (waitNs >= LONG_WAIT_NS ? WAIT_FACTOR : 2) * waitNs;
     }
 
     private long computeWaitNs(Map<Integer, Long> batchTimesNs, long nowNs) {

@@ -23,9 +23,9 @@ public final class ClientQueueMonitor {
         return findLongestMs((queue, nowNs) -> queue.findWaitNs(topicId, nowNs));
     }
 
-    /** The longest {@link ClientQueue#findLongWaitNs}, or 0. */
-    long findLongWaitMs(int topicId) {
-        return findLongestMs((queue, nowNs) -> queue.findLongWaitNs(topicId, nowNs));
+    /** The longest {@link ClientQueue#predictWaitNs}, or 0. */
+    long predictWaitMs(int topicId) {
+        return findLongestMs((queue, nowNs) -> queue.predictWaitNs(topicId, nowNs));
     }
 
     /** The longest time for which a producer of the topic has been unable to send, for lack of any response, or 0. */

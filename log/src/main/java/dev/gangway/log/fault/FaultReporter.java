@@ -20,8 +20,8 @@ public final class FaultReporter {
     /** Every reader gets each log event, so shorter delays are reported only at a limited rate. */
     private static final long LONG_DELAY_MS = 100;
 
-    /** The interval of the {@code DELAY} reports for a client whose records wait for longer than the read clock may trail. */
-    private static final long QUEUE_REPORT_INTERVAL_MS = 200;
+    /** The interval of the {@code DELAY} reports for a saturated client. The read clock alone waits for only 1 s, and not beyond its term. */
+    private static final long QUEUE_REPORT_INTERVAL_MS = 100;
 
     private final FaultDetector detector;
     private final TopicFaults topic;
@@ -100,7 +100,10 @@ public final class FaultReporter {
         }
         boolean wasDelayed = lastReport != null && lastReport.ongoing().contains(Fault.DELAY);
         if (report.containsFault(Fault.DELAY) && !wasDelayed) {
-            delayLimiter.recordOccurrence(detector.getTimeMs());
+            // The reports for a saturated client have their own interval.
+            if (detector.getClientQueues().predictWaitMs(topicId) == 0) {
+                delayLimiter.recordOccurrence(detector.getTimeMs());
+            }
             if (report.ongoing().contains(Fault.DELAY)) {
                 // Each stall ends with the entries and the blocked producers that it found, so that a slow disk cannot
                 // stop the watermark.
@@ -149,8 +152,9 @@ public final class FaultReporter {
         topic.getLastTimesMs()
                 .forEach((fault, timeMs) -> addIf(occurred, fault, !timeMs.equals(reportedTimesMs.get(fault))));
         addIf(occurred, Fault.DELAY, pauseMs > 0);
+        long queueWaitMs = detector.getClientQueues().predictWaitMs(topicId);
         // The hold of a delay lasts for twice its duration.
-        long queueDelayMs = detector.getClientQueues().findLongWaitMs(topicId) / 2;
+        long queueDelayMs = queueWaitMs == 0 ? 0 : (queueWaitMs + QUEUE_REPORT_INTERVAL_MS) / 2;
         addIf(occurred, Fault.DELAY, queueDelayMs > 0 && nowMs >= nextQueueReportMs);
         occurred.removeAll(ongoing);
 
