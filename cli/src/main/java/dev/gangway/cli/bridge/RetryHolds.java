@@ -14,6 +14,9 @@ final class RetryHolds {
     /** A probe that takes up to this much longer than the fastest one is not a fault. */
     private static final long MAX_PROBE_DELAY_MS = 30;
 
+    /** After this, librdkafka has abandoned a request to a silent broker. Its default {@code socket.timeout.ms} is 60 s. */
+    private static final long SILENCE_TIMEOUT_MS = 63_000;
+
     private final long retryTimeoutMs;
     private final List<Hold> holds = new ArrayList<>();
     private long previousStartMs = NO_PROGRESS;
@@ -23,6 +26,11 @@ final class RetryHolds {
 
     RetryHolds(long retryTimeoutMs) {
         this.retryTimeoutMs = retryTimeoutMs;
+    }
+
+    /** A former leader has been silent since the last successful probe. Precedes the next {@link #observeProbe}. */
+    void observeSilence() {
+        holds.add(new Hold(previousStartMs, previousStartMs + SILENCE_TIMEOUT_MS + retryTimeoutMs));
     }
 
     /**

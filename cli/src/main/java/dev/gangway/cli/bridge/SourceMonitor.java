@@ -1,12 +1,15 @@
 package dev.gangway.cli.bridge;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,8 @@ final class SourceMonitor implements AutoCloseable {
     /** The distance between two barriers of a job. */
     private static final long MIN_INTERVAL_MS = 10;
 
+    private static final int BROKER_TIMEOUT_MS = 2_000;
+
     private final Endpoint source;
     private final long maxIntervalMs;
     private final RetryHolds holds;
@@ -31,6 +36,7 @@ final class SourceMonitor implements AutoCloseable {
     private final LogEndReader logEnds;
     private final OutOfSyncReplicas outOfSyncReplicas;
     private Map<Integer, Optional<Integer>> leaderEpochs = Map.of();
+    private List<TopicPartitionInfo> partitions = List.of();
     private boolean failed;
     private long previousStartMs;
     private long previousOffsetSum;
@@ -80,6 +86,11 @@ final class SourceMonitor implements AutoCloseable {
             outOfSyncReplicas.checkLeaderEpochs(topic, ends.leaderEpochs());
             Map<Integer, Long> endOffsets = ends.offsets();
             boolean afterFault = failed || !ends.leaderEpochs().equals(leaderEpochs);
+            if (afterFault && hasSilentFormerLeader(ends)) {
+                Sessions.printStatus("results wait for the producers of a silent former leader of " + source);
+                holds.observeSilence();
+            }
+            partitions = topic.partitions();
             leaderEpochs = ends.leaderEpochs();
             failed = false;
             long progressMs = holds.observeProbe(dueMs, startMs, getMonotonicTimeMs(), afterFault);
@@ -101,6 +112,16 @@ final class SourceMonitor implements AutoCloseable {
             logEnds.close();
             return maxIntervalMs;
         }
+    }
+
+    private boolean hasSilentFormerLeader(LogEndReader.LogEnds ends) {
+        return partitions.stream()
+                .filter(info -> !Objects.equals(
+                        leaderEpochs.get(info.partition()), ends.leaderEpochs().get(info.partition())))
+                .map(TopicPartitionInfo::leader)
+                .filter(leader -> leader != null && !leader.isEmpty())
+                .distinct()
+                .anyMatch(leader -> BrokerSilence.isSilent(leader, BROKER_TIMEOUT_MS));
     }
 
     /** The process then exits, which closes the connections of the probes. */

@@ -29,6 +29,15 @@ class RetryHoldsTest {
     }
 
     @Test
+    void waitsForTheRequestTimeoutOfASilentLeadersProducers() {
+        probeRegularly(0, 20_000);
+        holds.observeSilence();
+        holds.observeProbe(20_100, 20_100, 30_000, true);
+        assertThat(probeRegularly(30_100, 94_900)).isEqualTo(20_000);
+        assertThat(probeRegularly(95_000, 95_000)).isEqualTo(95_000);
+    }
+
+    @Test
     void briefPauseHoldsProgressButADistantClusterDoesNot() {
         for (long startMs = 0; startMs <= 20_000; startMs += INTERVAL_MS) {
             assertThat(holds.observeProbe(startMs, startMs, startMs + 80, false))

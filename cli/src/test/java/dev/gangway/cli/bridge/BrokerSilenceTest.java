@@ -1,0 +1,29 @@
+package dev.gangway.cli.bridge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.Node;
+import org.junit.jupiter.api.Test;
+
+class BrokerSilenceTest {
+    private static final int LONG_TIMEOUT_MS = 60_000;
+
+    @Test
+    void onlyABrokerThatNeitherAnswersNorRefusesIsSilent() throws Exception {
+        Node broker;
+        try (ServerSocket server = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+            broker = new Node(1, server.getInetAddress().getHostAddress(), server.getLocalPort());
+            var runningIsSilent = CompletableFuture.supplyAsync(() -> BrokerSilence.isSilent(broker, LONG_TIMEOUT_MS));
+            try (Socket connection = server.accept()) {
+                assertThat(connection.getInputStream().read()).isEqualTo(-1);
+            }
+            assertThat(runningIsSilent.get()).isFalse();
+            assertThat(BrokerSilence.isSilent(broker, 50)).isTrue();
+        }
+        assertThat(BrokerSilence.isSilent(broker, LONG_TIMEOUT_MS)).isFalse();
+    }
+}
