@@ -11,15 +11,15 @@ A late record is in class 1 if some node had evidence in time. That is a bug. It
 | a leader is cut off and keeps its clients | no peer answers it | [fixed](bug-F67-isolated-leader.md) |
 | all log nodes lose their TCP state without a reboot | a new network namespace | [fixed](bug-F68-lost-tcp-state.md) from Linux 5.14 |
 | a Kafka follower crashes during an import | the import's own state | [fixed](bug-F69-kafka-follower-crash.md) |
-| a busy idempotent producer first uses a dead host after the hold | the silence | [fixed](bug-F70-stale-metadata-after-hold.md) if it writes to a live node in the first 40 s. Later refusals would stall results after the hold, and were not tried |
+| a busy idempotent producer first uses a dead host after the hold | the silence | [fixed](bug-F70-stale-metadata-after-hold.md) if it writes to a live node in the first 70 s. Later refusals would stall results after the hold, and were not tried |
 | a paused producer's event times are mostly in the future | those times | [fixed](bug-F71-steady-producer-behind.md) |
 | a continuous producer slows down | its batches in other partitions | [open](bug-F71-steady-producer-behind.md): the attempt broke the latency promise |
 | a continuous producer pauses often | it falls silent | [fixed](bug-K7-frequent-producer-pauses.md) above 250 batches per second in a shard |
 | a client waits at its limit of five requests | the unanswered requests | [fixed](bug-K6-unexplained-late-records.md), but not for a lower limit or a slow handshake |
-| an idempotent librdkafka producer stays at that limit | the same, and its batches' ages | [fixed](bug-saturated-producer.md) for waits of up to 1 s |
+| an idempotent librdkafka producer stays at that limit | the same, and its batches' ages | [fixed](bug-saturated-producer.md) for waits of up to 1 s, or `retry_timeout` if they grow gradually; also [across a leader change](bug-leader-change-drops-read-clock.md) |
 | another shard's stall blocks a producer's connection | the same | [fixed](bug-stalled-shard-blocks-connection.md) |
 | a removed leader's host shuts down | unanswered connection attempts | [fixed](bug-removed-host-shutdown.md) |
-| a batch is refused for a sequence gap or a full table | the refusal | [fixed](bug-unreported-refusals.md) for up to 33 s |
+| a batch is refused for a sequence gap or a full table | the refusal | [fixed](bug-unreported-refusals.md) for up to 5 minutes |
 | short-lived producers write beside steady ones during a fault | the fault, and their earlier starts | [fixed](bug-short-lived-producers.md), except for the first such producer |
 | all log processes are killed during a partition that they have detected | the silence in their last report | no bug: `FaultEventsTest` shows the hold |
 | a producer pauses within its first 2 MiB in its only partition of a shard | it falls silent, and continues on no other node | open. Its leader cannot tell it from a sticky producer that moves on, and [a lower threshold](bug-sticky-producer-stalls.md) stalled jobs. Comparing producer ids between nodes was not tried |
