@@ -31,6 +31,7 @@ class ResentInputTest {
     private static final JobSpec EVENT_TIME_JOB =
             CountingFixture.createJob("job", null, JobSpec.Mode.LIVE, JobSpec.Source.EARLIEST);
     private static final JobSpec.Deduplicate LONG_RETENTION = new JobSpec.Deduplicate("id", 60_000, "job-unique");
+    private static final JobSpec.Deduplicate WITHOUT_UNIQUE_ROWS = new JobSpec.Deduplicate("id", 60_000, null);
     private static final JobSpec.Window CARD_WINDOW =
             CountingFixture.createWindow("card", 120, "cards").replaceStageId(1);
     private static final JobSpec COUNTING_JOB =
@@ -148,6 +149,59 @@ class ResentInputTest {
     }
 
     @Test
+    void copyWithANewEventTimeIsDropped() {
+        loseEvent(COUNTING_JOB);
+        acceptLoss();
+
+        fixture.appendValue(LOST_PARTITION, encodeEvent(77, fixture.getTimeMs()));
+        fixture.stopSending("job");
+
+        assertThat(readUniqueRows(77)).hasSize(1);
+        assertThat(countAnotherEvent()).hasSize(2).last().asString().endsWith(":2}");
+    }
+
+    /** One late event is lost, and one remains in the input. */
+    @Test
+    void rebuiltJobCountsAndReportsLateEventsOnce() {
+        fixture.submitJob(COUNTING_JOB);
+        fixture.sendEventToAllPartitions(fixture.getTimeMs());
+        base.runForSeconds(5);
+        Runnable restore = saveShards(TopicKind.CHANGELOG);
+        for (int partition : List.of(LOST_PARTITION, INTACT_PARTITION)) {
+            fixture.appendValue(
+                    partition,
+                    CountingFixture.encodeEvent(
+                            new CountingFixture.Event(-1 - partition, 77, 0, fixture.getTimeMs() - 3_000)));
+        }
+        fixture.stopSending("job");
+        restore.run();
+        acceptLoss();
+
+        assertThat(countAnotherEvent()).last().asString().endsWith(":3}");
+        assertThat(fixture.readRows("job-exceptions")).hasSize(2).allMatch(row -> row.contains("\"late\""));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void addedStageCountsTheLostEventLikeTheOtherStages(boolean hasEventTime) {
+        JobSpec job = hasEventTime ? COUNTING_JOB : createJobWithoutEventTime(LONG_RETENTION);
+        byte[] value = loseEvent(job);
+        acceptLoss();
+        fixture.stopSending("job");
+        JobSpec.Window added =
+                CountingFixture.createWindow("card", 120, "added").replaceStageId(2);
+        fixture.updateJob(job.replaceStages("job", LONG_RETENTION, List.of(CARD_WINDOW, added)));
+        fixture.stopSending("job");
+
+        fixture.appendValue(LOST_PARTITION, value);
+        fixture.stopSending("job");
+
+        List<String> rows = countAnotherEvent();
+        assertThat(rows).hasSize(2).last().asString().endsWith(":2}");
+        assertThat(fixture.readRows("added")).containsExactly(rows.get(1));
+    }
+
+    @Test
     void eventIsNotEmittedAgainIfItsRowIsLostToo() throws Exception {
         resendAfterLoss(EVENT_TIME_JOB, LOST_PARTITION, TopicKind.INPUT, TopicKind.OUTPUT, TopicKind.CHANGELOG);
 
@@ -160,7 +214,9 @@ class ResentInputTest {
 
     @Test
     void stageThatIsAddedAfterTheRetentionOmitsTheExpiredEvent() {
-        resendAfterLoss(EVENT_TIME_JOB.replaceStages("job", LONG_RETENTION, List.of()), LOST_PARTITION);
+        JobSpec.Window merchants =
+                CountingFixture.createWindow("merchant", "merchants").replaceStageId(1);
+        resendAfterLoss(EVENT_TIME_JOB.replaceStages("job", WITHOUT_UNIQUE_ROWS, List.of(merchants)), LOST_PARTITION);
         assertThat(fixture.readRows("job-exceptions"))
                 .singleElement()
                 .asString()
@@ -169,7 +225,7 @@ class ResentInputTest {
         fixture.sendEventToAllPartitions(fixture.getTimeMs());
         base.runForSeconds(3);
 
-        fixture.updateJob(COUNTING_JOB);
+        fixture.updateJob(EVENT_TIME_JOB.replaceStages("job", WITHOUT_UNIQUE_ROWS, List.of(CARD_WINDOW)));
 
         assertThat(countAnotherEvent()).singleElement().asString().endsWith(":1}");
     }
@@ -244,7 +300,7 @@ class ResentInputTest {
 
     @Test
     void jobWithoutEventTimeAndUniqueRowsCountsEventOnce() throws Exception {
-        resendAfterLoss(createJobWithoutEventTime(new JobSpec.Deduplicate("id", 60_000, null)), LOST_PARTITION);
+        resendAfterLoss(createJobWithoutEventTime(WITHOUT_UNIQUE_ROWS), LOST_PARTITION);
 
         List<String> rows = countAnotherEvent();
         KnownIssue.expectFailure(
@@ -289,7 +345,8 @@ class ResentInputTest {
         base.runForSeconds(2);
         fixture.stopSending("job");
 
-        String rowTopic = job.windows().isEmpty() ? "job-unique" : "cards";
+        String rowTopic =
+                job.windows().isEmpty() ? "job-unique" : job.windows().get(0).outputTopic();
         long rowCount = countRows(rowTopic);
         byte[] value = encodeEvent(77, fixture.getTimeMs());
         fixture.appendValue(LOST_PARTITION, value);

@@ -38,6 +38,9 @@ final class Deployments {
                 .toList();
         JobSpec spec = definition.buildTaskSpec();
         Fence fence = metadata.findFence(job);
+        JobDefinition.Stage ids = (definition.parentId() == 0 ? job : metadata.getJob(definition.parentId()))
+                .definition()
+                .findStage(JobSpec.DEDUPLICATE_STAGE_ID);
         return new Deployment(
                 job.id(),
                 job.attempt().number(),
@@ -60,7 +63,8 @@ final class Deployments {
                         definition.startMs(),
                         definition.findCheckUntilMs(),
                         findEndWatermark(job, fence),
-                        definition.parentId() != 0),
+                        definition.parentId() != 0,
+                        ids == null ? Deployment.NO_TOPIC : ids.outputTopicId()),
                 job.committed());
     }
 

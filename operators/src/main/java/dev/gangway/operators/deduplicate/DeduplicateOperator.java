@@ -99,7 +99,8 @@ final class DeduplicateOperator implements StageOperator {
         int idOffset = record + EventRecords.ID_OFFSET;
         int statusOffset = EventRecords.findStatusOffset(array, record);
         changelogWriter.appendEntry(effectiveTime, 0, array, idOffset, statusOffset - idOffset);
-        if (EventRecords.getLatenessMs(Bytes.getVarint(array, statusOffset)) != 0) {
+        if (EventRecords.getLatenessMs(Bytes.getVarint(array, statusOffset)) != 0
+                && !EventRecords.isRestored(array, record)) {
             counts.countRecord(StepCounts.Kind.LATE, effectiveTime);
         }
         int valueOffset = edge.routeEvent(array, record, end);

@@ -14,16 +14,18 @@ import io.netty.buffer.ByteBufUtil;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Converts the unique rows of a job without {@code event_time} back to events. Their partition is {@link EventRecords#RESTORED}. */
+/** Converts the unique rows of a job back to events. Their partition is {@link EventRecords#RESTORED}. */
 public final class UniqueRowDecoder {
     private final EventDecoders decoders;
     private final EventSink sink;
+    private final boolean usesAppendTime;
     private final @Nullable WriterSchemas schemas;
     private final RecordCursor cursor = new RecordCursor();
 
     /** It shares the writer schemas of {@code source}. */
     public UniqueRowDecoder(JobSpec job, SourceOperator source, EventSink sink) {
         this.sink = sink;
+        usesAppendTime = job.source().eventTimeField() == null;
         schemas = source.schemas;
         decoders = new EventDecoders(job, schemas);
     }
@@ -70,8 +72,8 @@ public final class UniqueRowDecoder {
             // A loss of metadata can take the schema with which the job had read the record.
             return;
         }
-        event.setEventTimeMs(timeMs);
+        event.setEventTimeMs(usesAppendTime ? timeMs : Math.min(timeMs, event.getEventTimeMs()));
         event.setValue(cursor.getArray(), cursor.getValueOffset(), cursor.getValueLength());
-        sink.onEvent(event, timeMs, false, EventRecords.RESTORED, 0);
+        sink.onEvent(event, timeMs, event.getEventTimeMs() < timeMs, EventRecords.RESTORED, 0);
     }
 }

@@ -83,7 +83,7 @@ public final class WindowEdges implements EventEdge {
         if (EventRecords.hasProblems(status)) {
             offset = reportProblems(array, record, offset, end, effectiveTime);
         }
-        if (eventTime != effectiveTime) {
+        if (eventTime != effectiveTime && !EventRecords.isRestored(array, record)) {
             reportLateEvent(array, record, eventTime, effectiveTime);
         }
         return offset;

@@ -20,8 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * After an accepted loss of input, passes a job's own unique rows to the member's deduplication, up to the end of the rows
- * at the loss. The state thus regains each lost event that was emitted. A job without {@code event_time} needs that, because
- * only the id identifies a copy that is sent again.
+ * at the loss. So a restart, a rebuild and a fill all count each lost event that was emitted, and drop its copies.
  *
  * <p>Barriers of round 0 wait for the rows before them. A key group reads at most two responses ahead of its operator.
  */
@@ -54,7 +53,7 @@ final class UniqueRowReplay {
         decoder = new UniqueRowDecoder(
                 deployment.spec(), source, context.getPlan().createSourceEdges(stages::acceptRecord));
         Deployment.Stage stage = deployment.findStage(JobSpec.DEDUPLICATE_STAGE_ID);
-        topicId = stage.outputTopicId();
+        topicId = deployment.bounds().uniqueTopicId();
         for (int keyGroup = 0; keyGroup < stage.keyGroupOwners().length; keyGroup++) {
             if (stage.keyGroupOwners()[keyGroup] == context.getMemberIndex()) {
                 fetchers.add(new RowFetcher(keyGroup));
@@ -65,17 +64,14 @@ final class UniqueRowReplay {
     /** Returns null unless the attempt processes a period in which lost input may have had unique rows. */
     static @Nullable UniqueRowReplay createIfNeeded(TaskContext context, SourceOperator source, PlanTasks stages) {
         Deployment deployment = context.getDeployment();
-        JobSpec spec = deployment.spec();
-        JobSpec.Deduplicate deduplicate = spec.deduplicate();
-        if (spec.source().eventTimeField() != null
-                || spec.source().decoding().readsOutput()
-                || deduplicate == null
-                || deduplicate.outputTopic() == null) {
+        JobSpec.Source input = deployment.spec().source();
+        if (input.decoding().readsOutput() || deployment.bounds().uniqueTopicId() == Deployment.NO_TOPIC) {
             return null;
         }
+        // The input of an earlier row may have had other decoding rules, and a row does not have its append time.
+        long currentRulesFromMs = input.decoding().rules().currentFromMs() + input.maxClockSkewMs();
         long startMs = Math.max(
-                Math.max(deployment.base().watermark(), deployment.bounds().readFromMs()),
-                spec.source().decoding().rules().outputBatchTimesUntilMs());
+                Math.max(deployment.base().watermark(), deployment.bounds().readFromMs()), currentRulesFromMs);
         long endMs = deployment.base().checkpoints().stream()
                 .flatMap(checkpoint -> checkpoint.listLosses().stream())
                 .mapToLong(InputLoss::minWatermark)
