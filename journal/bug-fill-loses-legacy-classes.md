@@ -13,5 +13,7 @@ lacked its key. If a later release has run the job, only the stages of its submi
 **Cost.** Input from before the upgrade is decoded twice. The metadata's version is 6, within stored format 6.
 
 **Limit (legacy-stage-keys).** No record exists of a stage that 0.2.0 itself removed, so its key is not required. Nor is that of a stage that 0.2.0 added, if 0.3.0 or 0.4.0 has run the job since.
+So no fix can use the metadata: two jobs that differ only in such a stage have the same. Only the `malformed` rows in the exceptions topic differ. Reading those was not attempted;
+they have their own retention, and every source would need all partitions.
 
 **Test.** `DecodingRulesTest.restartedReaderOfALegacyJobRequiresTheFormerWindowKeys`.
