@@ -23,6 +23,9 @@ A connection that has ever sent two batches in one request is exempt.
 
 **Cost.** The second tester's case now has a median of 293 to 681 ms in four runs on a busy host, and exceeded its limit of 500 ms in one. With twice the wait it had 172 and 189 ms. The larger factor was kept, since the smaller one had late records.
 
-**Open.** The read clock trails by at most 1 s, since readers of a backlog rely on that. With commits of 20 to 40 ms, one partition waited for 1.07 s, and 26 records were late. A longer limit would buffer more in every backlog.
+**Waits of over 1 s.** The read clock trails by at most 1 s, since readers of a backlog rely on that. With commits of 20 to 40 ms, one partition waited for 1.07 s, and 26 records were late. A longer limit would buffer more in every backlog.
+So the leader also stores [`delay` events](bug-leader-change-drops-read-clock.md), which hold for three times a wait of over 500 ms. With 600 partitions on a busy host, one run had 4,796 late records before that, and one had 300 after it.
+
+**Open.** Of those 300, 279 were from the first 4 s, and had waited up to 4.1 s. The other 21 were not traced. A hold cannot begin before its event, so it misses a wait that grows suddenly. It also ends after `retry_timeout`.
 
 **Tests.** `ReadClockTest.batchThatWaitedBehindOtherPartitionsStoresATimeOfItsCreation`, and the five after it. `tools/known-issues/run saturated-producer` has the open part, and `ReadClockTest.saturatedProducerHoldsTheReadClockOnlyForAsLongAsItsBatchesWait` is the expected failure for the cost.

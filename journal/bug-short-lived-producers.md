@@ -7,7 +7,11 @@
 **Fix.** A producer that starts over 5 s after the shard's first one of the term counts as irregular. A series of such starts is remembered like one irregular producer, for 10 to 60 s.
 Counting ends instead was rejected: it needs a timer for producers that fall silent, and misses those that were steady for a few seconds.
 
-**Open.** The first new producer after a quiet minute is still late if it starts during a fault. The log knows of the fault, but only a full hold after every fault would cover that producer. With steady producers alone,
+**A producer that starts just before a failover** gets the failed leader in its metadata. Its request for a producer id is evidence, so a topic that is unavailable within a second of one counts as having an irregular producer.
+A Java producer that started 300 ms before a pause of 5 s, beside the standard load, had its record late before that, and on time after it. The stall grew from 1.1 to 7.8 s.
+Metadata requests were rejected as evidence: consumers and steady producers send the same ones during a failover.
+
+**Open.** The first new producer after a quiet minute is still late if no live node has given it an id by the failover: it is not idempotent, or bootstraps from the silent node. The log knows of the fault, but only a full hold after every fault would cover that producer. With steady producers alone,
 a kill would then stall results for 3 s instead of 0.3 s, and a silent host for 75 s instead of 1 s, which breaks the promise of 60 s.
 
-**Tests.** `ProducerMonitorTest.producersThatStartAfterTheOthersAreIrregular`. `KnownLateRecordsTest` has the open part.
+**Tests.** `ProducerMonitorTest.producersThatStartAfterTheOthersAreIrregular` and `FaultEventsTest.producerThatGetsItsIdJustBeforeAFailoverIsIrregular`. `KnownLateRecordsTest` has the open part.
