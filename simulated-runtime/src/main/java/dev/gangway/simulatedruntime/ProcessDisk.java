@@ -61,6 +61,13 @@ final class ProcessDisk implements Disk {
     @Override
     public void readRanges(String path, long[] positions, int[] lengths, ReadCallback callback) {
         scheduleCompletion(device.sampleLatencyNs(false), () -> {
+            if (device.getReadFault() == SimulatedDisk.ReadFault.HANG) {
+                device.deferOperation(() -> readRanges(path, positions, lengths, callback));
+                return;
+            } else if (device.getReadFault() == SimulatedDisk.ReadFault.ERROR) {
+                callback.onError(new IOException(path + ": Input/output error"));
+                return;
+            }
             ByteBuf data = Unpooled.buffer(Arrays.stream(lengths).sum());
             try {
                 device.checkOperation(path, 0);

@@ -25,6 +25,14 @@ public final class SimulatedDisk {
     private @Nullable Pattern failingSyncPattern;
     private boolean hung;
     private boolean full;
+    private ReadFault readFault = ReadFault.NONE;
+
+    /** Affects only asynchronous reads. */
+    public enum ReadFault {
+        NONE,
+        ERROR,
+        HANG
+    }
 
     /** The content of a disk at one instant. */
     public static final class Snapshot {
@@ -53,6 +61,15 @@ public final class SimulatedDisk {
         }
     }
 
+    /** {@link #clearFaults} resumes the hung reads. */
+    public void setReadFault(ReadFault readFault) {
+        this.readFault = readFault;
+    }
+
+    ReadFault getReadFault() {
+        return readFault;
+    }
+
     /** While the disk is full, it has no free bytes, as if another program had used them. */
     public void setFull(boolean full) {
         this.full = full;
@@ -74,6 +91,7 @@ public final class SimulatedDisk {
         failureProbability = 0;
         failingSyncPattern = null;
         full = false;
+        readFault = ReadFault.NONE;
         setHung(false);
     }
 

@@ -183,6 +183,9 @@ final class RepairScheduler implements SegmentRepair.Listener {
 
     private static String describeFailure(SegmentRepair.Failure failure) {
         String range = " the entries from position=" + failure.position() + " to position=" + failure.end();
+        if (failure.unreadable()) {
+            return "the disk cannot read" + range + ", even after a repair";
+        }
         return failure.silentVoters().isEmpty()
                 ? "no replica has" + range + " intact, so their readers wait; " + LossCheck.REMEDY
                 : "no reachable replica has" + range + " intact; waiting for "

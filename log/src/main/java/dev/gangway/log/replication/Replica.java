@@ -30,6 +30,7 @@ public final class Replica implements ShardLog.Listener {
     private static final int ELECTION_COUNT_BITS = 28;
     private static final long RETRY_DELAY_MS = 1_000;
     private static final long REPORTED_STALL_MS = 500;
+    private static final long HUNG_READ_NS = TimeUnit.SECONDS.toNanos(3);
 
     private final LocalNode node;
     private final ShardFiles files;
@@ -41,6 +42,7 @@ public final class Replica implements ShardLog.Listener {
     private List<ReadOffset> readOffsets = List.of();
     private long segmentBytes;
     private boolean healthy;
+    private boolean hasHungRead;
     private long promisedTerm;
     private @Nullable ShardLoader loader;
     private @Nullable ShardStore store;
@@ -159,6 +161,7 @@ public final class Replica implements ShardLog.Listener {
     }
 
     public void handleTick() {
+        hasHungRead = files.measureReadStallNs(node.getNanoTime()) >= HUNG_READ_NS;
         if (diskError != null && loader == null && node.getElapsedMs(unloadedNs) >= RETRY_DELAY_MS) {
             reloadStore(Long.MAX_VALUE);
         }
@@ -463,6 +466,8 @@ public final class Replica implements ShardLog.Listener {
             return "loading from disk";
         } else if (diskStalledMs >= REPORTED_STALL_MS) {
             return "a disk write has not finished";
+        } else if (hasHungRead) {
+            return "a disk read has not finished";
         } else if (leader != null && leader.getStalledMs() >= REPORTED_STALL_MS) {
             return leader.describeWait();
         } else if (!healthy) {
@@ -490,9 +495,12 @@ public final class Replica implements ShardLog.Listener {
                 0, (store == null ? files.getSizeBytes() : store.getLog().getSizeBytes()) - files.getSavedBytes());
     }
 
-    /** The bytes of retained, committed entries that the replica lacks. It votes and acknowledges without them. */
+    /** The bytes of retained, committed entries that the replica lacks or cannot read. It votes and acknowledges without them. */
     public long getMissingBytes() {
-        return repairs == null ? unloadedMissingBytes : repairs.getMissingBytes();
+        long missingBytes = repairs == null ? unloadedMissingBytes : repairs.getMissingBytes();
+        return hasHungRead && store != null
+                ? Math.max(missingBytes, store.getLog().getSizeBytes())
+                : missingBytes;
     }
 
     /** Whether the replica loads its files, or copies entries that were committed without it. */

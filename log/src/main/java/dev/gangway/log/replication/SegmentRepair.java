@@ -8,6 +8,7 @@ import dev.gangway.log.storage.ShardFiles;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,12 +50,16 @@ final class SegmentRepair {
     }
 
     /**
-     * No peer supplied the entry at {@code position}.
+     * No peer supplied the entry at {@code position}, or it is {@code unreadable} after it was written again.
      *
      * @param end the segment ends here at the latest
      * @param silentVoters the replicas that may have it. If there are none, it is lost
      */
-    record Failure(long position, long end, List<String> silentVoters) {}
+    record Failure(long position, long end, List<String> silentVoters, boolean unreadable) {
+        Failure(long position, long end, List<String> silentVoters) {
+            this(position, end, silentVoters, false);
+        }
+    }
 
     /**
      * The segment ends at {@code limit}, or earlier if another one starts there.
@@ -100,7 +105,7 @@ final class SegmentRepair {
         Consumer<ByteBuf> onData = data -> {
             ByteBuf entries = Entries.slicePrefix(data, this::isOwnEntry);
             if (!closed && entries.isReadable()) {
-                addEntries(position, entries, inGap);
+                addEntries(position, entries, inGap, this::readLocalEntries);
             } else if (!closed) {
                 fetchEntries(position, false);
             }
@@ -134,16 +139,35 @@ final class SegmentRepair {
                 if (!inGap) {
                     LOGGER.warn("Repairing {} at position={} from a peer", files, position);
                 }
-                addEntries(position, entries, true);
+                addEntries(
+                        position,
+                        entries,
+                        true,
+                        readFailed ? nextPosition -> verifyReadable(position, nextPosition) : this::readLocalEntries);
             }
         });
     }
 
-    private void addEntries(long position, ByteBuf entries, boolean needsWrite) {
+    /** A write repairs a bad sector, but not a disk whose reads keep failing. */
+    private void verifyReadable(long position, long nextPosition) {
+        Consumer<ByteBuf> onData = data -> {
+            data.release();
+            readLocalEntries(nextPosition);
+        };
+        files.readEntries(
+                base,
+                position,
+                nextPosition,
+                READ_BYTES,
+                onData,
+                error -> finishRepair(new Failure(position, end, peers.findSilentVoters(true), true)));
+    }
+
+    private void addEntries(long position, ByteBuf entries, boolean needsWrite, LongConsumer onAdded) {
         int byteCount = entries.readableBytes();
         long nextPosition = position + byteCount;
         rebuilder.addEntries(entries.slice());
-        Runnable next = () -> listener.onProgress(byteCount, () -> readLocalEntries(nextPosition));
+        Runnable next = () -> listener.onProgress(byteCount, () -> onAdded.accept(nextPosition));
         if (!needsWrite) {
             next.run();
         } else if (!inGap) {

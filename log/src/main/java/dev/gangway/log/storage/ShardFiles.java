@@ -38,6 +38,7 @@ public final class ShardFiles {
     private final PackedFileDisk disk;
     private final String directory;
     private final SpareFiles spareFiles;
+    private final PendingReads pendingReads = new PendingReads();
 
     /** Every segment directory that may exist, with the number of bytes known to be in its log file. A recycled file
      * continues with stale bytes after its entries. */
@@ -323,13 +324,15 @@ public final class ShardFiles {
         disk.replaceFile(getIndexPath(base), data, trackMutation(callback));
     }
 
+    /** How long the oldest unfinished read has been the oldest. The result needs periodic calls. */
+    public long measureReadStallNs(long nowNs) {
+        return pendingReads.measureStallNs(nowNs);
+    }
+
     /** {@code callback} owns the data, which is null after an error. */
     public void readIndex(long base, long offset, int length, Consumer<@Nullable ByteBuf> callback) {
         disk.readFile(
-                getIndexPath(base),
-                offset,
-                length,
-                Disk.ReadCallback.createCallback(callback, error -> callback.accept(null)));
+                getIndexPath(base), offset, length, pendingReads.trackRead(callback, error -> callback.accept(null)));
     }
 
     /** Reads ranges of one segment, given as positions of the shard's log. The data is null after an error. */
@@ -346,10 +349,7 @@ public final class ShardFiles {
             }
         };
         disk.readRanges(
-                getLogPath(base),
-                offsets,
-                lengths,
-                Disk.ReadCallback.createCallback(onData, error -> callback.accept(null)));
+                getLogPath(base), offsets, lengths, pendingReads.trackRead(onData, error -> callback.accept(null)));
     }
 
     /**
@@ -393,7 +393,7 @@ public final class ShardFiles {
             onData.accept(Unpooled.EMPTY_BUFFER);
             return;
         }
-        disk.readFile(getLogPath(base), position - base, length, Disk.ReadCallback.createCallback(onData, error -> {
+        disk.readFile(getLogPath(base), position - base, length, pendingReads.trackRead(onData, error -> {
             if (!(error instanceof NoSuchFileException || error instanceof EOFException)) {
                 onError.accept(error);
             } else if (length > 1 && error instanceof EOFException) {
