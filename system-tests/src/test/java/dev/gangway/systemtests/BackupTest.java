@@ -13,6 +13,7 @@ import dev.gangway.systemtests.support.Waiting;
 import dev.gangway.testsupport.TestPorts;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -66,6 +67,7 @@ class BackupTest {
     void coldCopyRunsBesideTheOriginalWhichGrowsToThreeCoordinators(@TempDir Path directory) throws Exception {
         TestJob job = cluster.createJob("copied", 2).submitJob();
         sendEvents(job);
+        cluster.runSuccessfully("cluster backup", getSingleCoordinatorBackup());
         cluster.stopCluster();
         Path copy = directory.resolve("copy");
         Command.runProgram("cp", "-a", cluster.getDirectory().toString(), copy.toString())
@@ -93,6 +95,37 @@ class BackupTest {
         cluster.killNode("coordinator-0");
         assertThat(job.readTopic(INPUT)).hasSize(EVENT_COUNT);
         assertThat(job.verifyOutput().canonicalCount()).isEqualTo(EVENT_COUNT);
+    }
+
+    @Test
+    @Order(3)
+    void backupOfOneCoordinatorIsRestoredOnThree() throws Exception {
+        List<String> nodeIds = List.of("coordinator-0", "coordinator-1", "coordinator-2");
+        cluster.startCluster("");
+        TestJob job = cluster.createJob("grown", 2).submitJob();
+        sendEvents(job);
+        for (String nodeId : nodeIds) {
+            cluster.killNode(nodeId);
+            TestCluster.deleteDirectory(cluster.getDirectory().resolve("data/" + nodeId));
+        }
+
+        cluster.runSuccessfully("cluster restore", getSingleCoordinatorBackup());
+        for (String nodeId : nodeIds) {
+            cluster.startNode(nodeId);
+        }
+        Waiting.waitUntil(
+                () -> cluster.runCommand("cluster status").stdout(),
+                text -> text.contains("cluster accept-coordinators"));
+        cluster.runSuccessfully("cluster accept-coordinators");
+        Waiting.waitUntil(
+                () -> cluster.runCommand("cluster status").stdout(), text -> text.contains("older than the log"));
+        cluster.runSuccessfully("cluster force-recovery --accept-data-loss");
+
+        assertThat(job.verifyOutput().canonicalCount()).isEqualTo(EVENT_COUNT);
+    }
+
+    private static Path getSingleCoordinatorBackup() {
+        return cluster.getDirectory().resolve("single-coordinator.backup");
     }
 
     private static long readCommittedWatermark(Path clusterDirectory, TestJob job) throws IOException {
