@@ -10,6 +10,6 @@ unless a log node stores that topic under ids that the copy has never used. That
 
 **Rejected.** Detecting the fork by the history of terms: the restored coordinators begin terms of their own, which look like those of an abandoned history.
 
-**Limit.** A topic that both histories define alike keeps the backup's consumer offsets, as after any restore. If the backup has recorded more of its records than the log has, its shards wait for a second consent.
+**Limit.** A topic that both histories define alike keeps the backup's consumer offsets, as after any restore.
 
 **Test.** `MetadataRollbackTest.backupOfAnAbandonedHistoryDeletesNothingOfTheCurrentOne`.

@@ -11,6 +11,7 @@ import dev.gangway.protocol.admin.DataLossReport;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.protocol.admin.TopicSchema;
+import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.job.JobSpec;
@@ -297,9 +298,17 @@ class MetadataRollbackTest {
     }
 
     /** The restored cold copy assigns the ids again that the history of the backup has used. */
-    @ParameterizedTest(name = "deletes={0} createdCount={1}")
-    @CsvSource({"true, 1", "false, 1", "true, 6", "false, 6"})
-    void backupOfAnAbandonedHistoryDeletesNothingOfTheCurrentOne(boolean deletes, int createdCount) {
+    @ParameterizedTest(name = "deletes={0} createdCount={1} hadRestore={2}")
+    @CsvSource({
+        "true, 1, false",
+        "false, 1, false",
+        "true, 6, false",
+        "false, 6, false",
+        "true, 1, true",
+        "false, 6, true"
+    })
+    void backupOfAnAbandonedHistoryDeletesNothingOfTheCurrentOne(
+            boolean deletes, int createdCount, boolean hadRestore) {
         cluster.getLogNodes().forEach(SimulatedHost::killProcess);
         List<SimulatedDisk.Snapshot> disks = cluster.getLogNodes().stream()
                 .map(host -> host.getDisk().takeSnapshot())
@@ -307,6 +316,12 @@ class MetadataRollbackTest {
         ConsensusGroup.Backup coldCopy = cluster.getConsensus().takeBackup();
         cluster.getLogNodes().forEach(SimulatedHost::restartProcess);
         fixture.awaitReplication();
+        if (hadRestore) {
+            restoreCoordinators(coldCopy);
+            awaitRollback();
+            fixture.acceptDataLoss();
+            fixture.awaitReplication();
+        }
         fixture.submitJob("abandoned");
         for (int index = 0; index < createdCount; index++) {
             String name = "abandoned-" + index;
@@ -632,6 +647,58 @@ class MetadataRollbackTest {
         assertThat(fixture.awaitReplication().nodes())
                 .extracting(NodeStatus::id)
                 .doesNotContain("worker-0");
+    }
+
+    @Test
+    void oldLogDiskFromATermThatARestoreHasLostCausesNoWait() {
+        ConsensusGroup.Backup backup = cluster.getConsensus().takeBackup();
+        SimulatedHost host = fixture.getLogNode(0);
+        cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
+        fixture.produceRecords(TOPIC, 4);
+        SimulatedDisk.Snapshot oldDisk = host.getDisk().takeSnapshot();
+        cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
+        for (int index = 0; index < 2; index++) {
+            fixture.runForSeconds(4);
+            restoreCoordinators(backup);
+            awaitRollback();
+            fixture.acceptDataLoss();
+            fixture.awaitReplication();
+        }
+
+        host.killProcess();
+        host.getDisk().restoreSnapshot(oldDisk);
+        host.restartProcess();
+        fixture.runForSeconds(3);
+
+        assertThat(fixture.getStatus().waitingFor()).isNull();
+        fixture.verifyRecords();
+    }
+
+    @Test
+    void emptyLogNodeThatRegistersFirstGetsItsFormerBrokerId() {
+        ConsensusGroup.Backup backup = cluster.getConsensus().takeBackup();
+        cluster.addLogNode();
+        fixture.runForSeconds(2);
+        cluster.addLogNode();
+        fixture.runForSeconds(2);
+        List<Integer> expectedIds = listBrokerIds();
+        cluster.getLogNodes().forEach(SimulatedHost::killProcess);
+        restoreCoordinators(backup);
+        fixture.getLogNode(5).getDisk().eraseFiles();
+        fixture.getLogNode(5).restartProcess();
+        fixture.runForSeconds(4);
+        cluster.getLogNodes().subList(0, 5).forEach(SimulatedHost::restartProcess);
+        awaitRollback();
+        fixture.acceptDataLoss();
+        fixture.awaitReplication();
+
+        assertThat(listBrokerIds()).doesNotHaveDuplicates().isEqualTo(expectedIds);
+    }
+
+    private List<Integer> listBrokerIds() {
+        return cluster.refreshTopology().nodes().stream()
+                .map(LogNodeInfo::brokerId)
+                .toList();
     }
 
     private List<String> listNodeStates() {

@@ -33,8 +33,10 @@ import dev.gangway.protocol.job.JobSpec;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +58,7 @@ final class RollbackRecovery {
 
     private final Transaction transaction;
     private final Metadata metadata;
+    private final Set<MetadataPosition> acceptedTerms = new LinkedHashSet<>();
     private final List<String> losses = new ArrayList<>();
     private final List<AffectedJob> affectedJobs = new ArrayList<>();
 
@@ -68,9 +71,12 @@ final class RollbackRecovery {
         Collection<MetadataCopy> copies = witnesses.getSummaries();
         losses.add("the metadata after " + rollback.metadataPosition()
                 + ": consumer offsets, and changes of input topics' schemas");
+        acceptedTerms.addAll(metadata.getLossRecords().getHistory().listTerms());
+        acceptedTerms.add(rollback.recordedPosition());
         long recordedVersion = rollback.recordedTopologyVersion();
         long recordedTermNumber = rollback.recordedPosition().termNumber();
         for (MetadataCopy copy : copies) {
+            acceptedTerms.add(copy.position());
             recordedVersion = Math.max(recordedVersion, copy.topology().version());
             recordedTermNumber = Math.max(recordedTermNumber, copy.position().termNumber());
         }
@@ -85,7 +91,7 @@ final class RollbackRecovery {
         acceptMissingNodes(rollback, witnesses, missingNodeIds);
         long termNumber = Math.max(
                 recordedTermNumber, metadata.getLossRecords().getPosition().termNumber());
-        transaction.addChange(new Change.EndRollback(termNumber + MARGIN, skippedIdCount));
+        transaction.addChange(new Change.EndRollback(termNumber + MARGIN, skippedIdCount, List.copyOf(acceptedTerms)));
         List.copyOf(metadata.getJobs()).stream()
                 .filter(job -> !job.state().hasEnded())
                 .forEach(this::restartJob);
@@ -99,11 +105,13 @@ final class RollbackRecovery {
             List.copyOf(metadata.getWorkers())
                     .forEach(worker -> transaction.addChange(new Change.DeleteNode(worker.id())));
         }
+        acceptedTerms.addAll(backup.terms());
         adoptJobs(backup.jobs());
         deleteFormerTopics(copy.topology(), witnesses);
         adoptTopology(copy.topology());
         adoptIncarnations(copy.topology(), witnesses);
         adoptNodes(backup.nodes());
+        backup.shardPositions().forEach(this::adoptShardPosition);
         backup.offsetFloors().forEach(this::adoptOffsetFloor);
     }
 
@@ -202,7 +210,9 @@ final class RollbackRecovery {
     /** No shard of {@code topology} counts as deleted, whatever the metadata has recorded for its id. */
     private void adoptTopology(LogTopology topology) {
         for (LogNodeInfo node : topology.nodes()) {
-            if (metadata.findLogNode(node.id()) == null) {
+            LogNodeRecord known = metadata.findLogNode(node.id());
+            // The restored coordinators may have registered an empty node under another node's broker id.
+            if (known == null || known.info().brokerId() != node.brokerId()) {
                 transaction.addChange(new Change.PutLogNode(
                         new LogNodeRecord(node, node.address().host(), null, 0, NodeMode.ACTIVE).withAlive(false)));
             }
@@ -261,6 +271,14 @@ final class RollbackRecovery {
                 transaction.addChange(new Change.PutLogNode(node.withMode(mode)));
             }
         }
+    }
+
+    /** The metadata's own position may be of an abandoned history, which the log never reaches. */
+    private void adoptShardPosition(RecordedPosition position) {
+        long knownFloor =
+                metadata.getLossRecords().getShardPosition(position.shardId()).offsetFloor();
+        transaction.addChange(new Change.PutShardPositions(List.of(position)));
+        adoptOffsetFloor(position.shardId(), knownFloor);
     }
 
     private void adoptOffsetFloor(int shardId, long offsetFloor) {

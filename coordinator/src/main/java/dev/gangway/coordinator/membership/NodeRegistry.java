@@ -60,7 +60,7 @@ public final class NodeRegistry {
             if (previous != null && previous.incarnation() != node.incarnation()) {
                 reportRelocations(logSession, previous.info());
             }
-            int brokerId = previous == null
+            int brokerId = previous == null || hasDuplicateBrokerId(metadata, previous)
                     ? metadata.getNextBrokerId()
                     : previous.info().brokerId();
             LogNodeRecord current = new LogNodeRecord(
@@ -73,6 +73,13 @@ public final class NodeRegistry {
                 store.proposeChanges(List.of(new Change.PutLogNode(current)));
             }
         }
+    }
+
+    /** A restore can unite the nodes of two histories, which have assigned broker ids independently. */
+    private static boolean hasDuplicateBrokerId(Metadata metadata, LogNodeRecord node) {
+        return metadata.getLogNodes().stream()
+                .anyMatch(other -> !other.id().equals(node.id())
+                        && other.info().brokerId() == node.info().brokerId());
     }
 
     /** Tells each new process of a node its recent addresses, since the previous process may have ended before the wait. */

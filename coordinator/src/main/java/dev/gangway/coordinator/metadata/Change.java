@@ -10,6 +10,7 @@ import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.RestartPhases;
 import dev.gangway.protocol.cluster.EmitPosition;
 import dev.gangway.protocol.cluster.InputLoss;
+import dev.gangway.protocol.cluster.MetadataPosition;
 import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.cluster.RecordedPosition;
 import dev.gangway.protocol.cluster.ShardDeletions;
@@ -75,11 +76,15 @@ public sealed interface Change {
         }
     }
 
-    /** Continues the history at {@code termNumber}, and raises every id counter and leader epoch. */
-    record EndRollback(long termNumber, int skippedIdCount) implements Change {
+    /**
+     * Continues the history at {@code termNumber}, and raises every id counter and leader epoch.
+     *
+     * @param acceptedTerms those of the restored and of the lost metadata; empty in a command of a release before 0.5.0
+     */
+    record EndRollback(long termNumber, int skippedIdCount, List<MetadataPosition> acceptedTerms) implements Change {
         @Override
         public void applyTo(Metadata metadata) {
-            metadata.endRollback(termNumber, skippedIdCount);
+            metadata.endRollback(termNumber, skippedIdCount, acceptedTerms);
         }
     }
 

@@ -1,6 +1,8 @@
 package dev.gangway.coordinator.metadata;
 
 import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.cluster.MetadataPosition;
+import dev.gangway.protocol.cluster.RecordedPosition;
 import dev.gangway.protocol.job.JobSpec;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -15,12 +17,16 @@ import org.jspecify.annotations.Nullable;
  * @param formerClusterIds they relate the log node's directory to a backup from before a change of the cluster id
  * @param offsetFloors by the id of each shard that has one
  * @param nodes null in a copy that a release before 0.5.0 has stored
+ * @param terms of the metadata's history, so that a restore can tell an old data directory from one of another history
+ * @param shardPositions of every shard. Like {@code terms}, it is empty in a copy of a release before 0.5.0
  */
 public record JobBackup(
         List<Job> jobs,
         List<String> formerClusterIds,
         Map<Integer, Long> offsetFloors,
-        @Nullable Nodes nodes) {
+        @Nullable Nodes nodes,
+        List<MetadataPosition> terms,
+        List<RecordedPosition> shardPositions) {
     /** What the topology lacks of the nodes, so that a restore undoes no drain or removal. */
     public record Nodes(List<WorkerRecord> workers, Map<String, NodeMode> logNodeModes) {}
 
@@ -37,7 +43,11 @@ public record JobBackup(
                         .toList(),
                 metadata.getLossRecords().getOrigin().formerClusterIds(),
                 offsetFloors,
-                new Nodes(List.copyOf(metadata.getWorkers()), logNodeModes))));
+                new Nodes(List.copyOf(metadata.getWorkers()), logNodeModes),
+                metadata.getLossRecords().getHistory().listTerms(),
+                metadata.getShards().stream()
+                        .map(shard -> metadata.getLossRecords().getShardPosition(shard.id()))
+                        .toList())));
     }
 
     /** A finished backfill needs its end offsets to continue as a live job. */

@@ -2,6 +2,7 @@ package dev.gangway.coordinator.metadata;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.gangway.protocol.cluster.MetadataPosition;
 import dev.gangway.protocol.cluster.ShardDeletions;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.TopicKind;
@@ -397,9 +398,9 @@ public final class Metadata {
         lossRecords.setHistory(lossRecords.getHistory().beginTerm(termId));
     }
 
-    void endRollback(long termNumber, int skippedIdCount) {
+    void endRollback(long termNumber, int skippedIdCount, List<MetadataPosition> acceptedTerms) {
         lossRecords.setRollback(null);
-        lossRecords.setHistory(lossRecords.getHistory().restartAt(termNumber));
+        lossRecords.setHistory(lossRecords.getHistory().restartAt(termNumber, acceptedTerms));
         shards.replaceAll((id, shard) -> shard.withLeaderEpoch(shard.leaderEpoch() + skippedIdCount));
         topologyVersion += skippedIdCount;
         lastAttempt += skippedIdCount;

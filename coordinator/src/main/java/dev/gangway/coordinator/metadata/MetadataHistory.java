@@ -40,9 +40,21 @@ public record MetadataHistory(List<MetadataPosition> termEnds, MetadataPosition 
                         new MetadataPosition(position.termNumber(), position.termId(), position.commandCount() + 1));
     }
 
-    /** Returns a history that contains every position before {@code termNumber}. */
-    MetadataHistory restartAt(long termNumber) {
-        return new MetadataHistory(List.of(), new MetadataPosition(termNumber, position.termId(), 0));
+    /** The last position of each recorded term, the current one included. */
+    public List<MetadataPosition> listTerms() {
+        return appendPosition().toList();
+    }
+
+    /** Returns a history that continues at {@code termNumber}, and contains the whole terms of {@code acceptedTerms}. */
+    MetadataHistory restartAt(long termNumber, List<MetadataPosition> acceptedTerms) {
+        List<MetadataPosition> ends = acceptedTerms.stream()
+                .map(term -> new MetadataPosition(term.termNumber(), term.termId(), Long.MAX_VALUE))
+                .distinct()
+                .sorted(MetadataPosition.ORDER)
+                .toList();
+        return new MetadataHistory(
+                ends.stream().skip(Math.max(0, ends.size() - MAX_TERM_COUNT)).toList(),
+                new MetadataPosition(termNumber, position.termId(), 0));
     }
 
     private Stream<MetadataPosition> appendPosition() {

@@ -44,7 +44,11 @@ final class MetadataUpgrade {
             record.putObject("offsetFloors");
         }
         if (version < 7 && type == JobBackup.class) {
-            record.putNull("nodes");
+            record.putNull("nodes").putArray("terms");
+            record.putArray("shardPositions");
+        }
+        if (version < 7) {
+            record.findParents("skippedIdCount").forEach(change -> ((ObjectNode) change).putArray("acceptedTerms"));
         }
         if (version < 3) {
             for (JsonNode source : record.findParents("failoverTimeoutMs")) {
