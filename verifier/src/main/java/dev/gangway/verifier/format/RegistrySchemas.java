@@ -25,6 +25,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
@@ -35,10 +38,16 @@ public final class RegistrySchemas {
     private static final int SCHEMA_NOT_FOUND = 40403;
 
     private final String url;
+    private final Duration timeout;
     private final HttpClient client = HttpClient.newHttpClient();
     private final Map<Integer, Optional<Schema>> schemasById = new ConcurrentHashMap<>();
 
     public RegistrySchemas(String url) {
+        this(url, Duration.ofSeconds(30));
+    }
+
+    RegistrySchemas(String url, Duration timeout) {
+        this.timeout = timeout;
         this.url = url.replaceFirst("/$", "");
     }
 
@@ -111,8 +120,7 @@ public final class RegistrySchemas {
     }
 
     private JsonNode fetchJson(String path) throws IOException, InterruptedException {
-        HttpRequest.Builder request =
-                HttpRequest.newBuilder(URI.create(url + path)).timeout(Duration.ofSeconds(30));
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + path));
         String credentialsFile = System.getenv("GANGWAY_SCHEMA_REGISTRY_CREDENTIALS");
         for (String line : credentialsFile == null ? List.<String>of() : Files.readAllLines(Path.of(credentialsFile))) {
             String[] fields = line.strip().split("/?\\s+", 2);
@@ -121,7 +129,7 @@ public final class RegistrySchemas {
                         "Authorization", "Basic " + Base64.getEncoder().encodeToString(fields[1].getBytes(UTF_8)));
             }
         }
-        HttpResponse<String> response = client.send(request.build(), HttpResponse.BodyHandlers.ofString());
+        HttpResponse<String> response = awaitResponse(request.build(), path);
         if (response.statusCode() == 200 || response.statusCode() == 404) {
             JsonNode body = new ObjectMapper().readTree(response.body());
             if (response.statusCode() == 200 || body.path("error_code").asInt() == SCHEMA_NOT_FOUND) {
@@ -129,5 +137,20 @@ public final class RegistrySchemas {
             }
         }
         throw new IOException(path + " answered status=" + response.statusCode());
+    }
+
+    /** {@link HttpRequest#timeout} does not cover the body. */
+    private HttpResponse<String> awaitResponse(HttpRequest request, String path)
+            throws IOException, InterruptedException {
+        var pending = client.sendAsync(request, HttpResponse.BodyHandlers.ofString());
+        try {
+            return pending.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+        } catch (TimeoutException e) {
+            throw new IOException("no complete response for " + path + " within " + timeout.toSeconds() + " s", e);
+        } finally {
+            pending.cancel(true);
+        }
     }
 }
