@@ -70,10 +70,11 @@ public final class ClientOptions {
         return properties;
     }
 
-    /** Returns only the address and the user's properties, which leaves the rest at the client's defaults. */
+    /** Returns the address, the CRL check and the user's properties; the rest keeps the client's defaults. */
     public Map<String, Object> createDefaultProperties() {
         Map<String, Object> properties = new HashMap<>();
         properties.put("bootstrap.servers", bootstrapServers);
+        properties.put("ssl.engine.factory.class", CrlSslEngineFactory.class.getName());
         fileProperties.forEach((name, value) -> properties.put(name.toString(), value));
         properties.putAll(overrides);
         return properties;
