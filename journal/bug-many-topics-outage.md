@@ -28,3 +28,4 @@ Three loops were quadratic: each topic scanned all shards in every tick, each ap
 and two outages of 2 s followed the restore. Removing it needs shared connections and incremental messages. No job ran in these measurements.
 
 **Tests.** `MutationQueuesTest`, `ManyTopicsTest` and `ShardSupervisionTest.firstElectionsOfSuccessiveTopicsAreNoOutage`. The loops have no test of their own.
+`tools/known-issues/run many-topics` is the expected failure. On two cores, a log node took 33% of a core and 1,533 descriptors with 300 topics, and 7% and 84 with one; restarts took 46 and 14 s. The limit is 15%.
