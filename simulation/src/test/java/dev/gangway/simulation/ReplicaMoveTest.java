@@ -232,6 +232,40 @@ class ReplicaMoveTest {
         log.assertAcknowledgedRecordsReadable();
     }
 
+    /** After {@code delayMs} of 100 the new node has no replica yet, and after 5,000 it is a second voter. */
+    @ParameterizedTest
+    @CsvSource({"100", "600", "5000"})
+    void onlyLogNodeIsReplaced(int delayMs) {
+        LogWorkload log = new LogWorkload(1);
+        log.produceHistory(8);
+        String removedId = log.getShard().leader();
+        String addedId = log.cluster.addLogNode();
+        log.runForMs(delayMs);
+
+        log.changeNode(removedId, AdminService::removeNode);
+        log.waitUntil(() -> log.getNodeStatus(removedId).safeToStop());
+        log.getHost(removedId).killProcess();
+        log.runForMs(1_000);
+
+        assertThat(log.getShard().listReplicaNodes()).containsExactly(addedId);
+        log.assertAcknowledgedRecordsReadable();
+    }
+
+    @Test
+    void removalOfTheOnlyLiveLogNodeIsRefused() {
+        LogWorkload log = new LogWorkload(2);
+        AdminRequest.ChangeNode request =
+                new AdminRequest.ChangeNode("remove", log.getShard().leader());
+        log.getHost(log.listFollowers().get(0)).killProcess();
+        log.runForMs(1_000);
+
+        CompletableFuture<NodeStatus> removal =
+                log.cluster.chooseAdminEndpoint().service().removeNode(request);
+        log.waitUntil(removal::isDone);
+
+        assertThatThrownBy(removal::join).hasMessageContaining("start a new log node first");
+    }
+
     @Test
     void failoverSkipsAFollowerThatIsFarBehind() {
         LogWorkload log = new LogWorkload(3);

@@ -77,11 +77,15 @@ final class NodeOperations {
     }
 
     private void requireSpareNodes(Metadata metadata, String nodeId) {
-        long remainingCount = metadata.getLogNodes().stream()
+        List<String> remainingIds = metadata.getLogNodes().stream()
                 .filter(node -> node.mode() != NodeMode.REMOVED && !node.id().equals(nodeId))
-                .count();
+                .map(LogNodeRecord::id)
+                .toList();
+        boolean hasLiveNode = remainingIds.stream().anyMatch(id -> membership.findLiveLogNode(id) != null);
         for (ShardInfo shard : metadata.getShards()) {
-            if (remainingCount < shard.targetReplicas().size()) {
+            // The replacement of the only log node becomes a second replica as soon as it starts.
+            boolean mayShrink = shard.targetReplicas().size() == 2 && hasLiveNode;
+            if (remainingIds.size() < shard.targetReplicas().size() && !mayShrink) {
                 throw new AdminException(
                         Kind.CONFLICT,
                         "no other log node can take the replica of shard " + shard.id()

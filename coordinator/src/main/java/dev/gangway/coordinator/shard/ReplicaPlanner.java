@@ -33,6 +33,7 @@ import org.slf4j.LoggerFactory;
  *   <li>Add a replica to a shard that has too few.
  *   <li>Replace a replica that is removed, abandoned, or has been down or hung for the rebuild delay without being drained.
  *   <li>Take back a replaced replica that has returned, if it has less to copy than its replacement.
+ *   <li>Drop a removed replica of two, if only one log node remains.
  *   <li>Move a follower to get more zones or hosts, or from a node that has two replicas more than another.
  *   <li>Prefer another leader, if its node is preferred for two shards fewer.
  * </ol>
@@ -176,7 +177,22 @@ public final class ReplicaPlanner {
                 return replaceNode(target, nodeId, replacementId);
             }
         }
-        return null;
+        return findSingleNodeTarget(group);
+    }
+
+    /** Returns null unless the removals leave one log node, and its replicas of {@code group} are complete voters. */
+    private @Nullable List<String> findSingleNodeTarget(List<ShardInfo> group) {
+        List<String> remainingIds = store.getProposed().getLogNodes().stream()
+                .map(LogNodeRecord::id)
+                .filter(nodeId -> !isRemoved(nodeId))
+                .toList();
+        boolean mayShrink = remainingIds.size() == 1
+                && group.stream()
+                        .allMatch(shard -> shard.targetReplicas().size() == 2
+                                && shard.targetReplicas().containsAll(shard.replicas())
+                                && shard.replicas().containsAll(remainingIds)
+                                && health.isCaughtUp(shard, remainingIds.get(0)));
+        return mayShrink ? remainingIds : null;
     }
 
     private boolean isRemoved(String nodeId) {

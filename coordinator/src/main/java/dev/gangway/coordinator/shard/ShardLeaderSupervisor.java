@@ -175,11 +175,15 @@ public final class ShardLeaderSupervisor {
         String leaderId = shard.leader();
         Predicate<LogSession> isReady =
                 replica -> !replica.getNodeId().equals(leaderId) && health.isCaughtUp(shard, replica.getNodeId());
+        boolean isLeaving = !shard.targetReplicas().contains(leaderId) && shard.hasExcessVoter();
+        // Two voters have no majority without the leader, which votes for its successor before it leaves.
+        boolean canElect = health.hasMajorityWithout(shard, leaderId, health::isInSync)
+                || (isLeaving && health.isFullyReplicated(shard));
         if (health.getMissingBytes(shard, leaderId) > 0) {
             return listLiveReplicas(shard, isReady);
-        } else if (!health.hasMajorityWithout(shard, leaderId, health::isInSync)) {
+        } else if (!canElect) {
             return List.of();
-        } else if (!shard.targetReplicas().contains(leaderId) && shard.hasExcessVoter()) {
+        } else if (isLeaving) {
             return listLiveReplicas(
                     shard, isReady.and(replica -> shard.targetReplicas().contains(replica.getNodeId())));
         } else if (isAcceptableLeader(leaderId)) {
