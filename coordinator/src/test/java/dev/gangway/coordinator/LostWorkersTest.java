@@ -71,6 +71,25 @@ class LostWorkersTest {
         assertThat(cluster.getJob("job").state()).isEqualTo(JobState.FAILED);
     }
 
+    @Test
+    void stateThatDoesNotFitDuringADrainFailsTheJobOnlyAfterTheUndrain() {
+        cluster.submitJob("job", 3);
+        cluster.runForMs(1_000);
+        cluster.changeNode("worker-2", AdminService::drainNode);
+        cluster.waitUntilRunning("job", job -> job.workers().size() == 2, 10);
+
+        cluster.workers.get("worker-0").exceedMemoryLimit();
+        cluster.runForMs(1_000);
+        assertThat(cluster.getJob("job").state()).isEqualTo(JobState.RECOVERING);
+        assertThat(cluster.getJob("job").reason()).contains("exceeds the memory limit");
+
+        cluster.changeNode("worker-2", AdminService::undrainNode);
+        cluster.waitUntilRunning("job", job -> job.workers().size() == 3, 15);
+        cluster.workers.get("worker-0").exceedMemoryLimit();
+        cluster.runForMs(1_000);
+        assertThat(cluster.getJob("job").state()).isEqualTo(JobState.FAILED);
+    }
+
     /** The exclusion lasts for 30 s. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

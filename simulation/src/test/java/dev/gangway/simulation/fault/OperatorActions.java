@@ -34,6 +34,8 @@ public final class OperatorActions {
     private final AdminSession session;
     /** A command of the other session may wait for the shards that this one makes available. */
     private final AdminSession abandonSession;
+    /** A command of {@link #session} may wait for a job that needs the memory of a drained worker. */
+    private final AdminSession undrainSession;
 
     private final LogNodeActions logNodeActions;
     private final Set<String> jobsWithAddedWindow = new HashSet<>();
@@ -52,6 +54,7 @@ public final class OperatorActions {
         random = cluster.getSimulator().getRandom();
         session = new AdminSession(cluster, "request");
         abandonSession = new AdminSession(cluster, "abandon");
+        undrainSession = new AdminSession(cluster, "undrain");
         logNodeActions = new LogNodeActions(cluster, session);
         for (JobSpec job : scenario.jobs()) {
             editedFiles.put(job.name(), job);
@@ -124,7 +127,7 @@ public final class OperatorActions {
                 session.submitCommand(
                         "drain " + nodeId,
                         (service, requestId) -> service.drainNode(new AdminRequest.ChangeNode(requestId, nodeId)));
-            case 5 -> undrainNode(nodeId);
+            case 5 -> undrainNode(session, nodeId);
             default -> logNodeActions.runRandomAction();
         }
     }
@@ -166,13 +169,12 @@ public final class OperatorActions {
             cluster.raiseMemoryLimit();
         }
         if (!session.isIdle()) {
+            if (undrainSession.isIdle() && status.jobs().stream().anyMatch(OperatorActions::awaitsMemory)) {
+                undrainNodes(undrainSession, status);
+            }
             return;
         }
-        for (NodeStatus node : status.cluster().nodes()) {
-            if (node.state() == NodeStatus.State.DRAINED) {
-                undrainNode(node.id());
-            }
-        }
+        undrainNodes(session, status);
         for (JobStatus job : status.jobs()) {
             if (hasFailed(job) || job.state() == JobState.SUSPENDED) {
                 resumeJob(job.name());
@@ -181,6 +183,18 @@ public final class OperatorActions {
                 shrinkJobs();
             }
         }
+    }
+
+    private static void undrainNodes(AdminSession session, StatusMonitor.Status status) {
+        for (NodeStatus node : status.cluster().nodes()) {
+            if (node.state() == NodeStatus.State.DRAINED) {
+                undrainNode(session, node.id());
+            }
+        }
+    }
+
+    private static boolean awaitsMemory(JobStatus job) {
+        return job.state() == JobState.RECOVERING && job.reason().contains("exceeds the memory limit");
     }
 
     private static boolean hasFailed(JobStatus job) {
@@ -222,7 +236,7 @@ public final class OperatorActions {
                 (service, requestId) -> service.resumeJob(new AdminRequest.ChangeJob(requestId, name)));
     }
 
-    private void undrainNode(String nodeId) {
+    private static void undrainNode(AdminSession session, String nodeId) {
         session.submitCommand(
                 "undrain " + nodeId,
                 (service, requestId) -> service.undrainNode(new AdminRequest.ChangeNode(requestId, nodeId)));
