@@ -39,6 +39,11 @@ public final class LogNode {
         return service.findReadinessFailure();
     }
 
+    /** The random id of this process. */
+    public long getIncarnation() {
+        return service.getIncarnation();
+    }
+
     public PartitionService getPartitionService() {
         return service.getPartitionService();
     }

@@ -22,6 +22,7 @@ public final class SimulatedDisk {
     private Latency latency = DEFAULT_LATENCY;
     private long totalBytes = 64L << 30;
     private double failureProbability;
+    private long errorCount;
     private @Nullable Pattern failingSyncPattern;
     private boolean hung;
     private boolean full;
@@ -129,7 +130,7 @@ public final class SimulatedDisk {
     void checkSync(String path) throws IOException {
         if (failingSyncPattern != null && failingSyncPattern.matcher(path).matches()) {
             failingSyncPattern = null;
-            throw new IOException(path + ": Input/output error");
+            throw recordError(path + ": Input/output error");
         }
         checkOperation(path, 0);
     }
@@ -196,11 +197,21 @@ public final class SimulatedDisk {
     /** Throws if the operation is chosen to fail, or if fewer than {@code additionalBytes} are free. */
     void checkOperation(String path, long additionalBytes) throws IOException {
         if (failureProbability > 0 && random.nextDouble() < failureProbability) {
-            throw new IOException(path + ": Input/output error");
+            throw recordError(path + ": Input/output error");
         }
         if (additionalBytes > 0 && additionalBytes > getFreeBytes()) {
-            throw new IOException(path + ": No space left on device");
+            throw recordError(path + ": No space left on device");
         }
+    }
+
+    private IOException recordError(String message) {
+        errorCount++;
+        return new IOException(message);
+    }
+
+    /** The number of operations that {@link #checkSync} and {@link #checkOperation} have failed. */
+    public long getErrorCount() {
+        return errorCount;
     }
 
     void losePageCache() {

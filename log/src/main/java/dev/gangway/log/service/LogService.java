@@ -77,6 +77,10 @@ public final class LogService implements CoordinatorSession.Listener {
         return partitionService;
     }
 
+    public long getIncarnation() {
+        return node.getIncarnation();
+    }
+
     /** Once assigned, a node does not need the coordinators to be ready, since it serves clients without them. */
     public @Nullable String findReadinessFailure() {
         if (!assigned) {

@@ -49,11 +49,14 @@ public final class SimulatedCluster {
     private final Map<String, Endpoint<AdminService>> adminEndpoints = new TreeMap<>();
     private final Map<String, Endpoint<PartitionService>> logEndpoints = new TreeMap<>();
     private final Map<String, Environment> logEnvironments = new TreeMap<>();
+    private final Map<String, LogNodeStart> logNodeStarts = new TreeMap<>();
     private final Map<String, String> zonesByNodeId = new TreeMap<>();
     private LogTopology topology = NO_TOPOLOGY;
     private long loopMemoryBytes;
     private Experiments experiments;
     private @Nullable TaskPolicy workerPolicy;
+
+    private record LogNodeStart(long incarnation, long diskErrorCount) {}
 
     public SimulatedCluster(Simulator simulator, ClusterShape shape) {
         this(simulator, shape, 1);
@@ -96,6 +99,14 @@ public final class SimulatedCluster {
         return host.getName();
     }
 
+    /** Whether the last process of {@code nodeId} has run since the creation of {@code shard}, without a disk error. */
+    public boolean isIntactFounder(String nodeId, ShardInfo shard) {
+        LogNodeStart start = logNodeStarts.get(nodeId);
+        return start != null
+                && shard.foundingIncarnations().contains(start.incarnation())
+                && simulator.getHost(nodeId).getDisk().getErrorCount() == start.diskErrorCount();
+    }
+
     /** Takes effect at the node's next start. */
     public void setZone(String nodeId, String zone) {
         zonesByNodeId.put(nodeId, zone);
@@ -131,6 +142,10 @@ public final class SimulatedCluster {
                 .withSegmentBytes(shape.segmentBytes())
                 .withCacheBytes(shape.cacheBytes());
         var logNode = new LogNode(config, environment, process.getDisk());
+        logNodeStarts.put(
+                hostName,
+                new LogNodeStart(
+                        logNode.getIncarnation(), process.getHost().getDisk().getErrorCount()));
         logNode.start();
         logEnvironments.put(hostName, environment);
         // The previous process may be the only one that has seen the newest topology.

@@ -204,7 +204,7 @@ final class DataLossFaults {
             require(
                     damaged != null
                             && !damagedIds.isEmpty()
-                            && damagedIds.size() + countUnwrittenReplicas(shard) >= damaged.countMajority(),
+                            && damagedIds.size() + countUnwrittenReplicas(shard, damaged) >= damaged.countMajority(),
                     "%s waits for lost data, although only %s were damaged",
                     shard,
                     damagedIds);
@@ -218,13 +218,14 @@ final class DataLossFaults {
         }
     }
 
-    /** Counts the undamaged replicas that have never stored an entry. After a restart, they equal erased ones. */
-    private long countUnwrittenReplicas(ShardStatus shard) {
+    /** Counts the undamaged replicas that have never stored an entry, and equal erased ones after a restart or a disk error. */
+    private long countUnwrittenReplicas(ShardStatus shard, ShardInfo damaged) {
         if (shard.waitsFor() != Wait.EMPTY_MAJORITY || shard.id() <= lastInitialShardId) {
             return 0;
         }
         return unwrittenReplicasByShardId.getOrDefault(shard.id(), List.of()).stream()
                 .filter(nodeId -> !intactFilesByNodeId.containsKey(nodeId))
+                .filter(nodeId -> !cluster.isIntactFounder(nodeId, damaged))
                 // The status may be older than the return of the files.
                 .filter(nodeId -> returnedShardIds.contains(shard.id()) || isReplicaEmpty(nodeId, shard.id()))
                 .count();
