@@ -9,7 +9,7 @@ The flag is stored with the batch and the readers' rules are unchanged, so store
 
 A time instead of bytes was rejected: a sticky producer of 20 events/s stays for 18 s. Ending the hold when the producer continues elsewhere was rejected too: it usually continues in another shard.
 
-**Limit.** A producer with one partition in a shard is not protected during its first 2 MiB. A threshold of 64 KiB [stalled jobs](bug-sticky-producer-stalls.md).
+**Limit.** A producer with one partition in a shard is protected for [only 100 ms](bug-fleet-restart.md) during its first 2 MiB. A threshold of 64 KiB [stalled jobs](bug-sticky-producer-stalls.md).
 
 **Not traced.** The tester's runs also had seconds of input delay in their first 10 s. In one cold start of the standard load at 200,000 events/s on five cores, the generator fell 21 s behind, and the slowest
 captured response to a producer took 304 ms. That suggests the client, but the tester's load was not repeated.

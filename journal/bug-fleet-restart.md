@@ -1,8 +1,25 @@
-# fleet-restart: 300 default producers have late records through three faults (open)
+# fleet-restart: 300 default producers had late records in a run with three faults
 
-An acceptance run found it: the main job on 150 partitions at 30,000 events/s, with a log node paused for 3 s, a killed worker, and all nodes killed for 3 s.
-On 17 cores of a lightly loaded host, the recount had no violation in 7.5M rows, but 333 records were `SENT_LATE` and 78 `UNEXPLAINED`. The load's schedule lagged by up to 12.5 s.
+**Found by** an acceptance run: the main job on 150 partitions at 30,000 events/s, with a log node paused for 3 s, a killed worker, and all nodes killed for 3 s.
+On 17 cores, 333 records were `SENT_LATE` and 78 `UNEXPLAINED`. On 8 busy cores there were 8,349 and 819.
 
-On 8 busy cores there were 8,349 and 819. The first guess was that overload explained all of them.
+**Wrong guess.** The restart did not cause them, although the schedule lags by 12 to 17 s then. In two traced runs, every late record was from a time without a fault of the log.
+They were appended 51 to 107 ms after their event time. In a packet capture, none of 169 sampled ones had reached the log in time.
 
-The records are not traced, and no fix has been tried. `tools/known-issues/run fleet-restart` is the expected failure.
+**Cause.** The 300 sticky producers share one JVM, and most late records coincided with its pauses. A sticky producer is never steady, so its pause held nothing, although the leader saw it fall silent.
+
+**Fix.** If such a producer falls silent after eight appends with gaps of at most 30 ms, its shard's read clock waits for 100 ms (`ProducerSilences`). No format and no reader's rule changes.
+
+| `tools/known-issues/run fleet-restart`'s command, on 5 cores for the nodes and 7 for the tools | late records of 2.9M, in each run |
+|---|---|
+| before | 436, 464 |
+| without the wait, and with ZGC in the load; only a diagnosis | 3 |
+| with the wait | 0, 0, 0 |
+| with the wait, while a build used the same cores | 109, 1 |
+
+**Cost.** The leader cannot tell a pause from a move to another shard, so each move delays results by 100 ms. With many producers that is constant, like a larger `max_out_of_orderness`.
+The P99 of `java-keyless none --rate 1000 --producers 4` rose from 76 and 75 ms to 158 and 159 ms.
+
+**Open.** A longer wait would break the latency promise. A slow producer, or one that moves to a quiet shard after its pause, is not covered either. `tools/known-issues/run fleet-restart` is the expected failure.
+
+**Tests.** `ReadClockTest.backlogOfAFrequentProducerStoresTheStartOfItsShortPause` and `fetchWaitsBrieflyForAFrequentProducerThatHasLeft`.

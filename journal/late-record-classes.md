@@ -22,7 +22,7 @@ A late record is in class 1 if some node had evidence in time. That is a bug. It
 | a batch is refused for a sequence gap or a full table | the refusal | [fixed](bug-unreported-refusals.md) for up to 5 minutes |
 | short-lived producers write beside steady ones during a fault | the fault, and their earlier starts | [fixed](bug-short-lived-producers.md), except for the first such producer |
 | all log processes are killed during a partition that they have detected | the silence in their last report | no bug: `FaultEventsTest` shows the hold |
-| a producer pauses within its first 2 MiB in its only partition of a shard | it falls silent, and continues on no other node | open. Its leader cannot tell it from a sticky producer that moves on, and [a lower threshold](bug-sticky-producer-stalls.md) stalled jobs. Comparing producer ids between nodes was not tried |
+| a producer pauses within its first 2 MiB in its only partition of a shard | it falls silent, and continues on no other node | [fixed](bug-fleet-restart.md) for 100 ms, and open beyond. Its leader cannot tell it from a sticky producer that moves on, and [a lower threshold](bug-sticky-producer-stalls.md) stalled jobs. Comparing producer ids between nodes was not tried |
 
 ## Class 2
 
@@ -75,6 +75,17 @@ Before that fix, `sparse-30k` had 16,883 late records with seed 1. A replay put 
 `sticky-1k` failed in two of five runs, with one and three unexplained records. The first run had no capture. The three left their client 58 to 69 ms after their event time, with at most one request unanswered, after two pauses of its process.
 The check excuses only the first pause, and is unchanged. No single node can tell such a pause from a move to another node's partition, so they are K6. Nodes that compared their producers could, as in the last row of class 1.
 
+## After the wait for sticky producers
+
+These runs had the watermark of `d5ff3d48`, and six cores each of a busy host. `java-keyless` and `librdkafka` were exact through `pause-5 kill drain partition-20 cluster-restart`, with the settings above.
+With seed 1, eleven scenarios of the promise check passed with no late record. `large-group` was interrupted for lack of time. The others:
+
+| scenario | outcome | class |
+|---|---|---|
+| `sticky-1k` | passed twice, with 1 and 2 records sent late. Just before, on overloaded cores, it failed twice, with 1 and 4 unexplained records, and with 24 without the wait | not traced. A producer that pauses and then moves to another shard is not covered |
+| `sticky-100k` | passed once, and failed once with 4,391 late records within 2 s, of which 654 were unexplained. Neither producer had been steady by the check's rule | not traced |
+| `sparse-80k` | failed, with 34,973 late records, of which 2,190 were unexplained. All were of the producer that sends event times that are ahead. The printed ones were over 2 s behind before the first fault | not traced; they fit K10 and a delay beyond `producer_timeout` |
+
 ## Not classified
 
-K12's soak and bridge runs were not repeated. `sparse-80k` did not run, since the check needs more memory for it than was available.
+K12's soak and bridge runs were not repeated.

@@ -661,6 +661,20 @@ class FaultEventsTest {
     }
 
     @Test
+    void idleProducerWithStaleMetadataHoldsNothingAfterAMinute() throws Exception {
+        cluster.getCoordinator().appointLeader(2, "log2");
+        cluster.runForMs(61_000);
+        pollReports(200);
+        cluster.callService("log1", service -> appendRecord(service, 3));
+        Set<Fault> faults = collectFaults(pollReports(300));
+
+        KnownIssue.expectFailure(
+                "stale-metadata",
+                "faults",
+                () -> assertThat(faults).as("faults").doesNotContain(REFUSAL));
+    }
+
+    @Test
     void refusalLongAfterALeaderChangeRequestsOneMetadataRefresh() {
         cluster.getCoordinator().appointLeader(2, "log2");
         produceIrregularly(12_000);

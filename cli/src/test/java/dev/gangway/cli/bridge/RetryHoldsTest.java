@@ -2,6 +2,7 @@ package dev.gangway.cli.bridge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.testsupport.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 class RetryHoldsTest {
@@ -35,6 +36,16 @@ class RetryHoldsTest {
         holds.observeProbe(20_100, 20_100, 30_000, true);
         assertThat(probeRegularly(30_100, 94_900)).isEqualTo(20_000);
         assertThat(probeRegularly(95_000, 95_000)).isEqualTo(95_000);
+    }
+
+    /** A leader fell silent at 20,000, and the import has restarted at 35,000. */
+    @Test
+    void restartedImportWaitsForASilentLeadersProducers() throws Exception {
+        long progressMs = probeRegularly(35_000, 80_000);
+        KnownIssue.expectFailure(
+                "import-restart",
+                "progressMs",
+                () -> assertThat(progressMs).as("progressMs").isLessThanOrEqualTo(20_000));
     }
 
     @Test
