@@ -44,7 +44,7 @@ public final class BridgeCommand {
         try (Endpoint source = options.openKafka(options.sourceTopic);
                 Endpoint target = options.openGangway(options.targetTopic);
                 SourceMonitor monitor = new SourceMonitor(source, progressInterval, retryTimeout)) {
-            Sessions.runUntilFailure(() -> Importer.runSession(source, target, monitor, options));
+            options.runSessions(target, () -> Importer.runSession(source, target, monitor, options));
         }
     }
 
@@ -56,7 +56,8 @@ public final class BridgeCommand {
     static void exportTopic(@Mixin BridgeOptions options) throws IOException, InterruptedException {
         try (Endpoint target = options.openKafka(options.targetTopic);
                 Endpoint source = options.openGangway(options.sourceTopic)) {
-            Sessions.runUntilFailure(() -> Exporter.runSession(source, target, options));
+            Exporter exporter = new Exporter();
+            options.runSessions(source, () -> exporter.runSession(source, target, options));
         }
     }
 }

@@ -7,7 +7,11 @@ import dev.gangway.protocol.admin.AdminException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.kafka.clients.CommonClientConfigs;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.utils.Utils;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -68,6 +72,32 @@ final class BridgeOptions {
         config.put(CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG, GANGWAY_REQUEST_TIMEOUT_MS);
         config.put(CommonClientConfigs.DEFAULT_API_TIMEOUT_MS_CONFIG, GANGWAY_API_TIMEOUT_MS);
         return new Endpoint("Gangway", topic, config);
+    }
+
+    /** After a timeout or a failure of DNS, the log nodes that {@code gangway} knows may all have been replaced. */
+    void runSessions(Endpoint gangway, Sessions.Session session) throws InterruptedException {
+        Sessions.runUntilFailure(() -> {
+            try {
+                session.runSession();
+            } catch (KafkaException error) {
+                if (Sessions.hasCause(error, TimeoutException.class)
+                        || Sessions.hasCause(error, ConfigException.class)) {
+                    refreshBootstrapServers(gangway);
+                }
+                throw error;
+            }
+        });
+    }
+
+    private void refreshBootstrapServers(Endpoint gangway) {
+        try {
+            Map<String, Object> config = cluster.createKafkaConfig(cluster.createClient());
+            gangway.replaceBootstrapServers(
+                    Objects.requireNonNull(config.get(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG)));
+        } catch (AdminException | CommandException | IOException error) {
+            // Copying needs no coordinator.
+            Sessions.printStatus("keeping the bootstrap servers: " + error.getMessage());
+        }
     }
 
     /** Only a coordinator knows the bootstrap servers. */

@@ -8,7 +8,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
@@ -24,9 +26,11 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.jspecify.annotations.Nullable;
 
 /** One side of a bridge: a topic, and the clients of its cluster. */
 final class Endpoint implements AutoCloseable {
@@ -35,7 +39,7 @@ final class Endpoint implements AutoCloseable {
     private final String clusterName;
     private final String topic;
     private final Map<String, Object> config;
-    private final Admin admin;
+    private Admin admin;
 
     Endpoint(String clusterName, String topic, Map<String, Object> config) {
         this.clusterName = clusterName;
@@ -51,6 +55,17 @@ final class Endpoint implements AutoCloseable {
 
     String getTopic() {
         return topic;
+    }
+
+    /** Applies to the admin client and to later clients. No other thread may use this endpoint. */
+    void replaceBootstrapServers(Object servers) {
+        Map<String, Object> newConfig = copyConfig();
+        if (!servers.equals(newConfig.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, servers))) {
+            Admin newAdmin = Admin.create(newConfig);
+            close();
+            admin = newAdmin;
+            config.putAll(newConfig);
+        }
     }
 
     Map<String, Object> copyConfig() {
@@ -85,11 +100,15 @@ final class Endpoint implements AutoCloseable {
 
     /** An existing topic needs no permission to create one. */
     TopicDescription createMissingTopic(String name, int partitionCount, Map<String, String> topicConfig) {
+        return createMissingTopic(
+                name, () -> new NewTopic(name, Optional.of(partitionCount), Optional.empty()).configs(topicConfig));
+    }
+
+    TopicDescription createMissingTopic(String name, Supplier<NewTopic> newTopic) {
         try {
             return describeTopic(name);
         } catch (UnknownTopicOrPartitionException missing) {
-            NewTopic newTopic = new NewTopic(name, Optional.of(partitionCount), Optional.empty()).configs(topicConfig);
-            waitForResult(admin.createTopics(List.of(newTopic)).all());
+            waitForResult(admin.createTopics(List.of(newTopic.get())).all());
             return describeTopic(name);
         }
     }
@@ -116,10 +135,18 @@ final class Endpoint implements AutoCloseable {
                 admin.listOffsets(specs, new ListOffsetsOptions(isolationLevel)).all());
     }
 
+    /** Null without the permission {@code DescribeConfigs}. */
+    @Nullable
     Config describeConfig() {
         ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-        return Objects.requireNonNull(
-                waitForResult(admin.describeConfigs(List.of(resource)).all()).get(resource));
+        try {
+            return waitForResult(admin.describeConfigs(List.of(resource)).all()).get(resource);
+        } catch (KafkaException error) {
+            if (error.getCause() instanceof AuthorizationException) {
+                return null;
+            }
+            throw error;
+        }
     }
 
     static List<TopicPartition> listPartitions(TopicDescription description) {

@@ -9,9 +9,13 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -33,7 +37,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One session of {@code bridge export}.
+ * Runs the sessions of {@code bridge export}. In each:
  *
  * <ol>
  *   <li>It fences every earlier session, and so aborts that one's open transaction.
@@ -56,16 +60,16 @@ final class Exporter {
             TopicConfig.SEGMENT_BYTES_CONFIG,
             Integer.toString(16 << 20));
 
-    private Exporter() {}
+    private boolean hasCommittedPosition;
 
-    static void runSession(Endpoint source, Endpoint target, BridgeOptions options) throws InterruptedException {
+    void runSession(Endpoint source, Endpoint target, BridgeOptions options) throws InterruptedException {
         // Names both the transactional producer and the topic of its position.
         String exportId = "gangway-export." + source.getTopic() + "." + target.getTopic();
         TopicDescription sourceTopic = source.describeTopic();
         TopicDescription targetTopic =
                 createMissingTarget(target, sourceTopic.partitions().size());
         TargetRetention retention = new TargetRetention(target, options);
-        target.createMissingTopic(exportId, 1, POSITION_TOPIC_CONFIG);
+        target.createMissingTopic(exportId, () -> definePositionTopic(exportId, target, targetTopic));
         List<TopicPartition> positionPartitions = List.of(new TopicPartition(exportId, 0));
         Map<String, Object> config = createProducerConfig(target, exportId);
         int batchBytes = Integer.parseInt(
@@ -76,9 +80,16 @@ final class Exporter {
             try (KafkaConsumer<byte[], byte[]> consumer = target.createConsumer()) {
                 Sessions.waitUntilQuiet(consumer, positionPartitions);
                 SourcePosition stored = takeOverPosition(producer, consumer, exportId, MARKER_TIMEOUT, options);
+                if (stored == null && hasCommittedPosition) {
+                    Sessions.reportLoss(
+                            options,
+                            "Kafka has lost the export's position in topic=" + exportId
+                                    + ", so starting again at --from could repeat or skip records");
+                }
                 reader.seekPositions(partition -> stored);
             }
             commitRecords(producer, batchBytes, ConsumerRecords.empty(), targetTopic, exportId, reader.getPosition());
+            hasCommittedPosition = true;
             Sessions.printStatus("copying " + source + " to " + target);
             while (true) {
                 SourcePosition previous = reader.getPosition().copyPosition();
@@ -133,6 +144,22 @@ final class Exporter {
             endOffsets = consumer.endOffsets(partitions);
         }
         return StoredPositions.readPositions(consumer, endOffsets, options).findPosition(0);
+    }
+
+    /** The position must survive every fault that the rows survive, and Kafka's default is one replica. */
+    private static NewTopic definePositionTopic(String name, Endpoint target, TopicDescription targetTopic) {
+        Map<String, String> config = new HashMap<>(POSITION_TOPIC_CONFIG);
+        Optional<Short> replicaCount = targetTopic.partitions().stream()
+                .map(partition -> (short) partition.replicas().size())
+                .min(Short::compare)
+                .filter(count -> count > 1);
+        Config targetConfig = replicaCount.isPresent() ? target.describeConfig() : null;
+        ConfigEntry minReplicas =
+                targetConfig == null ? null : targetConfig.get(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG);
+        if (minReplicas != null && minReplicas.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG) {
+            config.put(minReplicas.name(), minReplicas.value());
+        }
+        return new NewTopic(name, Optional.of(1), replicaCount).configs(config);
     }
 
     /** The timestamp of a row is its event time or its window's end, which may be any distance from Kafka's clock. */

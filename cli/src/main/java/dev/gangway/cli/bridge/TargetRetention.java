@@ -3,9 +3,7 @@ package dev.gangway.cli.bridge;
 import java.time.Instant;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.record.TimestampType;
 
 /** Keeps an export from writing records that Kafka would delete at once, because its retention follows their timestamps. */
@@ -49,13 +47,8 @@ final class TargetRetention {
     }
 
     private long fetchRetentionMs() {
-        Config config;
-        try {
-            config = target.describeConfig();
-        } catch (KafkaException error) {
-            if (!(error.getCause() instanceof AuthorizationException)) {
-                throw error;
-            }
+        Config config = target.describeConfig();
+        if (config == null) {
             Sessions.printStatus("cannot check the retention.ms of " + target + " without DescribeConfigs");
             return UNLIMITED;
         }

@@ -1,0 +1,101 @@
+package dev.gangway.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.systemtests.support.Command;
+import dev.gangway.systemtests.support.EventProducer;
+import dev.gangway.systemtests.support.KafkaBroker;
+import dev.gangway.systemtests.support.TestCluster;
+import dev.gangway.systemtests.support.Waiting;
+import dev.gangway.testsupport.TestPorts;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.config.ConfigResource;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Bridges and the permanent loss of a node on either side. */
+class BridgeNodeLossTest {
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster("--workers=1 --log-nodes=1 --coordinators=1");
+
+    @Test
+    void positionHasTheReplicasOfTheTargetAndItsLossIsReported(@TempDir Path directory) throws Exception {
+        try (KafkaBroker broker = new KafkaBroker(directory, TestPorts.getBasePort() + 990);
+                Command secondBroker = broker.startSecondBroker();
+                Admin admin = broker.getClients().createAdmin()) {
+            Waiting.waitUntil(
+                    () -> admin.describeCluster()
+                            .nodes()
+                            .toCompletionStage()
+                            .toCompletableFuture()
+                            .join(),
+                    nodes -> nodes.size() == 2);
+            secondBroker.requireRunning();
+            admin.createTopics(List.of(new NewTopic("rows", 1, (short) 2).configs(Map.of("min.insync.replicas", "2"))))
+                    .all()
+                    .get();
+            CLUSTER.getClients().createTopic("rows", 1);
+            String positionTopic = "gangway-export.rows.rows";
+            try (Command export = startBridge("export", "rows", broker)) {
+                waitForMessage(export, "copying");
+
+                assertThat(admin.describeTopics(List.of(positionTopic))
+                                .allTopicNames()
+                                .get()
+                                .get(positionTopic)
+                                .partitions()
+                                .get(0)
+                                .replicas())
+                        .hasSize(2);
+                var resource = new ConfigResource(ConfigResource.Type.TOPIC, positionTopic);
+                assertThat(admin.describeConfigs(List.of(resource))
+                                .all()
+                                .get()
+                                .get(resource)
+                                .get("min.insync.replicas")
+                                .value())
+                        .isEqualTo("2");
+
+                admin.deleteTopics(List.of(positionTopic)).all().get();
+                admin.fenceProducers(List.of(positionTopic)).all().get();
+                try (EventProducer producer = new EventProducer(CLUSTER.getClients(), "rows")) {
+                    producer.sendValue(0, new byte[1]);
+                }
+                assertThat(export.waitForResult().requireExitCode(1).stderr())
+                        .contains("has lost the export's position");
+            }
+        }
+    }
+
+    @Test
+    void importContinuesWithoutTheLogNodesOfItsStart(@TempDir Path directory) throws Exception {
+        try (KafkaBroker broker = new KafkaBroker(directory, TestPorts.getBasePort() + 990);
+                Command bridge = startBridge("import", "events", broker)) {
+            waitForMessage(bridge, "has no topic");
+            CLUSTER.startCluster("--log-nodes=3");
+            CLUSTER.getClients().createTopic("events", 1);
+            CLUSTER.killNode("log-0");
+            broker.getClients().createTopic("events", 1);
+
+            waitForMessage(bridge, "copying");
+
+            CLUSTER.startNode("log-0");
+            assertThat(CLUSTER.getClients().sumEndOffsets("events")).isPositive();
+        }
+    }
+
+    private static Command startBridge(String direction, String topic, KafkaBroker broker) throws IOException {
+        return CLUSTER.startCommand(
+                "bridge " + direction, topic, topic, "--kafka-config=" + broker.writeClientConfig("secret"));
+    }
+
+    private static void waitForMessage(Command bridge, String message) {
+        Waiting.waitUntil(() -> bridge.requireRunning().readStderr(), text -> text.contains(message));
+    }
+}
