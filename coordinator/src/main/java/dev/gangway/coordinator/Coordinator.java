@@ -34,6 +34,9 @@ public final class Coordinator {
     /** When every coordinator has tried, the nodes really are gone, and one of them must act on that. */
     private static final long TRANSFER_INTERVAL_NS = TimeUnit.SECONDS.toNanos(60);
 
+    /** Applies if the nodes reach other coordinators. It doubles with each transfer, since none may reach enough of them. */
+    private static final long MIN_TRANSFER_BACKOFF_NS = TimeUnit.SECONDS.toNanos(2);
+
     private final CoordinatorConfig config;
     private final Environment environment;
     private final MetadataLog log;
@@ -43,7 +46,8 @@ public final class Coordinator {
     private final AdminService adminService;
     private final NodeRedirector redirector;
     private @Nullable LeaderTerm leader;
-    private long nextTransferNs;
+    private long lastTransferNs;
+    private long transferBackoffNs;
 
     public Coordinator(CoordinatorConfig config, Environment environment, MetadataLog log) {
         this(config, environment, log, new SchemaRegistryClient());
@@ -65,7 +69,7 @@ public final class Coordinator {
 
     public void start() {
         environment.loop().executeTask(() -> {
-            nextTransferNs = environment.loop().getNanoTime();
+            lastTransferNs = environment.loop().getNanoTime() - 2 * TRANSFER_INTERVAL_NS;
             environment
                     .network()
                     .listen(
@@ -111,8 +115,8 @@ public final class Coordinator {
         leader =
                 new LeaderTerm(config, environment.loop(), coordinators, store, schemaRegistry, new LeaderTerm.Owner() {
                     @Override
-                    public boolean tryTransferLeadership() {
-                        return transferLeadership();
+                    public boolean tryTransferLeadership(boolean nodesReachOthers) {
+                        return transferLeadership(nodesReachOthers);
                     }
 
                     @Override
@@ -131,14 +135,19 @@ public final class Coordinator {
         ended.getAdminService().failPendingCommands(createNotLeaderException());
     }
 
-    private boolean transferLeadership() {
+    private boolean transferLeadership(boolean nodesReachOthers) {
         long nowNs = environment.loop().getNanoTime();
-        if (nowNs - nextTransferNs < 0 || log.getHealthyReplicas().size() < 2) {
+        long elapsedNs = nowNs - lastTransferNs;
+        if (elapsedNs < (nodesReachOthers ? transferBackoffNs : TRANSFER_INTERVAL_NS)
+                || log.getHealthyReplicas().size() < 2) {
             return false;
         }
         LOG.warn(
                 "Coordinator {} receives from fewer than half of the nodes, and transfers leadership", config.nodeId());
-        nextTransferNs = nowNs + TRANSFER_INTERVAL_NS;
+        lastTransferNs = nowNs;
+        transferBackoffNs = elapsedNs >= 2 * TRANSFER_INTERVAL_NS
+                ? MIN_TRANSFER_BACKOFF_NS
+                : Math.min(2 * transferBackoffNs, TRANSFER_INTERVAL_NS);
         log.transferLeadership();
         return true;
     }

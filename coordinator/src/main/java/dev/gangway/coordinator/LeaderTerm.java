@@ -40,7 +40,7 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
     /** What a term needs from the coordinator, which outlives it. */
     interface Owner {
         /** Returns whether another coordinator has been asked to lead. */
-        boolean tryTransferLeadership();
+        boolean tryTransferLeadership(boolean nodesReachOthers);
 
         void onTermEnd();
     }
@@ -188,8 +188,8 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
     }
 
     @Override
-    public boolean onIsolation() {
-        return owner.tryTransferLeadership();
+    public boolean onIsolation(boolean nodesReachOthers) {
+        return owner.tryTransferLeadership(nodesReachOthers);
     }
 
     /** Runs after the pending network events, so that connections that closed together cause one restart. */

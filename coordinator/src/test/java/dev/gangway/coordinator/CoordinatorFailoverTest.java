@@ -235,6 +235,23 @@ class CoordinatorFailoverTest {
         assertThat(cluster.getClusterStatus().shards()).allMatch(shard -> shard.available());
     }
 
+    @Test
+    void drainsDoNotLeaveLeadershipWithACoordinatorThatNoLogNodeReaches() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 5, 4, 3);
+        cluster.submitJob("job", 3);
+        SimulatedHost isolated = cluster.getLeaderHost();
+        for (int index = 0; index < 3; index++) {
+            cluster.simulator.getNetwork().cutLink(isolated, cluster.getHost("log-" + index));
+        }
+        cluster.runForMs(10_000);
+
+        for (int drainCount = 0; drainCount < 2; drainCount++) {
+            cluster.changeNode(cluster.getLeaderHost().getName(), AdminService::drainNode);
+            cluster.runForMs(10_000);
+            assertThat(cluster.getLeaderHost()).isNotEqualTo(isolated);
+        }
+    }
+
     /** The job uses every worker, and has warmed up unless it is large. */
     private static SimulatedCluster startJobOnHosts(int hostCount, int workersPerHost) {
         SimulatedCluster cluster = SimulatedCluster.createWithHosts(hostCount, workersPerHost);

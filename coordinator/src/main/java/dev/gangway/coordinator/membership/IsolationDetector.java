@@ -3,7 +3,7 @@ package dev.gangway.coordinator.membership;
 import dev.gangway.coordinator.clock.LeaderClock;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * Decides whether the loss of most nodes is this leader's own isolation, and then transfers leadership.
@@ -31,13 +31,13 @@ final class IsolationDetector {
     private final Map<String, ReportPeriod> reportsByWorkerId = new TreeMap<>();
     private final Map<String, ReportPeriod> reportsByLogNodeId = new TreeMap<>();
     private final LeaderClock clock;
-    private final BooleanSupplier transferLeadership;
+    private final Predicate<Boolean> transferLeadership;
     private long transferDeadlineMs;
     private long reportDeadlineMs = NOT_WAITING;
     private long reportExpiryMs;
 
-    /** {@code transferLeadership} returns whether it has asked another coordinator to lead. */
-    IsolationDetector(LeaderClock clock, BooleanSupplier transferLeadership) {
+    /** {@code transferLeadership} takes whether the nodes reach other coordinators, and returns whether it has asked one to lead. */
+    IsolationDetector(LeaderClock clock, Predicate<Boolean> transferLeadership) {
         this.clock = clock;
         this.transferLeadership = transferLeadership;
     }
@@ -95,7 +95,7 @@ final class IsolationDetector {
             return;
         }
         if (lacksNodes || logNodes.responsiveCount() <= logNodes.missingCount() || nowMs < reportExpiryMs) {
-            if (transferLeadership.getAsBoolean()) {
+            if (transferLeadership.test(lacksNodes)) {
                 transferDeadlineMs = nowMs + TRANSFER_TIMEOUT_MS;
             }
         } else if (reportDeadlineMs == NOT_WAITING) {

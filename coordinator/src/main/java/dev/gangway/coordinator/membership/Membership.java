@@ -47,7 +47,7 @@ public final class Membership {
         /**
          * This leader receives messages from too few nodes. Returns whether it has asked another coordinator to lead.
          */
-        boolean onIsolation();
+        boolean onIsolation(boolean nodesReachOthers);
     }
 
     private final LeaderClock clock;
