@@ -365,9 +365,7 @@ class KafkaEndpointFaultTest {
         commitOffset(new Client(firstIndex), 400);
     }
 
-    @Test
-    void deadMemberExpiresWhileTheTopologyChanges() {
-        Client client = new Client(findGroupNode(0));
+    private static void joinGroup(Client client) {
         var join = new JoinGroupRequestData()
                 .setGroupId(GROUP)
                 .setSessionTimeoutMs(6_000)
@@ -381,16 +379,48 @@ class KafkaEndpointFaultTest {
                         .setMemberId(joined.memberId())
                         .setGenerationId(joined.generationId()),
                 SyncGroupResponseData.class);
+    }
+
+    private static int countMembers(Client client) {
         var description = new DescribeGroupsRequestData().setGroups(List.of(GROUP));
+        return client.callNode(description, DescribeGroupsResponseData.class)
+                .groups()
+                .get(0)
+                .members()
+                .size();
+    }
+
+    /** The member has a session of 6 s, and waits for the silent node. */
+    @ParameterizedTest(name = "anotherClientCommits={0}")
+    @ValueSource(booleans = {true, false})
+    void describingAMovedGroupDoesNotStartItsSessions(boolean anotherClientCommits) {
+        int firstIndex = findGroupNode(0);
+        joinGroup(new Client(firstIndex));
+        fixture.getLogNode(firstIndex).pauseProcess();
+        fixture.runForSeconds(5);
+        Client client = new Client(findGroupNode((firstIndex + 1) % 3));
+        assertThat(countMembers(client)).isEqualTo(1);
+
+        fixture.runForSeconds(40);
+        if (anotherClientCommits) {
+            client.callNode(createCommit(1), OffsetCommitResponseData.class);
+        }
+        fixture.runForSeconds(3);
+        assertThat(countMembers(client)).isEqualTo(1);
+
+        fixture.runForSeconds(anotherClientCommits ? 4 : 20);
+        assertThat(countMembers(client)).isZero();
+    }
+
+    @Test
+    void deadMemberExpiresWhileTheTopologyChanges() {
+        Client client = new Client(findGroupNode(0));
+        joinGroup(client);
         List<Integer> memberCounts = new ArrayList<>();
 
         for (int index = 0; index < 5; index++) {
             fixture.createTopic("other-" + index);
-            memberCounts.add(client.callNode(description, DescribeGroupsResponseData.class)
-                    .groups()
-                    .get(0)
-                    .members()
-                    .size());
+            memberCounts.add(countMembers(client));
             fixture.runForSeconds(2);
         }
 

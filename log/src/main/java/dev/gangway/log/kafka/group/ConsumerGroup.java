@@ -53,6 +53,9 @@ final class ConsumerGroup {
 
     private static final long UNUSED_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
 
+    /** Above the 40 s after which aiokafka leaves a silent node. */
+    private static final long MAX_DEFERRAL_NS = TimeUnit.SECONDS.toNanos(60);
+
     /** Lets consumers that start together share the first rebalance. */
     private static final long INITIAL_JOIN_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -72,6 +75,7 @@ final class ConsumerGroup {
     private final Set<String> unconfirmedIds = new HashSet<>();
 
     private GroupState state = GroupState.EMPTY;
+    private boolean sessionsDeferred;
     private int generation;
     private String protocolType = "";
     private String protocolName = "";
@@ -228,11 +232,6 @@ final class ConsumerGroup {
         if (memberGeneration < 0 && state == GroupState.EMPTY) {
             return Errors.NONE;
         }
-        ConsumerGroupMember staticMember = findStaticMember(instanceId);
-        if (memberId.isEmpty() && staticMember != null && unconfirmedIds.contains(staticMember.getId())) {
-            // The sender may be that member, whose session ended on the previous node. FENCED_INSTANCE_ID is fatal.
-            return Errors.UNKNOWN_MEMBER_ID;
-        }
         Errors error = checkMember(memberId, instanceId, memberGeneration);
         return error == Errors.NONE && state == GroupState.COMPLETING_REBALANCE ? Errors.REBALANCE_IN_PROGRESS : error;
     }
@@ -253,8 +252,24 @@ final class ConsumerGroup {
                         .orElse(null);
     }
 
+    /** For a group that a read-only request has loaded, while its members may still wait for a silent node. */
+    void deferSessions() {
+        sessionsDeferred = true;
+    }
+
+    void startDeferredSessions() {
+        if (sessionsDeferred) {
+            sessionsDeferred = false;
+            members.values().forEach(member -> member.recordContact(loop.getNanoTime()));
+        }
+    }
+
     void checkTimeouts() {
         long nowNs = loop.getNanoTime();
+        sessionsDeferred &= nowNs - stateChangeNs < MAX_DEFERRAL_NS;
+        if (sessionsDeferred) {
+            return;
+        }
         reservedIds.values().removeIf(deadlineNs -> nowNs - deadlineNs > 0);
         removeMembers(member -> member.isExpired(nowNs));
         if (state == GroupState.PREPARING_REBALANCE && isRebalanceOverdue(nowNs)) {
@@ -306,7 +321,7 @@ final class ConsumerGroup {
             return Errors.NOT_COORDINATOR;
         }
         if (!isFirstJoin && isFenced(member.getId(), member.getInstanceId())) {
-            return Errors.FENCED_INSTANCE_ID;
+            return selectFencingError(member.getInstanceId());
         }
         if (!isFirstJoin && !members.containsKey(member.getId()) && !reservedIds.containsKey(member.getId())) {
             return Errors.UNKNOWN_MEMBER_ID;
@@ -329,7 +344,7 @@ final class ConsumerGroup {
             return Errors.NOT_COORDINATOR;
         }
         if (isFenced(memberId, instanceId)) {
-            return Errors.FENCED_INSTANCE_ID;
+            return selectFencingError(instanceId);
         }
         if (member == null) {
             return Errors.UNKNOWN_MEMBER_ID;
@@ -353,6 +368,17 @@ final class ConsumerGroup {
     private boolean isFenced(String memberId, @Nullable String instanceId) {
         ConsumerGroupMember staticMember = findStaticMember(instanceId);
         return staticMember != null && !staticMember.getId().equals(memberId);
+    }
+
+    /**
+     * {@code FENCED_INSTANCE_ID} ends a client. A loaded member may be the sender itself, which has forgotten its id or
+     * received another from the previous node.
+     */
+    private Errors selectFencingError(@Nullable String instanceId) {
+        return unconfirmedIds.contains(
+                        Objects.requireNonNull(findStaticMember(instanceId)).getId())
+                ? Errors.UNKNOWN_MEMBER_ID
+                : Errors.FENCED_INSTANCE_ID;
     }
 
     /** The first protocol of {@code candidate} that every other member supports. */

@@ -119,7 +119,7 @@ public final class GroupAdminHandler {
                 }
                 countdown.completePart();
             };
-            groups.findGroup(request, groupId, group -> describeGroup(group, result, complete), complete);
+            groups.findGroupToRead(request, groupId, group -> describeGroup(group, result, complete), complete);
         }
         countdown.completePart();
     }

@@ -84,6 +84,19 @@ public final class GroupRegistry {
 
     /** Calls exactly one of {@code onGroup} and {@code onError}. */
     void findGroup(KafkaRequest<?> request, String groupId, Consumer<ConsumerGroup> onGroup, Consumer<Errors> onError) {
+        findGroupToRead(
+                request,
+                groupId,
+                group -> {
+                    group.startDeferredSessions();
+                    onGroup.accept(group);
+                },
+                onError);
+    }
+
+    /** Like {@link #findGroup}, but does not start the sessions of a loaded group's members. */
+    void findGroupToRead(
+            KafkaRequest<?> request, String groupId, Consumer<ConsumerGroup> onGroup, Consumer<Errors> onError) {
         lookUpGroup(request, groupId, new Lookup(loaded -> onGroup.accept(loaded.group), onError));
     }
 
@@ -103,6 +116,7 @@ public final class GroupRegistry {
             } else if (loaded.group.getState() == GroupState.DEAD) {
                 retry.run();
             } else {
+                loaded.group.startDeferredSessions();
                 onGroup.accept(loaded.group, new ChangeSender(request, loaded, retry));
             }
         });
@@ -289,6 +303,7 @@ public final class GroupRegistry {
             validatedView = view;
             group = new ConsumerGroup(
                     stored.membership(), loop, (membership, onStored) -> storeMembership(this, membership, onStored));
+            group.deferSessions();
         }
     }
 }
