@@ -44,3 +44,6 @@ For any other, the error is `UNKNOWN_MEMBER_ID` while the member has sent this n
 **What stays open.** A restarted static member repeats the records since its previous commit. Its request equals that of a paused predecessor in every field but the offsets, and accepting that one would undo the successor's commits or seeks.
 
 **Tests.** The static case of the test above, and `KcatTest.restartedStaticMemberIsNotFencedByItsOwnFormerId`, fail without the fix.
+
+The same rule covers a static member whose node failed between its join and the stored assignment, which a model tester suspected (`LoadedStaticMemberTest`).
+Its cost: a predecessor that reaches the next node before its successor's first heartbeat joins again, and fences the successor instead.

@@ -22,3 +22,8 @@ Mocks on loopback showed four holes.
 Restrict the coordinators' outbound connections where admins are not trusted with their network.
 
 **Tests.** `RegistryRequestsTest`: nine cases fail without the fixes, and one is the expected failure. The link-local cases replace the check's resolver, so their requests go only to the mock.
+
+## The first limit was too weak
+
+A model tester sent 8 MiB of nested JSON arrays, whose tree ended two coordinators with 384 MiB of heap. An answer now has at most 50,000 tokens, a schema with its references has 2 MiB, and one schema is parsed at a time.
+A line with only a URL now lists it too. `RegistryRequestsTest.largeJsonTreeIsNotBuilt` is the test. Metadata services at addresses that are not link-local remain reachable.

@@ -16,3 +16,6 @@
 | a plain `consume` reads the input | 0.4.0 documents it as "reading every topic", so narrowing it stops consumers that follow the docs. `consume:TOPIC` is the narrow role |
 | every role sees job files and schemas | documented for `monitor`, which every role includes. `topic produce` and `topic consume` need the schema. A registry URL with credentials is refused, so job files contain none |
 | each `OU` of a multi-valued RDN counts | such an RDN is an unordered set, so it has no first value, and cert-manager writes all units in one. The cluster's authority has signed each of them |
+
+**What the first fix missed.** A model tester showed that `topic produce` and `topic consume` still trusted a revoked log node, since Kafka's trust store skips CRLs too. They and the bridges now use the
+commands' own TLS context (`KafkaSslEngineFactory`, `MutualTlsTest.kafkaClientRefusesARevokedNode`).

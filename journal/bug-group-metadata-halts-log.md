@@ -8,3 +8,4 @@ A static member's restart and a commit without a member id reached the same pars
 **Fix.** One method parses both, and any failure means "not a consumer's format". No other code parses these bytes.
 
 **Test.** `GroupFuzzTest` sends random sequences of well-formed requests with such payloads, and fails without the fix.
+`KafkaRequestFuzzTest` generates every advertised API and version from its schema, against the production log nodes and coordinators. It found no further halt.

@@ -5,6 +5,8 @@ import static dev.gangway.log.fixture.FakeCoordinator.OUTPUT_SHARD;
 import static dev.gangway.log.fixture.FakeCoordinator.OUTPUT_TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.log.fixture.FakeCoordinator;
+import dev.gangway.log.fixture.LimitedProducer;
 import dev.gangway.log.fixture.LogCluster;
 import dev.gangway.log.fixture.TestBatches;
 import dev.gangway.log.service.PartitionService.ProduceResult;
@@ -24,6 +26,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
 class ProducerTest {
@@ -139,6 +142,19 @@ class ProducerTest {
 
         assertThat(produceBatch(0, 3, 1).baseOffset()).isEqualTo(44);
         assertThat(produceBatch(0, 4, 1).baseOffset()).isEqualTo(45);
+    }
+
+    @Test
+    void batchOfExpiredProducerDoesNotOvertakeAnOversizedOne() {
+        expireProducerAndRestart();
+        cluster.runForMs(Duration.ofMinutes(6).toMillis());
+        LimitedProducer producer = new LimitedProducer(cluster, cluster.getLeader(FakeCoordinator.findInputShard(0)));
+        producer.setValueBytes(2 << 20);
+        producer.sendRequests(1, 0);
+        cluster.runForMs(500);
+        assertThat(producer.getLastError()).isEqualTo(Errors.MESSAGE_TOO_LARGE);
+
+        assertThat(produceBatch(0, 9, 1).status()).isEqualTo(Status.NOT_LEADER);
     }
 
     @Test

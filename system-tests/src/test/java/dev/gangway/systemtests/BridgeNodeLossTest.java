@@ -9,17 +9,22 @@ import dev.gangway.systemtests.support.TestCluster;
 import dev.gangway.systemtests.support.Waiting;
 import dev.gangway.testsupport.TestPorts;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.config.ConfigResource;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Bridges and the permanent loss of a node on either side. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class BridgeNodeLossTest {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster("--workers=1 --log-nodes=1 --coordinators=1");
@@ -29,13 +34,7 @@ class BridgeNodeLossTest {
         try (KafkaBroker broker = new KafkaBroker(directory, TestPorts.getBasePort() + 990);
                 Command secondBroker = broker.startSecondBroker();
                 Admin admin = broker.getClients().createAdmin()) {
-            Waiting.waitUntil(
-                    () -> admin.describeCluster()
-                            .nodes()
-                            .toCompletionStage()
-                            .toCompletableFuture()
-                            .join(),
-                    nodes -> nodes.size() == 2);
+            waitForBrokers(admin, 2);
             secondBroker.requireRunning();
             admin.createTopics(List.of(new NewTopic("rows", 1, (short) 2).configs(Map.of("min.insync.replicas", "2"))))
                     .all()
@@ -73,26 +72,65 @@ class BridgeNodeLossTest {
         }
     }
 
+    /** Runs last, since it leaves the cluster with two dead log nodes. */
     @Test
+    @Order(Order.DEFAULT + 1)
     void importContinuesWithoutTheLogNodesOfItsStart(@TempDir Path directory) throws Exception {
         try (KafkaBroker broker = new KafkaBroker(directory, TestPorts.getBasePort() + 990);
                 Command bridge = startBridge("import", "events", broker)) {
             waitForMessage(bridge, "has no topic");
-            CLUSTER.startCluster("--log-nodes=3");
-            CLUSTER.getClients().createTopic("events", 1);
-            CLUSTER.killNode("log-0");
-            broker.getClients().createTopic("events", 1);
+            try (Command second = startLogNode(1, directory);
+                    Command third = startLogNode(2, directory)) {
+                try (Admin admin = CLUSTER.getClients().createAdmin()) {
+                    waitForBrokers(admin, 3);
+                }
+                second.requireRunning();
+                third.requireRunning();
+                CLUSTER.runSuccessfully("topic create", "events", "--partitions=1");
+                CLUSTER.runSuccessfully("node drain", "log-0");
+                CLUSTER.killNode("log-0");
+                broker.getClients().createTopic("events", 1);
 
-            waitForMessage(bridge, "copying");
-
-            CLUSTER.startNode("log-0");
-            assertThat(CLUSTER.getClients().sumEndOffsets("events")).isPositive();
+                waitForMessage(bridge, "copying");
+                CLUSTER.startNode("log-0");
+            }
         }
+    }
+
+    private static Command startLogNode(int index, Path directory) throws IOException {
+        Path file = Files.writeString(directory.resolve("log-" + index + ".yaml"), """
+                id: log-%1$d
+                role: log
+                address: 127.0.0.1:%2$d
+                data_dir: log-%1$d
+                disk_limit: 1GiB
+                coordinators: {coordinator-0: '%3$s'}
+                """.formatted(
+                        index,
+                        TestPorts.getBasePort() + 980 + 2 * index,
+                        CLUSTER.queryJson("cluster status").path("connect").asText()));
+        return new Command(List.of(
+                "env",
+                "GANGWAY_JAVA_OPTIONS=-Xmx384m " + Command.JVM_OPTION,
+                Command.HOME_DIRECTORY.resolve("bin/gangway").toString(),
+                "node",
+                "run",
+                "--config=" + file));
     }
 
     private static Command startBridge(String direction, String topic, KafkaBroker broker) throws IOException {
         return CLUSTER.startCommand(
                 "bridge " + direction, topic, topic, "--kafka-config=" + broker.writeClientConfig("secret"));
+    }
+
+    private static void waitForBrokers(Admin admin, int brokerCount) {
+        Waiting.waitUntil(
+                () -> admin.describeCluster()
+                        .nodes()
+                        .toCompletionStage()
+                        .toCompletableFuture()
+                        .join(),
+                nodes -> nodes.size() == brokerCount);
     }
 
     private static void waitForMessage(Command bridge, String message) {

@@ -43,7 +43,7 @@ public final class ClusterTarget {
     /** The properties of a Kafka client of this cluster. */
     public Map<String, Object> createKafkaConfig(AdminClient client) throws IOException {
         TlsFiles tls = findTlsFiles();
-        Map<String, Object> config = new HashMap<>(tls == null ? Map.of() : tls.createKafkaProperties());
+        Map<String, Object> config = new HashMap<>(tls == null ? Map.of() : tls.createKafkaConfig());
         config.put(
                 CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG,
                 client.getClusterStatus().bootstrapServers());

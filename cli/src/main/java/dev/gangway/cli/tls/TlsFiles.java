@@ -6,6 +6,7 @@ import dev.gangway.runtime.tls.TlsCredentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import javax.net.ssl.SSLContext;
@@ -47,6 +48,13 @@ public record TlsFiles(
     /** For a client whose paths are relative to the working directory. */
     public SSLContext createClientContext() {
         return loadCredentials(Path.of("")).createClientContext();
+    }
+
+    /** Like {@link #createKafkaProperties}, for a client in this process. It also applies the CA file's CRLs. */
+    public Map<String, Object> createKafkaConfig() throws IOException {
+        Map<String, Object> config = new HashMap<>(createKafkaProperties());
+        config.putAll(KafkaSslEngineFactory.createProperties(createClientContext()));
+        return config;
     }
 
     /** The properties with which a Java Kafka client uses these files. */

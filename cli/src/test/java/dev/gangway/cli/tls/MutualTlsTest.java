@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.bouncycastle.asn1.x509.CRLReason;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v2CRLBuilder;
@@ -97,15 +99,7 @@ class MutualTlsTest {
         Path revoking = Files.createDirectory(directory.resolve("revoking"));
         TestCertificates authority = TestCertificates.createFiles(revoking, List.of());
         TlsCredentials client = loadCredentials("revoking", Role.CONSUME);
-        try (PEMParser parser = new PEMParser(Files.newBufferedReader(revoking.resolve("consume.pem")));
-                JcaPEMWriter writer = new JcaPEMWriter(
-                        Files.newBufferedWriter(revoking.resolve("ca.pem"), StandardOpenOption.APPEND))) {
-            X509CertificateHolder certificate = (X509CertificateHolder) parser.readObject();
-            writer.writeObject(new X509v2CRLBuilder(certificate.getIssuer(), certificate.getNotBefore())
-                    .addCRLEntry(certificate.getSerialNumber(), certificate.getNotBefore(), CRLReason.keyCompromise)
-                    .setNextUpdate(certificate.getNotAfter())
-                    .build(authority.createSigner()));
-        }
+        revokeCertificate(authority, revoking.resolve("consume.pem"));
 
         Address address = startServer("127.0.0.1", loadCredentials("revoking", Role.NODE), true);
 
@@ -117,6 +111,35 @@ class MutualTlsTest {
         Files.writeString(revoking.resolve("ca.pem"), "-----BEGIN X509 CRL-----\nMIIB", StandardOpenOption.APPEND);
         assertThatThrownBy(() -> loadCredentials("revoking", Role.NODE))
                 .hasMessageContaining("ca.pem contains an invalid PEM CRL");
+    }
+
+    @Test
+    void kafkaClientRefusesARevokedNode() throws Exception {
+        Path revoking = directory.resolve("revoked-node");
+        TestCertificates authority = TestCertificates.createFiles(revoking, List.of());
+        Address address = startServer("127.0.0.1", loadCredentials("revoked-node", Role.NODE), true);
+        revokeCertificate(authority, revoking.resolve("node.pem"));
+        var config = TlsFiles.locateFiles(revoking, Role.ADMIN).createKafkaConfig();
+        config.put("bootstrap.servers", address.toString());
+
+        try (Admin admin = Admin.create(config)) {
+            assertThatThrownBy(() -> admin.listTopics(new ListTopicsOptions().timeoutMs(20_000))
+                            .names()
+                            .get())
+                    .hasStackTraceContaining("is revoked");
+        }
+    }
+
+    private static void revokeCertificate(TestCertificates authority, Path file) throws Exception {
+        try (PEMParser parser = new PEMParser(Files.newBufferedReader(file));
+                JcaPEMWriter writer = new JcaPEMWriter(
+                        Files.newBufferedWriter(file.resolveSibling("ca.pem"), StandardOpenOption.APPEND))) {
+            X509CertificateHolder certificate = (X509CertificateHolder) parser.readObject();
+            writer.writeObject(new X509v2CRLBuilder(certificate.getIssuer(), certificate.getNotBefore())
+                    .addCRLEntry(certificate.getSerialNumber(), certificate.getNotBefore(), CRLReason.keyCompromise)
+                    .setNextUpdate(certificate.getNotAfter())
+                    .build(authority.createSigner()));
+        }
     }
 
     @Test

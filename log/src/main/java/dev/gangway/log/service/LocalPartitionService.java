@@ -106,6 +106,15 @@ final class LocalPartitionService implements PartitionService {
                 (shardId, shardBatches) -> produceToShard(connectionId, topicId, shardId, shardBatches));
     }
 
+    @Override
+    public void recordInvalidBatch(long connectionId, int shardId, int partition) {
+        Shard shard = shards.findShard(shardId);
+        InputWriter writer = shard == null ? null : shard.getInputWriter();
+        if (writer != null) {
+            writer.getSequenceGaps().forgetRefusals(connectionId, partition);
+        }
+    }
+
     private void produceToShard(long connectionId, int topicId, int shardId, List<ProducedBatch> batches) {
         Shard shard = shards.findShard(shardId);
         if (shard != null && shard.isBecomingLeader()) {

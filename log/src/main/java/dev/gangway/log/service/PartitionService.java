@@ -30,6 +30,9 @@ public interface PartitionService {
      */
     void appendBatches(long connectionId, int topicId, List<ProducedBatch> batches);
 
+    /** Reports a batch that was refused before {@link #appendBatches}. Its producer may retry or split it. */
+    default void recordInvalidBatch(long connectionId, int shardId, int partition) {}
+
     /** Reports a producer that cannot send before its next response. Watermarks wait until the returned action has run. */
     Runnable addBlockedProducer();
 

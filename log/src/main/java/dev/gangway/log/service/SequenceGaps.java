@@ -97,6 +97,15 @@ final class SequenceGaps {
         }
     }
 
+    /** Keeps the refusals of other connections, so that a stream of invalid batches blocks no other producer. */
+    void forgetRefusals(long connectionId, int partition) {
+        lastRefusalNs = nanoClock.getAsLong();
+        lowestRefusedSequences
+                .entrySet()
+                .removeIf(entry ->
+                        entry.getKey().partition == partition && entry.getValue().connectionId == connectionId);
+    }
+
     /** The shard has refused batches unseen, one of which may precede a retry. */
     void forgetRefusals() {
         lastRefusalNs = nanoClock.getAsLong();

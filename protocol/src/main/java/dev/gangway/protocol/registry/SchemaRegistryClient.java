@@ -3,6 +3,8 @@ package dev.gangway.protocol.registry;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.gangway.protocol.avro.AvroLimits;
@@ -37,6 +39,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Flow;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLException;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
@@ -56,6 +59,13 @@ public final class SchemaRegistryClient implements SchemaRegistryService {
     private static final int SCHEMA_NOT_FOUND = 40403;
     private static final int MAX_REFERENCE_COUNT = 256;
     private static final int MAX_BODY_BYTES = 8 << 20;
+
+    /** A JSON tree may take over 40 times the size of its text. A schema is one token of an answer. */
+    private static final int MAX_TOKEN_COUNT = 50_000;
+
+    /** Of the answers for one schema and its references. */
+    private static final int MAX_SCHEMA_CHARS = 2 << 20;
+
     private static final int THREAD_COUNT = 8;
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
@@ -64,7 +74,12 @@ public final class SchemaRegistryClient implements SchemaRegistryService {
     }
 
     private final HostResolver resolver;
-    private final ObjectMapper mapper = new ObjectMapper();
+    private final ObjectMapper mapper = new ObjectMapper(JsonFactory.builder()
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxTokenCount(MAX_TOKEN_COUNT)
+                    .build())
+            .build());
+    private final Object parserLock = new Object();
     private final @Nullable String credentialsFile;
     private final ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT, task -> {
         Thread thread = new Thread(task, "schema-registry");
@@ -132,7 +147,14 @@ public final class SchemaRegistryClient implements SchemaRegistryService {
             return WriterSchema.NOT_AVRO;
         }
         List<String> texts = new ArrayList<>();
-        collectTexts(url, answer, new HashSet<>(), texts);
+        collectTexts(url, answer, new HashSet<>(), texts, new AtomicInteger());
+        // One tree at a time bounds the memory.
+        synchronized (parserLock) {
+            return mergeTexts(texts);
+        }
+    }
+
+    private static String mergeTexts(List<String> texts) {
         try {
             Schema.Parser parser = new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
             texts.subList(0, texts.size() - 1).forEach(text -> AvroLimits.parseSchema(parser, text));
@@ -143,7 +165,12 @@ public final class SchemaRegistryClient implements SchemaRegistryService {
     }
 
     /** Adds each schema to {@code texts} after those that it refers to. */
-    private void collectTexts(String url, JsonNode answer, Set<String> names, List<String> texts) throws Exception {
+    private void collectTexts(
+            String url, JsonNode answer, Set<String> names, List<String> texts, AtomicInteger charCount)
+            throws Exception {
+        if (charCount.addAndGet(answer.toString().length()) > MAX_SCHEMA_CHARS) {
+            throw new IOException("the schema and its references exceed " + MAX_SCHEMA_CHARS + " characters");
+        }
         if (!answer.path("schema").isTextual() || names.size() > MAX_REFERENCE_COUNT) {
             throw new IOException("the answer has no schema, or more than " + MAX_REFERENCE_COUNT + " references");
         }
@@ -151,7 +178,7 @@ public final class SchemaRegistryClient implements SchemaRegistryService {
             if (names.add(reference.path("name").asText())) {
                 String path = buildPath(reference.path("subject").asText()) + "/versions/"
                         + reference.path("version").asInt() + "?deleted=true";
-                collectTexts(url, requireNonNull(sendRequest(url, path, null)), names, texts);
+                collectTexts(url, requireNonNull(sendRequest(url, path, null)), names, texts, charCount);
             }
         }
         texts.add(answer.get("schema").textValue());
@@ -166,11 +193,11 @@ public final class SchemaRegistryClient implements SchemaRegistryService {
             request.header("Content-Type", CONTENT_TYPE).POST(HttpRequest.BodyPublishers.ofString(body));
         }
         Optional<String> userInfo = readUserInfo(url);
-        if (userInfo.isPresent()) {
+        if (userInfo.isPresent() && !userInfo.get().isEmpty()) {
             request.header(
                     "Authorization",
                     "Basic " + Base64.getEncoder().encodeToString(userInfo.get().getBytes(UTF_8)));
-        } else if (isLinkLocal(uri.getHost())) {
+        } else if (userInfo.isEmpty() && isLinkLocal(uri.getHost())) {
             throw new IOException("the host has a link-local address, so the URL must be listed in the file that "
                     + CREDENTIALS_VARIABLE + " names");
         }
@@ -240,9 +267,8 @@ public final class SchemaRegistryClient implements SchemaRegistryService {
                 ? Optional.empty()
                 : Files.readAllLines(Path.of(credentialsFile)).stream()
                         .map(line -> line.strip().split("\\s+", 2))
-                        .filter(fields -> fields.length == 2
-                                && SchemaRegistry.normalizeUrl(fields[0]).equals(url))
-                        .map(fields -> fields[1])
+                        .filter(fields -> SchemaRegistry.normalizeUrl(fields[0]).equals(url))
+                        .map(fields -> fields.length == 2 ? fields[1] : "")
                         .findFirst();
     }
 

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a job's {@code schema_registry} can make a coordinator send to, and disclose of, a server that is no registry. */
@@ -89,6 +90,16 @@ class RegistryRequestsTest {
         assertThat(message).contains("exceeds 8388608 bytes");
     }
 
+    @ParameterizedTest
+    @CsvSource({"100000, 0, has no schema", "0, 3000000, exceed 2097152 characters"})
+    void largeJsonTreeIsNotBuilt(int arrayCount, int schemaLength, String expected) throws Exception {
+        String body = "{\"other\":[" + "[],".repeat(arrayCount) + "0],\"schema\":\"" + " ".repeat(schemaLength) + "\"}";
+        String response = "HTTP/1.1 200 OK\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
+
+        assertThat(fetchFailureMessage(output -> output.write(response.getBytes(UTF_8))))
+                .contains(expected);
+    }
+
     /** The mock ends only when the client closes the connection. */
     @Test
     void timeoutClosesTheConnectionOfAnEndlessResponse() throws Exception {
@@ -117,7 +128,7 @@ class RegistryRequestsTest {
             SchemaRegistryClient client = new SchemaRegistryClient(credentialsFile.toString(), resolver);
             assertThatThrownBy(() -> client.fetchSchema(url, 1).get()).hasMessageContaining("link-local");
 
-            Files.writeString(credentialsFile, url + " user:password");
+            Files.writeString(credentialsFile, url);
             assertThatThrownBy(() -> client.fetchSchema(url, 1).get()).hasMessageContaining("status=404");
         } finally {
             server.stop(0);
@@ -139,7 +150,7 @@ class RegistryRequestsTest {
             } catch (SocketException expected) {
                 // The client has closed the connection.
             }
-            return catchThrowable(answer::get).toString();
+            return String.valueOf(catchThrowable(answer::get));
         }
     }
 

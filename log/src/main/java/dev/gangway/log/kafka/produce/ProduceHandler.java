@@ -88,16 +88,17 @@ public final class ProduceHandler {
                         .setBaseOffset(-1);
                 topicResponse.partitionResponses().add(result);
                 try {
-                    checkWritable(request, topic.topicId(), info, partition.index());
-                    batches.add(new ProducedBatch(partition.index(), validateBatch(request, partition), produced -> {
-                        copyResult(produced, result);
-                        if (result.errorCode() == Errors.NOT_LEADER_OR_FOLLOWER.code()
-                                && info != null
-                                && request.getVersion() >= LEADER_HINT_VERSION) {
-                            addLeaderHint(response, result, info.findShardId(result.index()));
-                        }
-                        countdown.completePart();
-                    }));
+                    int shardId = findWritableShard(request, topic.topicId(), info, partition.index());
+                    batches.add(new ProducedBatch(
+                            partition.index(), validateBatch(request, shardId, partition), produced -> {
+                                copyResult(produced, result);
+                                if (result.errorCode() == Errors.NOT_LEADER_OR_FOLLOWER.code()
+                                        && info != null
+                                        && request.getVersion() >= LEADER_HINT_VERSION) {
+                                    addLeaderHint(response, result, info.findShardId(result.index()));
+                                }
+                                countdown.completePart();
+                            }));
                     countdown.addPart();
                 } catch (ApiException e) {
                     result.setErrorCode(Errors.forException(e).code()).setErrorMessage(e.getMessage());
@@ -132,7 +133,8 @@ public final class ProduceHandler {
                         .anyMatch(topic -> topic.topicId().equals(Uuid.ZERO_UUID));
     }
 
-    private ByteBuf validateBatch(KafkaRequest<ProduceRequestData> request, PartitionProduceData partition) {
+    private ByteBuf validateBatch(
+            KafkaRequest<ProduceRequestData> request, int shardId, PartitionProduceData partition) {
         if (partition.records() == null) {
             throw Errors.INVALID_RECORD.exception("records is null");
         }
@@ -140,11 +142,16 @@ public final class ProduceHandler {
         if (request.getVersion() < LegacyProduce.END_VERSION) {
             batch = MessageSets.convertMessages(batch, validator);
         }
-        validator.validateBatch(batch);
+        try {
+            validator.validateBatch(batch);
+        } catch (ApiException e) {
+            service.recordInvalidBatch(request.getConnectionId(), shardId, partition.index());
+            throw e;
+        }
         return batch;
     }
 
-    private void checkWritable(
+    private int findWritableShard(
             KafkaRequest<ProduceRequestData> request, Uuid topicUuid, @Nullable TopicInfo topic, int partition) {
         if (topic != null && !request.getPermissions().canProduce(topic.name())) {
             throw Errors.TOPIC_AUTHORIZATION_FAILED.exception(
@@ -164,6 +171,7 @@ public final class ProduceHandler {
             throw Errors.POLICY_VIOLATION.exception(
                     "topic=" + topic.name() + " is the output of a job, and only that job can write to it");
         }
+        return topic.findShardId(partition);
     }
 
     private static void copyResult(ProduceResult result, PartitionProduceResponse response) {

@@ -1,0 +1,10 @@
+# One Kafka broker's lost disk made an export repeat or skip rows
+
+**Found by** a model tester, with a target of three replicas: over 1,000 rows repeated, or 7,997 were missing with `--from latest`.
+
+**Cause.** The position topic had Kafka's default of one replica, and an empty one looked like a first run.
+
+**Fix.** It gets the replica count and `min.insync.replicas` of a replicated target. A process that has committed a position reports its absence as a loss.
+A new process still cannot tell that from a first run, since the target may have other writers. An existing position topic keeps its replicas: changing them needs a permission on Kafka's cluster.
+
+**Test.** `BridgeNodeLossTest.positionHasTheReplicasOfTheTargetAndItsLossIsReported`.
