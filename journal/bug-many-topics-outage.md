@@ -4,7 +4,7 @@
 From topic 429 on, a creation took 2 to 35 s. After 10 minutes there were 523 topics, 26,178 leader changes, and 11 coordinator terms. Each log node had up to 1,600 threads.
 
 **Cause.** A feedback loop. A pause of 30 ms is an event of every input shard, and each shard synced it at once, on a thread of its own. Those threads starved the event loop, which is the next pause.
-They also starved the coordinators on that host. A tester once lost a coordinator process in such a run; that did not recur, so its cause remains a guess.
+They also starved the coordinators on that host. A tester once lost a coordinator process in such a run; that did not recur, nor with 781 topics on two cores, so its cause remains a guess.
 Three loops were quadratic: each topic scanned all shards in every tick, each appointment counted all leaders, and each change of a shard's state sent a report of all shards.
 
 **Fix.**

@@ -109,6 +109,26 @@ class DamageTest {
     }
 
     @Test
+    void slowReadThatEndsDoublesTheReadTimeout() {
+        createCluster(3, 1 << 20);
+        produceBatches(10);
+        for (long timeoutMs : List.of(3_000L, 6_000L)) {
+            getDisk("log0").setReadFault(SimulatedDisk.ReadFault.HANG);
+            List<Boolean> reports = new ArrayList<>();
+            Runnable recordReport = () -> reports.add(
+                    cluster.getCoordinator().findReport("log0", 1).progress().missingBytes() > 0);
+            cluster.getSimulator().scheduleAction(Duration.ofMillis(timeoutMs - 500), recordReport);
+            cluster.getSimulator().scheduleAction(Duration.ofMillis(timeoutMs + 500), recordReport);
+            cluster.getSimulator().scheduleAction(Duration.ofMillis(timeoutMs + 600), getDisk("log0")::clearFaults);
+
+            assertValues(0, 10);
+            cluster.runForMs(timeoutMs + 1_000);
+
+            assertThat(reports).containsExactly(false, true);
+        }
+    }
+
+    @Test
     void copiesSegmentsThatEachReplicaLacksFromTheOthers() {
         produceBatches(150);
         restartCluster(nodeId -> {

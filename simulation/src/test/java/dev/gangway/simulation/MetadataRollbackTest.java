@@ -23,6 +23,7 @@ import dev.gangway.simulation.check.VisibilityCheck;
 import dev.gangway.simulation.client.History;
 import dev.gangway.simulation.cluster.ConsensusGroup;
 import dev.gangway.simulation.cluster.SimulatedCluster;
+import dev.gangway.testsupport.KnownIssue;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -693,6 +694,40 @@ class MetadataRollbackTest {
         fixture.awaitReplication();
 
         assertThat(listBrokerIds()).doesNotHaveDuplicates().isEqualTo(expectedIds);
+    }
+
+    @Test
+    void logNodeOfAnAbandonedHistoryReplacesNoCurrentTopic() throws Exception {
+        cluster.getLogNodes().forEach(SimulatedHost::killProcess);
+        List<SimulatedDisk.Snapshot> disks = cluster.getLogNodes().stream()
+                .map(host -> host.getDisk().takeSnapshot())
+                .toList();
+        ConsensusGroup.Backup coldCopy = cluster.getConsensus().takeBackup();
+        cluster.getLogNodes().forEach(SimulatedHost::restartProcess);
+        String addedNodeId = cluster.addLogNode();
+        for (int index = 0; index < 10; index++) {
+            fixture.createTopic("abandoned-" + index);
+        }
+        fixture.runForSeconds(3);
+        cluster.getLogNodes().forEach(SimulatedHost::killProcess);
+        restoreCoordinators(coldCopy);
+        for (int index = 0; index < disks.size(); index++) {
+            fixture.getLogNode(index).getDisk().restoreSnapshot(disks.get(index));
+            fixture.getLogNode(index).restartProcess();
+        }
+        fixture.awaitReplication();
+        cluster.forgetTopology();
+        fixture.createTopic(NEW_TOPIC);
+        fixture.runForSeconds(3);
+
+        fixture.simulator.getHost(addedNodeId).restartProcess();
+        awaitRollback();
+        List<String> losses = fixture.acceptDataLoss().losses();
+
+        KnownIssue.expectFailure(
+                "abandoned-log-node",
+                NEW_TOPIC,
+                () -> assertThat(losses).noneMatch(loss -> loss.contains("topic " + NEW_TOPIC)));
     }
 
     private List<Integer> listBrokerIds() {

@@ -30,7 +30,8 @@ public final class Replica implements ShardLog.Listener {
     private static final int ELECTION_COUNT_BITS = 28;
     private static final long RETRY_DELAY_MS = 1_000;
     private static final long REPORTED_STALL_MS = 500;
-    private static final long HUNG_READ_NS = TimeUnit.SECONDS.toNanos(3);
+    private static final long MIN_READ_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
+    private static final long MAX_READ_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(24);
 
     private final LocalNode node;
     private final ShardFiles files;
@@ -43,6 +44,7 @@ public final class Replica implements ShardLog.Listener {
     private long segmentBytes;
     private boolean healthy;
     private boolean hasHungRead;
+    private long readTimeoutNs = MIN_READ_TIMEOUT_NS;
     private long promisedTerm;
     private @Nullable ShardLoader loader;
     private @Nullable ShardStore store;
@@ -161,7 +163,12 @@ public final class Replica implements ShardLog.Listener {
     }
 
     public void handleTick() {
-        hasHungRead = files.measureReadStallNs(node.getNanoTime()) >= HUNG_READ_NS;
+        boolean hadHungRead = hasHungRead;
+        hasHungRead = files.measureReadStallNs(node.getNanoTime()) >= readTimeoutNs;
+        if (hadHungRead && !hasHungRead) {
+            // The read was only slow. If the other disks are too, a fixed timeout would rotate the leader.
+            readTimeoutNs = Math.min(2 * readTimeoutNs, MAX_READ_TIMEOUT_NS);
+        }
         if (diskError != null && loader == null && node.getElapsedMs(unloadedNs) >= RETRY_DELAY_MS) {
             reloadStore(Long.MAX_VALUE);
         }
