@@ -365,14 +365,18 @@ class KafkaEndpointFaultTest {
         commitOffset(new Client(firstIndex), 400);
     }
 
-    private static void joinGroup(Client client) {
+    private static JoinGroupRequestData createJoin() {
         var join = new JoinGroupRequestData()
                 .setGroupId(GROUP)
                 .setSessionTimeoutMs(6_000)
                 .setRebalanceTimeoutMs(6_000)
                 .setProtocolType("consumer");
         join.protocols().add(new JoinGroupRequestData.JoinGroupRequestProtocol().setName("range"));
-        JoinGroupResponseData joined = client.callNode(join, JoinGroupResponseData.class);
+        return join;
+    }
+
+    private static void joinGroup(Client client) {
+        JoinGroupResponseData joined = client.callNode(createJoin(), JoinGroupResponseData.class);
         client.callNode(
                 new SyncGroupRequestData()
                         .setGroupId(GROUP)
@@ -410,6 +414,65 @@ class KafkaEndpointFaultTest {
 
         fixture.runForSeconds(anotherClientCommits ? 4 : 20);
         assertThat(countMembers(client)).isZero();
+    }
+
+    /** The member has a session of 6 s, and sends no heartbeat. */
+    @ParameterizedTest(name = "paused={0}")
+    @ValueSource(booleans = {true, false})
+    void sessionExcludesTheOutageOfItsNode(boolean paused) {
+        int nodeIndex = findGroupNode(0);
+        joinGroup(new Client(nodeIndex));
+        if (paused) {
+            pauseNode(nodeIndex, Duration.ofSeconds(9));
+        } else {
+            cutNode(nodeIndex, true);
+            fixture.runForSeconds(9);
+            network.healAllLinks();
+        }
+        fixture.runForSeconds(3);
+        Client client = new Client(nodeIndex);
+        client.callNode(createCommit(1), OffsetCommitResponseData.class);
+        assertThat(countMembers(client)).isEqualTo(1);
+
+        fixture.runForSeconds(paused ? 4 : 7);
+        assertThat(countMembers(client)).isZero();
+    }
+
+    /** The first member has 6 s to join again. */
+    @Test
+    void rebalanceTimeoutExcludesThePauseOfItsNode() {
+        int nodeIndex = findGroupNode(0);
+        joinGroup(new Client(nodeIndex));
+        new Client(nodeIndex).sendRequest(createJoin());
+        fixture.runForSeconds(1);
+        pauseNode(nodeIndex, Duration.ofSeconds(9));
+        fixture.runForSeconds(3);
+        Client client = new Client(nodeIndex);
+        assertThat(countMembers(client)).isEqualTo(2);
+
+        fixture.runForSeconds(3);
+        assertThat(countMembers(client)).isEqualTo(1);
+    }
+
+    @Test
+    void deadMemberExpiresWhileItsNodePausesRepeatedly() {
+        int nodeIndex = findGroupNode(0);
+        joinGroup(new Client(nodeIndex));
+        List<Integer> memberCounts = new ArrayList<>();
+
+        for (int index = 0; index < 7; index++) {
+            pauseNode(nodeIndex, Duration.ofMillis(300));
+            fixture.runForSeconds(1);
+            memberCounts.add(countMembers(new Client(nodeIndex)));
+        }
+
+        assertThat(memberCounts).startsWith(1).endsWith(0);
+    }
+
+    private void pauseNode(int nodeIndex, Duration duration) {
+        fixture.getLogNode(nodeIndex).pauseProcess();
+        fixture.simulator.runFor(duration);
+        fixture.getLogNode(nodeIndex).resumeProcess();
     }
 
     @Test

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.TopicPartition;
@@ -65,6 +66,7 @@ final class ConsumerGroup {
     }
 
     private final EventLoop loop;
+    private final LongSupplier clockNs;
     private final MembershipStore store;
     private final Map<String, ConsumerGroupMember> members = new LinkedHashMap<>();
 
@@ -82,10 +84,11 @@ final class ConsumerGroup {
     private long stateChangeNs;
     private long earliestJoinEndNs;
 
-    ConsumerGroup(@Nullable GroupMembership stored, EventLoop loop, MembershipStore store) {
+    ConsumerGroup(@Nullable GroupMembership stored, EventLoop loop, LongSupplier clockNs, MembershipStore store) {
         this.loop = loop;
+        this.clockNs = clockNs;
         this.store = store;
-        stateChangeNs = loop.getNanoTime();
+        stateChangeNs = clockNs.getAsLong();
         earliestJoinEndNs = stateChangeNs;
         if (stored != null && !stored.members().isEmpty()) {
             state = GroupState.STABLE;
@@ -117,13 +120,13 @@ final class ConsumerGroup {
         } else if (isFirstJoin
                 && request.groupInstanceId() == null
                 && JoinGroupRequest.requiresKnownMemberId(version)) {
-            reservedIds.put(id, loop.getNanoTime() + TimeUnit.MILLISECONDS.toNanos(request.sessionTimeoutMs()));
+            reservedIds.put(id, clockNs.getAsLong() + TimeUnit.MILLISECONDS.toNanos(request.sessionTimeoutMs()));
             callback.accept(createJoinError(Errors.MEMBER_ID_REQUIRED).setMemberId(id));
         } else if (state == GroupState.STABLE
                 && existing != null
                 && existing.hasSameSettings(member)
                 && isLeaderSubscribedToTopicsOf(member)) {
-            existing.recordContact(loop.getNanoTime());
+            existing.recordContact(clockNs.getAsLong());
             callback.accept(createJoinResponse(existing, getLeaderId()).setMemberId(id));
         } else {
             reservedIds.remove(id);
@@ -161,7 +164,7 @@ final class ConsumerGroup {
                 JoinGroupResponseData response = createJoinResponse(
                                 member, canSkipAssignment ? leader.getId() : previousLeaderId)
                         .setSkipAssignment(canSkipAssignment && member.equals(leader));
-                loop.executeTask(member.answerJoin(response, loop.getNanoTime()));
+                loop.executeTask(member.answerJoin(response, clockNs.getAsLong()));
             }
         });
     }
@@ -173,7 +176,7 @@ final class ConsumerGroup {
             callback.accept(new SyncGroupResponseData().setErrorCode(error.code()));
             return;
         }
-        loop.executeTask(member.answerSync(Errors.REBALANCE_IN_PROGRESS, loop.getNanoTime()));
+        loop.executeTask(member.answerSync(Errors.REBALANCE_IN_PROGRESS, clockNs.getAsLong()));
         String type = protocolType;
         String name = protocolName;
         member.awaitAssignment(
@@ -182,7 +185,7 @@ final class ConsumerGroup {
         if (state == GroupState.STABLE && isLeader && changesAssignments(request.assignments())) {
             startRebalance();
         } else if (state == GroupState.STABLE) {
-            loop.executeTask(member.answerSync(Errors.NONE, loop.getNanoTime()));
+            loop.executeTask(member.answerSync(Errors.NONE, clockNs.getAsLong()));
         } else if (isLeader) {
             storeAssignments(request.assignments());
         }
@@ -260,12 +263,12 @@ final class ConsumerGroup {
     void startDeferredSessions() {
         if (sessionsDeferred) {
             sessionsDeferred = false;
-            members.values().forEach(member -> member.recordContact(loop.getNanoTime()));
+            members.values().forEach(member -> member.recordContact(clockNs.getAsLong()));
         }
     }
 
     void checkTimeouts() {
-        long nowNs = loop.getNanoTime();
+        long nowNs = clockNs.getAsLong();
         sessionsDeferred &= nowNs - stateChangeNs < MAX_DEFERRAL_NS;
         if (sessionsDeferred) {
             return;
@@ -289,7 +292,7 @@ final class ConsumerGroup {
     boolean isUnused() {
         return state == GroupState.EMPTY
                 && reservedIds.isEmpty()
-                && loop.getNanoTime() - stateChangeNs > UNUSED_TIMEOUT_NS;
+                && clockNs.getAsLong() - stateChangeNs > UNUSED_TIMEOUT_NS;
     }
 
     GroupState getState() {
@@ -352,7 +355,7 @@ final class ConsumerGroup {
         if (memberGeneration != generation) {
             return Errors.ILLEGAL_GENERATION;
         }
-        member.recordContact(loop.getNanoTime());
+        member.recordContact(clockNs.getAsLong());
         return Errors.NONE;
     }
 
@@ -408,7 +411,7 @@ final class ConsumerGroup {
     }
 
     private void startRebalance() {
-        long nowNs = loop.getNanoTime();
+        long nowNs = clockNs.getAsLong();
         if (state != GroupState.PREPARING_REBALANCE) {
             earliestJoinEndNs = nowNs + (state == GroupState.EMPTY ? INITIAL_JOIN_DELAY_NS : 0);
             setState(GroupState.PREPARING_REBALANCE);
@@ -419,7 +422,7 @@ final class ConsumerGroup {
     }
 
     private void tryCompleteJoin() {
-        long nowNs = loop.getNanoTime();
+        long nowNs = clockNs.getAsLong();
         if (state != GroupState.PREPARING_REBALANCE || nowNs - earliestJoinEndNs < 0 || !isJoinComplete(nowNs)) {
             return;
         }
@@ -487,14 +490,14 @@ final class ConsumerGroup {
             if (state == GroupState.COMPLETING_REBALANCE && generation == storedGeneration) {
                 setState(GroupState.STABLE);
                 members.values()
-                        .forEach(member -> loop.executeTask(member.answerSync(Errors.NONE, loop.getNanoTime())));
+                        .forEach(member -> loop.executeTask(member.answerSync(Errors.NONE, clockNs.getAsLong())));
             }
         });
     }
 
     private void failRequests(ConsumerGroupMember member, Errors error) {
-        loop.executeTask(member.answerJoin(createJoinError(error), loop.getNanoTime()));
-        loop.executeTask(member.answerSync(error, loop.getNanoTime()));
+        loop.executeTask(member.answerJoin(createJoinError(error), clockNs.getAsLong()));
+        loop.executeTask(member.answerSync(error, clockNs.getAsLong()));
     }
 
     private boolean isRebalanceOverdue(long nowNs) {
@@ -507,6 +510,6 @@ final class ConsumerGroup {
 
     private void setState(GroupState newState) {
         state = newState;
-        stateChangeNs = loop.getNanoTime();
+        stateChangeNs = clockNs.getAsLong();
     }
 }

@@ -35,11 +35,11 @@ public final class GroupRegistry {
 
     private static final int MAX_GROUP_COUNT = 16_384;
     private static final long MAX_TOTAL_BYTES = 64 << 20;
-    private static final long TICK_INTERVAL_NS = 100_000_000;
 
     private final PartitionService service;
     private final ClusterViewCache views;
     private final EventLoop loop;
+    private final GroupClock clock;
     private final Map<String, LoadedGroup> groups = new LinkedHashMap<>();
     private final Map<String, List<Lookup>> lookupsAwaitingLoad = new LinkedHashMap<>();
     private @Nullable ClusterView viewOfGroups;
@@ -49,6 +49,7 @@ public final class GroupRegistry {
         this.service = service;
         this.views = views;
         this.loop = loop;
+        clock = new GroupClock(loop);
     }
 
     /** Rendezvous hashing: a node's failure moves only its own groups. */
@@ -239,7 +240,7 @@ public final class GroupRegistry {
             return;
         }
         tickScheduled = true;
-        loop.scheduleTask(TICK_INTERVAL_NS, () -> {
+        loop.scheduleTask(GroupClock.TICK_INTERVAL_NS, () -> {
             tickScheduled = false;
             dropMovedGroups();
             for (LoadedGroup loaded : List.copyOf(groups.values())) {
@@ -302,7 +303,10 @@ public final class GroupRegistry {
             changeNumber = stored.changeNumber();
             validatedView = view;
             group = new ConsumerGroup(
-                    stored.membership(), loop, (membership, onStored) -> storeMembership(this, membership, onStored));
+                    stored.membership(),
+                    loop,
+                    clock::getRunningTimeNs,
+                    (membership, onStored) -> storeMembership(this, membership, onStored));
             group.deferSessions();
         }
     }

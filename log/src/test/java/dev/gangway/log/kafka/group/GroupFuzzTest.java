@@ -65,7 +65,7 @@ class GroupFuzzTest {
     }
 
     private ConsumerGroup loadGroup() {
-        return new ConsumerGroup(stored, loop, (membership, onStored) -> {
+        return new ConsumerGroup(stored, loop, loop::getNanoTime, (membership, onStored) -> {
             stored = membership;
             loop.scheduleTask(random.nextInt(100_000_000), onStored);
         });

@@ -19,6 +19,7 @@ class LoadedStaticMemberTest {
         ConsumerGroup group = new ConsumerGroup(
                 new GroupMembership(1, "consumer", "range", List.of(member)),
                 loop,
+                loop::getNanoTime,
                 (membership, onStored) -> onStored.run());
 
         assertThat(group.handleHeartbeat("unstored", "instance", 2)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
