@@ -13,6 +13,6 @@ repeated every second. A read that has been a replica's oldest for 3 s makes all
 
 **A regression, found by another model tester.** With reads of 3.5 s on every node, one consumer moved the leader 4 to 13 times in 30 s. A replica now doubles its timeout, up to 24 s, whenever such a read ends.
 
-**Open (hung-fetch).** Nothing answers the fetch whose read hangs, so its consumer follows the leader only after its own timeout. No fix has been tried.
+The fetch whose read hangs has [its own entry](bug-hung-fetch.md).
 
 **Tests.** `UnreadableDiskTest`, and `DamageTest.slowReadThatEndsDoublesTheReadTimeout`.

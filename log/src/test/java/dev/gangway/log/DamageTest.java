@@ -129,6 +129,31 @@ class DamageTest {
     }
 
     @Test
+    void leaderChangeAnswersHungReadsExactlyOnce() {
+        produceBatches(150);
+        // The restart empties the index caches.
+        restartCluster(nodeId -> {});
+        cluster.awaitHealthy();
+        String leaderId = cluster.getLeader(1);
+        getDisk(leaderId).setReadFault(SimulatedDisk.ReadFault.HANG);
+        List<Status> statuses = new ArrayList<>();
+        cluster.callService(leaderId, service -> {
+            service.readPartition(INPUT_TOPIC, 0, 0, 1 << 20, result -> statuses.add(result.status()));
+            service.findOffset(INPUT_TOPIC, 0, 0, result -> statuses.add(result.status()));
+        });
+        cluster.runForMs(1_000);
+        assertThat(statuses).isEmpty();
+
+        cluster.getCoordinator().appointLeader(1, leaderId.equals("log0") ? "log1" : "log0");
+        cluster.runForMs(1_000);
+        assertThat(statuses).containsExactly(Status.NOT_LEADER, Status.NOT_LEADER);
+
+        getDisk(leaderId).clearFaults();
+        assertRepaired(150);
+        assertThat(statuses).hasSize(2);
+    }
+
+    @Test
     void copiesSegmentsThatEachReplicaLacksFromTheOthers() {
         produceBatches(150);
         restartCluster(nodeId -> {

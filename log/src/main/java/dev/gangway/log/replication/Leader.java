@@ -63,6 +63,7 @@ public final class Leader {
     private final @Nullable String failedSourceId;
     private final List<FollowerLink> links = new ArrayList<>();
     private final Deque<CommitWaiter> waiters = new ArrayDeque<>();
+    private final ClientReads clientReads = new ClientReads();
     private final FlushScheduler flushes;
     private final LagTracker ownLag;
     private Phase phase = Phase.FENCING;
@@ -355,6 +356,7 @@ public final class Leader {
         while (!waiters.isEmpty()) {
             waiters.removeFirst().callback.onResult(false);
         }
+        clientReads.failReads();
     }
 
     /** Whether the index shows every entry that any earlier leader has committed. */
@@ -428,6 +430,10 @@ public final class Leader {
         }
         return "no majority of healthy replicas; waiting for "
                 + String.join(", ", new TreeSet<>(Quorum.findMissingReplicas(getShard(), voters)));
+    }
+
+    public ClientReads getClientReads() {
+        return clientReads;
     }
 
     public ShardStore getStore() {

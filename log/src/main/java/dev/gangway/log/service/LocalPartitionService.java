@@ -4,6 +4,8 @@ import dev.gangway.log.fault.ClientQueue;
 import dev.gangway.log.partition.BatchQuery;
 import dev.gangway.log.partition.ProducerTable;
 import dev.gangway.log.partition.ShardIndex;
+import dev.gangway.log.partition.StoredBatch;
+import dev.gangway.log.partition.StoredBatchReader;
 import dev.gangway.log.replication.Leader;
 import dev.gangway.log.replication.LocalNode;
 import dev.gangway.protocol.cluster.LogTopology;
@@ -227,14 +229,17 @@ final class LocalPartitionService implements PartitionService {
             callback.accept(new ReadResult(Status.OFFSET_OUT_OF_RANGE, Unpooled.EMPTY_BUFFER));
             return;
         }
+        Consumer<StoredBatchReader.@Nullable Result> onResult = result -> callback.accept(
+                result == null
+                        ? new ReadResult(Status.NOT_LEADER, Unpooled.EMPTY_BUFFER)
+                        : new ReadResult(Status.OK, result.data()));
         leader.getStore()
                 .getReader()
                 .readBatches(
                         BatchQuery.fromOffset(ordinal, offset, maxBytes),
-                        result -> callback.accept(
-                                result == null
-                                        ? new ReadResult(Status.NOT_LEADER, Unpooled.EMPTY_BUFFER)
-                                        : new ReadResult(Status.OK, result.data())));
+                        leader.getClientReads()
+                                .<StoredBatchReader.Result>trackRead(
+                                        onResult, result -> result.data().release()));
     }
 
     @Override
@@ -261,14 +266,20 @@ final class LocalPartitionService implements PartitionService {
             callback.accept(new TimestampResult(explainMissingLeader(topicId, partition), -1, -1));
             return;
         }
-        leader.getStore().getReader().findFirstBatch(findOrdinal(leader, topicId, partition), timestampMs, batches -> {
+        Consumer<@Nullable List<StoredBatch>> onBatches = batches -> {
             if (batches == null || batches.isEmpty()) {
                 callback.accept(new TimestampResult(batches == null ? Status.NOT_LEADER : Status.OK, -1, -1));
             } else {
                 callback.accept(new TimestampResult(
                         Status.OK, batches.get(0).baseOffset(), batches.get(0).timestampMs()));
             }
-        });
+        };
+        leader.getStore()
+                .getReader()
+                .findFirstBatch(
+                        findOrdinal(leader, topicId, partition),
+                        timestampMs,
+                        leader.getClientReads().<List<StoredBatch>>trackRead(onBatches, batches -> {}));
     }
 
     @Override
