@@ -11,6 +11,6 @@ Two voters have no majority without their leader, so `ShardLeaderSupervisor` als
 **Cost.** In a cluster with two log nodes, `node remove` without a replacement now succeeds, and leaves one copy.
 
 **Rejected.** Returning from three replicas to two. The metadata does not tell two log nodes and their replacement from a cluster of three, which would lose its fault tolerance.
-So with two log nodes, the removal comes first.
+So with two log nodes, the removal comes first. The other order is the known issue two-node-replacement, with the expected failure `ReplicaMoveTest.oneOfTwoLogNodesIsReplaced`.
 
 **Test.** `ReplicaMoveTest.onlyLogNodeIsReplaced` and `removalOfTheOnlyLiveLogNodeIsRefused`. On real processes, the new node alone serves 1,000 records from before the removal and 1,000 from after it.

@@ -1,6 +1,7 @@
 package dev.gangway.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gangway.protocol.admin.AdminRequest;
@@ -10,6 +11,7 @@ import dev.gangway.protocol.admin.ShardStatus;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.simulatedruntime.SimulatedDisk;
 import dev.gangway.simulatedruntime.SimulatedHost;
+import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -248,6 +250,25 @@ class ReplicaMoveTest {
         log.runForMs(1_000);
 
         assertThat(log.getShard().listReplicaNodes()).containsExactly(addedId);
+        log.assertAcknowledgedRecordsReadable();
+    }
+
+    @Test
+    void oneOfTwoLogNodesIsReplaced() throws Exception {
+        LogWorkload log = new LogWorkload(2);
+        AdminRequest.ChangeNode request =
+                new AdminRequest.ChangeNode("remove", log.getShard().leader());
+        log.cluster.addLogNode();
+        log.waitUntilSettled();
+
+        CompletableFuture<NodeStatus> removal =
+                log.cluster.chooseAdminEndpoint().service().removeNode(request);
+        log.waitUntil(removal::isDone);
+
+        KnownIssue.expectFailure(
+                "two-node-replacement",
+                "start a new log node first",
+                () -> assertThatCode(removal::join).doesNotThrowAnyException());
         log.assertAcknowledgedRecordsReadable();
     }
 
