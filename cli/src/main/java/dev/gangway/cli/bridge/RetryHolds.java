@@ -36,16 +36,21 @@ final class RetryHolds {
     /**
      * Returns the progress that the end offsets of a successful probe cover.
      *
-     * @param dueMs when the probe should have started. A later start may be a pause that the producers have shared
+     * @param dueMs when the first probe after the previous successful one should have started. A later start may be a pause
+     *     that the producers have shared
      * @param afterFault whether a leader has changed or a probe has failed since the previous successful one
      */
     long observeProbe(long dueMs, long startMs, long endMs, boolean afterFault) {
         minDurationMs = Math.min(minDurationMs, endMs - startMs);
         long delayMs = endMs - dueMs - minDurationMs;
+        // TCP doubles its retransmission timeout, so a request arrives up to the outage's length after its end. After
+        // an
+        // outage of over half of SILENCE_TIMEOUT_MS, the producer abandons the request before that.
+        long holdMs = Math.min(delayMs, SILENCE_TIMEOUT_MS / 2) + retryTimeoutMs;
         if (afterFault || previousStartMs == NO_PROGRESS) {
-            holds.add(new Hold(previousStartMs, endMs + retryTimeoutMs));
+            holds.add(new Hold(previousStartMs, endMs + holdMs));
         } else if (delayMs > MAX_PROBE_DELAY_MS) {
-            holds.add(new Hold(previousStartMs, endMs + Math.min(2 * delayMs, retryTimeoutMs)));
+            holds.add(new Hold(previousStartMs, endMs + Math.min(2 * delayMs, holdMs)));
         }
         previousStartMs = startMs;
         holds.removeIf(hold -> hold.expiryMs <= startMs);

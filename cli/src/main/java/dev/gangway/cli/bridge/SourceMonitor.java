@@ -1,16 +1,19 @@
 package dev.gangway.cli.bridge;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
 import org.jspecify.annotations.Nullable;
 
 /** Probes the end offsets of a Kafka topic on its own thread, across sessions. */
@@ -38,6 +41,9 @@ final class SourceMonitor implements AutoCloseable {
     private Map<Integer, Optional<Integer>> leaderEpochs = Map.of();
     private List<TopicPartitionInfo> partitions = List.of();
     private boolean failed;
+    /** When the first probe after the last successful one was due. */
+    private long dueMs;
+
     private long previousStartMs;
     private long previousOffsetSum;
     private volatile @Nullable Probe latestProbe;
@@ -63,8 +69,10 @@ final class SourceMonitor implements AutoCloseable {
     }
 
     private void scheduleProbe(long delayMs) {
-        long dueMs = getMonotonicTimeMs() + delayMs;
-        var unused = executor.schedule(() -> scheduleProbe(probeSource(dueMs)), delayMs, TimeUnit.MILLISECONDS);
+        if (!failed) {
+            dueMs = getMonotonicTimeMs() + delayMs;
+        }
+        var unused = executor.schedule(() -> scheduleProbe(probeSource()), delayMs, TimeUnit.MILLISECONDS);
     }
 
     static long getMonotonicTimeMs() {
@@ -78,7 +86,7 @@ final class SourceMonitor implements AutoCloseable {
     }
 
     /** Returns the delay until the next probe. */
-    private long probeSource(long dueMs) {
+    private long probeSource() {
         long startMs = getMonotonicTimeMs();
         try {
             TopicDescription topic = source.describeTopic();
@@ -115,13 +123,23 @@ final class SourceMonitor implements AutoCloseable {
     }
 
     private boolean hasSilentFormerLeader(LogEndReader.LogEnds ends) {
-        return partitions.stream()
-                .filter(info -> !Objects.equals(
-                        leaderEpochs.get(info.partition()), ends.leaderEpochs().get(info.partition())))
-                .map(TopicPartitionInfo::leader)
-                .filter(leader -> leader != null && !leader.isEmpty())
-                .distinct()
-                .anyMatch(leader -> BrokerSilence.isSilent(leader, BROKER_TIMEOUT_MS));
+        Map<Node, List<OffsetForLeaderPartition>> queriesByLeader = new HashMap<>();
+        for (TopicPartitionInfo info : partitions) {
+            Node leader = info.leader();
+            Optional<Integer> epoch = leaderEpochs.getOrDefault(info.partition(), Optional.empty());
+            if (leader != null
+                    && !leader.isEmpty()
+                    && epoch.isPresent()
+                    && !epoch.equals(ends.leaderEpochs().get(info.partition()))) {
+                queriesByLeader
+                        .computeIfAbsent(leader, node -> new ArrayList<>())
+                        .add(LogEndReader.createQuery(info.partition(), epoch.get(), epoch.get()));
+            }
+        }
+        return queriesByLeader.entrySet().stream()
+                .anyMatch(entry -> BrokerSilence.isSilent(entry.getKey(), BROKER_TIMEOUT_MS)
+                        || !BrokerSilence.awaitResignation(
+                                source, entry.getKey(), entry.getValue(), BROKER_TIMEOUT_MS));
     }
 
     /** The process then exits, which closes the connections of the probes. */

@@ -75,6 +75,8 @@ public final class FakeKafkaBroker implements AutoCloseable {
 
     private volatile @Nullable CountDownLatch fencedQueries;
 
+    private volatile boolean ignoresNewConnections;
+
     public FakeKafkaBroker() throws IOException {
         var unused = executor.submit(this::acceptConnections);
     }
@@ -99,6 +101,15 @@ public final class FakeKafkaBroker implements AutoCloseable {
         latch.await();
     }
 
+    void stopFencing() {
+        fencedQueries = null;
+    }
+
+    /** New connections are read to their end and get no response, as from a proxy in front of a paused broker. */
+    void ignoreNewConnections() {
+        ignoresNewConnections = true;
+    }
+
     private Void acceptConnections() throws IOException {
         while (true) {
             Socket socket = server.accept();
@@ -112,6 +123,9 @@ public final class FakeKafkaBroker implements AutoCloseable {
             socket.setTcpNoDelay(true);
             DataInputStream input = new DataInputStream(socket.getInputStream());
             DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+            if (ignoresNewConnections) {
+                var unused = input.readAllBytes();
+            }
             while (true) {
                 ByteBuffer frame = ByteBuffer.wrap(input.readNBytes(input.readInt()));
                 RequestHeader header = RequestHeader.parse(frame);

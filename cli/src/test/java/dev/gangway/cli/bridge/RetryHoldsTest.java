@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.testsupport.KnownIssue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RetryHoldsTest {
     private static final long INTERVAL_MS = 100;
@@ -36,6 +38,17 @@ class RetryHoldsTest {
         holds.observeProbe(20_100, 20_100, 30_000, true);
         assertThat(probeRegularly(30_100, 94_900)).isEqualTo(20_000);
         assertThat(probeRegularly(95_000, 95_000)).isEqualTo(95_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"28000, true, 40000", "28000, false, 40000", "600000, true, 43500"})
+    void waitsForTcpRetransmissionsAfterAnOutage(long outageMs, boolean afterFault, long expectedHoldMs) {
+        probeRegularly(0, 20_000);
+        long endMs = 20_100 + outageMs;
+        long expiryMs = endMs + expectedHoldMs;
+        holds.observeProbe(20_100, 20_100, endMs, afterFault);
+        assertThat(probeRegularly(endMs, expiryMs - INTERVAL_MS)).isEqualTo(20_000);
+        assertThat(probeRegularly(expiryMs, expiryMs)).isEqualTo(expiryMs);
     }
 
     /** A leader fell silent at 20,000, and the import has restarted at 35,000. */

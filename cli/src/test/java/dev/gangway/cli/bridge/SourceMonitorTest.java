@@ -1,0 +1,100 @@
+package dev.gangway.cli.bridge;
+
+import static dev.gangway.cli.bridge.SourceMonitor.getMonotonicTimeMs;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.cli.bridge.SourceMonitor.Probe;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The timeout is shorter than the hold for a silent leader. */
+@Timeout(60)
+class SourceMonitorTest {
+    private final FakeKafkaBroker first = new FakeKafkaBroker();
+    private final FakeKafkaBroker second = new FakeKafkaBroker();
+    private final Endpoint source;
+    private final SourceMonitor monitor;
+
+    SourceMonitorTest() throws IOException {
+        first.setView(List.of(first, second), 100L);
+        second.setView(List.of(first, second), 100L);
+        source = new Endpoint("Kafka", FakeKafkaBroker.TOPIC, Map.of("bootstrap.servers", second.getAddress()));
+        monitor = new SourceMonitor(source, Duration.ofMillis(10), Duration.ZERO);
+    }
+
+    @BeforeEach
+    void waitForFirstProbe() throws InterruptedException {
+        waitForProbe(probe -> true);
+    }
+
+    @AfterEach
+    void closeResources() throws IOException {
+        monitor.close();
+        source.close();
+        first.close();
+        second.close();
+    }
+
+    @Test
+    void holdCoversTheOutageSinceTheFirstFailedProbe() throws InterruptedException {
+        second.awaitFencedQueries(1);
+        long outageStartMs = getMonotonicTimeMs();
+        second.awaitFencedQueries(40);
+        long outageEndMs = getMonotonicTimeMs();
+        second.stopFencing();
+
+        assertThat(waitForProbe(probe -> probe.progressMs() > outageStartMs).progressMs())
+                .isGreaterThan(outageEndMs + (outageEndMs - outageStartMs) / 2);
+    }
+
+    @Test
+    void progressWaitsForAFormerLeaderThatOnlyAcceptsConnections() throws InterruptedException {
+        long faultMs = getMonotonicTimeMs();
+        second.awaitFencedQueries(1);
+        electSecondBroker(200);
+        first.ignoreNewConnections();
+        second.stopFencing();
+        long heldMs = waitForEndOffset(200).progressMs();
+
+        // Outlasts the hold for the outage's length.
+        Thread.sleep(getMonotonicTimeMs() - faultMs + 200);
+        electSecondBroker(300);
+
+        assertThat(waitForEndOffset(300).progressMs()).isEqualTo(heldMs);
+    }
+
+    @Test
+    void progressContinuesAfterALeaderHasResigned() throws InterruptedException {
+        electSecondBroker(200);
+        long movedMs = getMonotonicTimeMs();
+
+        assertThat(waitForProbe(probe -> probe.progressMs() > movedMs).endOffsets())
+                .isEqualTo(Map.of(0, 200L));
+    }
+
+    private void electSecondBroker(long endOffset) {
+        second.setView(List.of(second), 100L, endOffset);
+        first.setView(List.of(second), 100L, endOffset);
+    }
+
+    private Probe waitForEndOffset(long endOffset) throws InterruptedException {
+        return waitForProbe(probe -> probe.endOffsets().containsValue(endOffset));
+    }
+
+    private Probe waitForProbe(Predicate<Probe> condition) throws InterruptedException {
+        while (true) {
+            Probe probe = monitor.getLatestProbe();
+            if (probe != null && condition.test(probe)) {
+                return probe;
+            }
+            Thread.sleep(2);
+        }
+    }
+}
