@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
@@ -66,6 +67,16 @@ final class Endpoint implements AutoCloseable {
             admin = newAdmin;
             config.putAll(newConfig);
         }
+    }
+
+    /** The copy's admin calls fail after {@code request.timeout.ms}, or after {@code maxTimeoutMs} if that is less. */
+    Endpoint copyWithTimeout(int maxTimeoutMs) {
+        Map<String, Object> newConfig = copyConfig();
+        int timeoutMs = Math.min(
+                maxTimeoutMs, new AdminClientConfig(config).getInt(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG));
+        newConfig.put(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG, timeoutMs);
+        newConfig.put(AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG, timeoutMs);
+        return new Endpoint(clusterName, topic, newConfig);
     }
 
     Map<String, Object> copyConfig() {

@@ -35,7 +35,7 @@ final class LogEndReader implements AutoCloseable {
     private static final long REPLICATION_TIMEOUT_MS = 1_000;
 
     /** Below Kafka's default session timeout of 9 s, after which a silent follower leaves the ISR. */
-    private static final int MAX_REQUEST_TIMEOUT_MS = 5_000;
+    static final int MAX_REQUEST_TIMEOUT_MS = 5_000;
 
     private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(2);
 

@@ -48,8 +48,10 @@ final class SourceMonitor implements AutoCloseable {
     private long previousOffsetSum;
     private volatile @Nullable Probe latestProbe;
 
-    SourceMonitor(Endpoint source, Duration maxInterval, Duration retryTimeout) {
-        this.source = source;
+    SourceMonitor(Endpoint endpoint, Duration maxInterval, Duration retryTimeout) {
+        // The admin client waits for a dead leader until a call times out, which would lengthen the outage and its
+        // hold.
+        source = endpoint.copyWithTimeout(LogEndReader.MAX_REQUEST_TIMEOUT_MS);
         maxIntervalMs = maxInterval.toMillis();
         holds = new RetryHolds(retryTimeout.toMillis());
         logEnds = new LogEndReader(source);
@@ -146,5 +148,6 @@ final class SourceMonitor implements AutoCloseable {
     @Override
     public void close() {
         executor.shutdownNow();
+        source.close();
     }
 }

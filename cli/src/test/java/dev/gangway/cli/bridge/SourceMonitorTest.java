@@ -79,6 +79,18 @@ class SourceMonitorTest {
                 .isEqualTo(Map.of(0, 200L));
     }
 
+    @Test
+    void progressContinuesAfterALeaderHasEnded() throws Exception {
+        second.awaitFencedQueries(1);
+        electSecondBroker(200);
+        first.close();
+        second.stopFencing();
+        long endedMs = getMonotonicTimeMs();
+
+        assertThat(waitForProbe(probe -> probe.progressMs() > endedMs).endOffsets())
+                .isEqualTo(Map.of(0, 200L));
+    }
+
     private void electSecondBroker(long endOffset) {
         second.setView(List.of(second), 100L, endOffset);
         first.setView(List.of(second), 100L, endOffset);
