@@ -4,6 +4,18 @@
 
 **Cause.** `RollbackRecovery.findNewestCopy` compares `servedVersion` across forked histories, so the one with more changes wins against the intact coordinators and all other nodes.
 
-**Open.** No fix has been tried. Copies now list their terms, which shows a fork. A copy could lose to one that has served in a term that it lacks.
+**Fix.** A copy outside the history diverges if its node is unknown, or if it has another topic under a known id. If a majority of every shard's replicas confirms the metadata, that node is refused, keeps its files, and stops nothing.
+If it registers before them and causes a wait, the consent ignores its copy and its term. It is deferred for the first 2.5 s of a term, or it could win the race after each coordinator failover.
 
-**Test.** `MetadataRollbackTest.logNodeOfAnAbandonedHistoryReplacesNoCurrentTopic`, an expected failure.
+**What failed.** The first version took only a `servedVersion` above 0 at registration as confirmation. Nodes from a cold copy taken just after the first topic's creation had none, so the cluster still stopped. Healthy replicas in heartbeats now count too.
+
+**Rejected.** Changing only the selection would still stop the cluster, and then admit files of other topics under current shard ids. Recording in the metadata that it has served proves nothing: a backup of the abandoned history has served too.
+
+**Cost.** After a metadata restore, a node that joined after the backup is refused too if a majority of every shard's replicas has recorded nothing since the backup. That state equals a restored cold copy.
+After a deferral, a consent is possible 5 s into the term instead of 2.5 s.
+
+**Open.** A node that the cold copy has, but whose directory was not put back, still wins if no topic id conflicts, as when its history has deleted those topics. It looks like the one current node after a metadata restore, which must be admitted.
+From the code, not reproduced: a consent still accepts the abandoned history's term if `--missing-nodes` names its node, and may adopt its copy if that option names a majority of some shard.
+
+**Tests.** `MetadataRollbackTest.logNodeOfAnAbandonedHistoryReplacesNoCurrentTopic`. Its cold copy now also restarts the coordinators, as a real one does. Without that, both histories share a term, which a consent accepts as a whole, so the node is then admitted with its files.
+`knownLogNodeOfAnAbandonedHistoryDeletesNoCurrentTopic` is an expected failure.

@@ -696,19 +696,86 @@ class MetadataRollbackTest {
         assertThat(listBrokerIds()).doesNotHaveDuplicates().isEqualTo(expectedIds);
     }
 
+    @ParameterizedTest(name = "isInColdCopy={0}, startsFirst={1}")
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void logNodeOfAnAbandonedHistoryReplacesNoCurrentTopic(boolean isInColdCopy, boolean startsFirst) {
+        SimulatedHost abandonedNode = forkHistory(isInColdCopy, false);
+        fixture.produceRecords(NEW_TOPIC, 1);
+        List<String> expectedNames = fixture.listTopicNames();
+
+        if (startsFirst) {
+            List<SimulatedHost> currentNodes = cluster.getLogNodes().stream()
+                    .filter(host -> !host.equals(abandonedNode))
+                    .toList();
+            currentNodes.forEach(SimulatedHost::killProcess);
+            cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
+            abandonedNode.restartProcess();
+            awaitRollback();
+            currentNodes.forEach(SimulatedHost::restartProcess);
+            fixture.runForSeconds(3);
+            assertThat(fixture.acceptDataLoss().losses()).noneMatch(loss -> loss.contains("topic " + NEW_TOPIC));
+        } else {
+            abandonedNode.restartProcess();
+        }
+
+        for (int index = 0; index < 3; index++) {
+            fixture.runForSeconds(8);
+            assertThat(fixture.getStatus().waitingFor()).isNull();
+            assertThat(fixture.getStatus().warnings())
+                    .anyMatch(warning -> warning.contains("node log-4") && warning.contains("cold copy"));
+            cluster.getConsensus().forceElection();
+        }
+        abandonedNode.killProcess();
+        abandonedNode.getDisk().eraseFiles();
+        abandonedNode.restartProcess();
+        fixture.runForSeconds(8);
+        assertThat(fixture.awaitReplication().nodes())
+                .anyMatch(node -> node.id().equals("log-4") && node.alive());
+        assertThat(fixture.listTopicNames()).isEqualTo(expectedNames);
+        fixture.verifyRecords();
+    }
+
     @Test
-    void logNodeOfAnAbandonedHistoryReplacesNoCurrentTopic() throws Exception {
+    void knownLogNodeOfAnAbandonedHistoryDeletesNoCurrentTopic() throws Exception {
+        forkHistory(true, true).restartProcess();
+        awaitRollback();
+        fixture.acceptDataLoss();
+
+        List<String> topicNames = fixture.listTopicNames();
+        KnownIssue.expectFailure(
+                "abandoned-log-node", NEW_TOPIC, () -> assertThat(topicNames).contains(NEW_TOPIC));
+    }
+
+    /** Restores a cold copy on all nodes but log-4, which is returned stopped, and then creates {@link #NEW_TOPIC}. */
+    private SimulatedHost forkHistory(boolean isInColdCopy, boolean deletesTopics) {
+        if (isInColdCopy) {
+            cluster.addLogNode();
+            fixture.runForSeconds(3);
+        }
         cluster.getLogNodes().forEach(SimulatedHost::killProcess);
         List<SimulatedDisk.Snapshot> disks = cluster.getLogNodes().stream()
+                .limit(4)
                 .map(host -> host.getDisk().takeSnapshot())
                 .toList();
         ConsensusGroup.Backup coldCopy = cluster.getConsensus().takeBackup();
         cluster.getLogNodes().forEach(SimulatedHost::restartProcess);
-        String addedNodeId = cluster.addLogNode();
+        // A cold copy stops the coordinators too, so the two histories share no later term.
+        cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
+        fixture.awaitReplication();
+        if (!isInColdCopy) {
+            cluster.addLogNode();
+        }
+        SimulatedHost abandonedNode = fixture.getLogNode(4);
         for (int index = 0; index < 10; index++) {
-            fixture.createTopic("abandoned-" + index);
+            String name = "abandoned-" + index;
+            fixture.createTopic(name);
+            if (deletesTopics && index < 5) {
+                fixture.callAdmin((service, id) -> service.deleteTopic(new AdminRequest.DeleteTopic(id, name)));
+            }
         }
         fixture.runForSeconds(3);
+        // The fixture reads the topology of each host's last process, even of a killed one.
+        abandonedNode.restartProcess();
         cluster.getLogNodes().forEach(SimulatedHost::killProcess);
         restoreCoordinators(coldCopy);
         for (int index = 0; index < disks.size(); index++) {
@@ -719,15 +786,7 @@ class MetadataRollbackTest {
         cluster.forgetTopology();
         fixture.createTopic(NEW_TOPIC);
         fixture.runForSeconds(3);
-
-        fixture.simulator.getHost(addedNodeId).restartProcess();
-        awaitRollback();
-        List<String> losses = fixture.acceptDataLoss().losses();
-
-        KnownIssue.expectFailure(
-                "abandoned-log-node",
-                NEW_TOPIC,
-                () -> assertThat(losses).noneMatch(loss -> loss.contains("topic " + NEW_TOPIC)));
+        return abandonedNode;
     }
 
     private List<Integer> listBrokerIds() {

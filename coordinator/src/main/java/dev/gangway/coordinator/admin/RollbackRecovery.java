@@ -72,7 +72,9 @@ final class RollbackRecovery {
         losses.add("the metadata after " + rollback.metadataPosition()
                 + ": consumer offsets, and changes of input topics' schemas");
         acceptedTerms.addAll(metadata.getLossRecords().getHistory().listTerms());
-        acceptedTerms.add(rollback.recordedPosition());
+        if (!witnesses.hasAbandonedHistory(rollback.nodeId())) {
+            acceptedTerms.add(rollback.recordedPosition());
+        }
         long recordedVersion = rollback.recordedTopologyVersion();
         long recordedTermNumber = rollback.recordedPosition().termNumber();
         for (MetadataCopy copy : copies) {

@@ -5,16 +5,19 @@ import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.Rollback;
+import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.protocol.cluster.MetadataCopy;
 import dev.gangway.protocol.cluster.MetadataPosition;
 import dev.gangway.protocol.cluster.ShardInfo;
+import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.protocol.control.NodeMessage;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,6 +29,7 @@ import org.slf4j.LoggerFactory;
  * <ol>
  *   <li>A copy that the metadata's history does not contain stops the term's timers, and is proposed as a {@link
  *       Rollback}.
+ *   <li>The exception is a node with an {@linkplain #hasAbandonedHistory abandoned history}, which is refused.
  *   <li>A deposed leader is behind the log too, but cannot commit that proposal.
  *   <li>A term whose metadata has a rollback accepts no node. It only collects the copies, from which the operator's
  *       consent restores the topology.
@@ -39,15 +43,33 @@ public final class LogWitnesses {
 
     private final LeaderClock clock;
     private final MetadataStore store;
+    private final Map<String, LogSession> sessionsByNodeId;
     private final long termStartNs;
     private final Map<String, MetadataCopy> summariesByNodeId = new TreeMap<>();
     private final Map<Long, MetadataCopy> newerCopiesByTermId = new TreeMap<>();
     private final Map<String, NodeMessage.RegisterLogNode> registrationsByNodeId = new TreeMap<>();
-    private boolean confirmed;
 
-    LogWitnesses(LeaderClock clock, MetadataStore store) {
+    /** The nodes whose copy the metadata contains, and whose directory has served a shard. */
+    private final Set<String> confirmingNodeIds = new TreeSet<>();
+
+    /** The nodes whose copy is outside the history, and that are unknown or have another topic under a known id. */
+    private final Set<String> divergentNodeIds = new TreeSet<>();
+
+    private boolean confirmed;
+    private boolean hasDeferredRegistration;
+
+    enum CheckResult {
+        /** The copy is contained in the metadata, or is evidence of a rollback. */
+        RECORDED,
+        /** The node must try again, when the other nodes have presented their copies. */
+        DEFERRED,
+        ABANDONED_HISTORY
+    }
+
+    LogWitnesses(LeaderClock clock, MetadataStore store, Map<String, LogSession> sessionsByNodeId) {
         this.clock = clock;
         this.store = store;
+        this.sessionsByNodeId = sessionsByNodeId;
         termStartNs = clock.getNanoTime();
         if (findRollback() != null) {
             clock.stop();
@@ -82,9 +104,20 @@ public final class LogWitnesses {
                                         shard, Objects.requireNonNullElse(next.findShard(shard.id()), shard))));
     }
 
-    /** Whether running log nodes may not yet have presented their copies. */
+    /** Whether running log nodes may not yet have presented their copies. A deferred node needs a second period. */
     public boolean isCollecting() {
-        return clock.getNanoTime() - termStartNs < COLLECTION_PERIOD_NS;
+        return clock.getNanoTime() - termStartNs < (hasDeferredRegistration ? 2 : 1) * COLLECTION_PERIOD_NS;
+    }
+
+    /**
+     * Whether the node's copy diverges from metadata that a majority of every shard's replicas confirms, as after the
+     * restore of a cold copy. Versions and term numbers cannot order two such histories.
+     */
+    public boolean hasAbandonedHistory(String nodeId) {
+        Collection<ShardInfo> shards = store.getCommitted().getShards();
+        return divergentNodeIds.contains(nodeId)
+                && !shards.isEmpty()
+                && shards.stream().allMatch(this::hasConfirmingMajority);
     }
 
     /** A node with an empty directory registers without a copy. */
@@ -101,9 +134,12 @@ public final class LogWitnesses {
                 .anyMatch(registration -> registration.storedShardIds().contains(shardId));
     }
 
-    /** The {@linkplain MetadataCopy#createSummary summary} of each node's copy. */
+    /** The {@linkplain MetadataCopy#createSummary summary} of each node's copy, except those of an abandoned history. */
     public Collection<MetadataCopy> getSummaries() {
-        return Collections.unmodifiableCollection(summariesByNodeId.values());
+        return summariesByNodeId.entrySet().stream()
+                .filter(entry -> !hasAbandonedHistory(entry.getKey()))
+                .map(Map.Entry::getValue)
+                .toList();
     }
 
     /** The newest complete copy from the term with {@code termId}; null if the metadata's history contains it. */
@@ -112,24 +148,42 @@ public final class LogWitnesses {
     }
 
     /** {@code registration} is that of a node of this cluster. */
-    void checkRegistration(NodeMessage.RegisterLogNode registration) {
-        registrationsByNodeId.put(registration.nodeId(), registration.createSummary());
+    CheckResult checkRegistration(NodeMessage.RegisterLogNode registration) {
+        String nodeId = registration.nodeId();
         MetadataCopy copy = registration.metadata();
         if (copy == null) {
-            return;
+            registrationsByNodeId.put(nodeId, registration.createSummary());
+            return CheckResult.RECORDED;
         }
-        summariesByNodeId.put(registration.nodeId(), copy.createSummary());
         Metadata metadata = store.getCommitted();
         boolean inHistory = metadata.getLossRecords().getHistory().containsPosition(copy.position());
+        boolean contained = inHistory
+                && copy.topology().version() <= metadata.getTopologyVersion()
+                && registration.storedShardIds().stream().allMatch(shardId -> shardId < metadata.getNextShardId());
+        confirmingNodeIds.remove(nodeId);
+        divergentNodeIds.remove(nodeId);
+        if (contained && copy.servedVersion() > 0) {
+            confirmingNodeIds.add(nodeId);
+        } else if (!inHistory && (metadata.findLogNode(nodeId) == null || hasTopicIdConflict(metadata, copy))) {
+            divergentNodeIds.add(nodeId);
+            if (findRollback() == null && !metadata.getShards().isEmpty()) {
+                if (hasAbandonedHistory(nodeId)) {
+                    return CheckResult.ABANDONED_HISTORY;
+                }
+                if (clock.getNanoTime() - termStartNs < COLLECTION_PERIOD_NS) {
+                    hasDeferredRegistration = true;
+                    return CheckResult.DEFERRED;
+                }
+            }
+        }
+        registrationsByNodeId.put(nodeId, registration.createSummary());
+        summariesByNodeId.put(nodeId, copy.createSummary());
         if (!inHistory) {
             newerCopiesByTermId.merge(
                     copy.position().termId(),
                     copy,
                     (known, other) -> known.position().precedes(other.position()) ? other : known);
         }
-        boolean contained = inHistory
-                && copy.topology().version() <= metadata.getTopologyVersion()
-                && registration.storedShardIds().stream().allMatch(shardId -> shardId < metadata.getNextShardId());
         if (!contained && findRollback() == null) {
             MetadataPosition position = metadata.getLossRecords().getPosition();
             Rollback rollback = new Rollback(
@@ -138,6 +192,29 @@ public final class LogWitnesses {
             store.proposeChanges(
                     List.of(new Change.RecordRollback(rollback)), () -> LOG.error("{}", rollback.describeWait()));
         }
+        return CheckResult.RECORDED;
+    }
+
+    private static boolean hasTopicIdConflict(Metadata metadata, MetadataCopy copy) {
+        return copy.topology().topics().stream().anyMatch(topic -> {
+            Topic known = metadata.findTopic(topic.id());
+            return known != null && !known.info().name().equals(topic.name());
+        });
+    }
+
+    private boolean hasConfirmingMajority(ShardInfo shard) {
+        return shard.replicas().stream()
+                        .filter(nodeId -> confirmingNodeIds.contains(nodeId) || hasHealthyReplica(nodeId, shard.id()))
+                        .count()
+                >= shard.countMajority();
+    }
+
+    /** Covers a directory that began to serve only after its registration. */
+    private boolean hasHealthyReplica(String nodeId, int shardId) {
+        LogSession session = sessionsByNodeId.get(nodeId);
+        ShardReport report = session == null ? null : session.findReport(shardId);
+        return report != null
+                && (report.state() == ShardReport.State.LEADING || report.state() == ShardReport.State.FOLLOWING);
     }
 
     private boolean hasRegisteredMajority(ShardInfo shard, ShardInfo next) {

@@ -84,7 +84,7 @@ public final class Membership {
         workerProbes = new WorkerProbes(clock, lost -> declareLost(lost, "did not answer before an admission"));
         awaited = new AwaitedNodes(clock, store.getCommitted());
         isolation = new IsolationDetector(clock, listener::onIsolation);
-        witnesses = new LogWitnesses(clock, store);
+        witnesses = new LogWitnesses(clock, store, logNodes);
         validator = new RegistrationValidator(clock, store, witnesses);
         clock.schedulePeriodicTask(LeaderClock.TICK_MS, this::detectFailures);
         clock.schedulePeriodicTask(

@@ -57,7 +57,19 @@ final class RegistrationValidator {
             return recordRefusal(session, new Refused(mismatch, false));
         }
         if (registration instanceof NodeMessage.RegisterLogNode node) {
-            witnesses.checkRegistration(node);
+            LogWitnesses.CheckResult result = witnesses.checkRegistration(node);
+            if (result == LogWitnesses.CheckResult.DEFERRED) {
+                return new Refused(
+                        "its data directory diverges from the metadata, and other log nodes are still registering",
+                        false);
+            }
+            if (result == LogWitnesses.CheckResult.ABANDONED_HISTORY) {
+                return recordRefusal(
+                        session,
+                        new Refused(
+                                "its data directory is from a history that the coordinators and a majority of every shard's replicas do not share, as after the restore of a cold copy. Move the directory away, and restart the node",
+                                false));
+            }
         }
         Rollback rollback = witnesses.findRollback();
         if (rollback != null) {
