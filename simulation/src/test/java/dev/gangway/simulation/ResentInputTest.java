@@ -3,11 +3,13 @@ package dev.gangway.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.coordinator.metadata.FormerRules;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
+import dev.gangway.protocol.log.ProgressHeader;
 import dev.gangway.protocol.registry.SchemaPrefix;
 import dev.gangway.protocol.registry.SchemaRegistry;
 import dev.gangway.simulatedruntime.SimulatedHost;
@@ -18,6 +20,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.avro.SchemaBuilder;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.record.SimpleRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -188,10 +193,7 @@ class ResentInputTest {
         byte[] value = loseEvent(job);
         acceptLoss();
         fixture.stopSending("job");
-        JobSpec.Window added =
-                CountingFixture.createWindow("card", 120, "added").replaceStageId(2);
-        fixture.updateJob(job.replaceStages("job", LONG_RETENTION, List.of(CARD_WINDOW, added)));
-        fixture.stopSending("job");
+        addCardStage(job);
 
         fixture.appendValue(LOST_PARTITION, value);
         fixture.stopSending("job");
@@ -199,6 +201,90 @@ class ResentInputTest {
         List<String> rows = countAnotherEvent();
         assertThat(rows).hasSize(2).last().asString().endsWith(":2}");
         assertThat(fixture.readRows("added")).containsExactly(rows.get(1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void upgradedJobRestoresAnEventWithinMaxClockSkewOfTheUpgrade(boolean hasEventTime) {
+        JobSpec job = COUNTING_JOB.replaceSource(new SourceBuilder(RecoveryFixture.TOPIC, JobSpec.Format.JSON)
+                .setEventTimeField(hasEventTime ? "time" : null)
+                .setMaxOutOfOrdernessMs(hasEventTime ? 300 : 0)
+                .setMaxClockSkewMs(60_000)
+                .setFailoverTimeoutMs(5_000)
+                .buildSource());
+        fixture.submitJob(job);
+        base.runForSeconds(1);
+        base.cluster.getConsensus().injectCommand(FormerRules::encodeCommand);
+        loseEventOfSubmittedJob(job);
+        acceptLoss();
+
+        fixture.appendValue(LOST_PARTITION, encodeEvent(77, fixture.getTimeMs()));
+        fixture.stopSending("job");
+
+        assertThat(readUniqueRows(77)).hasSize(1);
+        assertThat(countAnotherEvent()).hasSize(2).last().asString().endsWith(":2}");
+    }
+
+    @Test
+    void addedStageOfAChainedJobCountsTheLostEvent() {
+        fixture.submitJob(CountingFixture.createJob("writer", null, JobSpec.Mode.LIVE, JobSpec.Source.EARLIEST));
+        fixture.stopSending("writer");
+        Runnable restore = base.saveShards(TopicKind.OUTPUT);
+        JobSpec job = COUNTING_JOB.replaceSource(
+                ChainedJobsTest.createReader("writer-unique", "time", "card").source());
+        fixture.submitJob(job);
+        countAnotherEvent();
+        restore.run();
+        acceptLoss();
+        fixture.stopSending("job");
+
+        addCardStage(job);
+
+        List<String> rows = countAnotherEvent();
+        assertThat(rows).hasSize(2).last().asString().endsWith(":2}");
+        assertThat(fixture.readRows("added")).containsExactly(rows.get(1));
+    }
+
+    /** A lost batch holds the job's watermark. An old event is late only in the fill, which retains its id longer. */
+    @Test
+    void addedStageHasTheEffectiveTimesOfItsJobAfterTheLoss() throws Exception {
+        JobSpec.Window window =
+                CountingFixture.createWindow("card", 30, "cards").replaceStageId(1);
+        JobSpec job = EVENT_TIME_JOB.replaceStages("job", LONG_RETENTION, List.of(window));
+        fixture.submitJob(job);
+        fixture.stopSending("job");
+        Runnable restore = saveShards();
+        for (int batchIndex = 0; batchIndex < 8; batchIndex++) {
+            Header[] headers = {
+                new RecordHeader(
+                        ProgressHeader.NAME, Long.toString(fixture.getTimeMs()).getBytes(UTF_8))
+            };
+            fixture.appendRecords(LOST_PARTITION, new SimpleRecord(0, (byte[]) null, null, headers));
+            base.runForSeconds(1);
+        }
+        restore.run();
+        acceptLoss();
+        base.runForSeconds(40);
+        fixture.appendValue(LOST_PARTITION, encodeEvent(77, fixture.getTimeMs() - 30_000));
+        base.runForSeconds(35);
+        fixture.appendValue(LOST_PARTITION, encodeEvent(77, fixture.getTimeMs()));
+        fixture.stopSending("job");
+
+        addCardStage(COUNTING_JOB);
+
+        List<String> rows = countAnotherEvent();
+        assertThat(rows).hasSize(3).last().asString().endsWith(":2}");
+        List<String> addedRows = fixture.readRows("added");
+        assertThat(addedRows).hasSize(1);
+        KnownIssue.expectFailure(
+                "fill-watermark-after-loss", ":1}", () -> assertThat(addedRows).containsExactly(rows.get(1)));
+    }
+
+    private void addCardStage(JobSpec job) {
+        JobSpec.Window added =
+                CountingFixture.createWindow("card", 120, "added").replaceStageId(2);
+        fixture.updateJob(job.replaceStages("job", LONG_RETENTION, List.of(CARD_WINDOW, added)));
+        fixture.stopSending("job");
     }
 
     @Test
@@ -337,6 +423,10 @@ class ResentInputTest {
     /** The shard of {@link #LOST_PARTITION} and all shards of {@code lostKinds} lose their ends. Returns the lost event. */
     private byte[] loseEvent(JobSpec job, TopicKind... lostKinds) {
         fixture.submitJob(job);
+        return loseEventOfSubmittedJob(job, lostKinds);
+    }
+
+    private byte[] loseEventOfSubmittedJob(JobSpec job, TopicKind... lostKinds) {
         fixture.startTraffic();
         base.runForSeconds(2);
         fixture.stopSending("job");

@@ -19,6 +19,8 @@ public final class UniqueRowDecoder {
     private final EventDecoders decoders;
     private final EventSink sink;
     private final boolean usesAppendTime;
+    private final long currentRulesFromMs;
+    private final long maxClockSkewMs;
     private final @Nullable WriterSchemas schemas;
     private final RecordCursor cursor = new RecordCursor();
 
@@ -26,6 +28,8 @@ public final class UniqueRowDecoder {
     public UniqueRowDecoder(JobSpec job, SourceOperator source, EventSink sink) {
         this.sink = sink;
         usesAppendTime = job.source().eventTimeField() == null;
+        currentRulesFromMs = job.source().decoding().rules().currentFromMs();
+        maxClockSkewMs = job.source().maxClockSkewMs();
         schemas = source.schemas;
         decoders = new EventDecoders(job, schemas);
     }
@@ -64,16 +68,39 @@ public final class UniqueRowDecoder {
 
     private void emitEvent(long timeMs) {
         requireSchema(timeMs);
-        DecodedEvent event;
-        try {
-            event = decoders.selectDecoder(timeMs, timeMs)
-                    .decodeValue(cursor.getArray(), cursor.getValueOffset(), cursor.getValueLength());
-        } catch (MalformedDataException e) {
-            // A loss of metadata can take the schema with which the job had read the record.
+        DecodedEvent event = decodeRow(timeMs);
+        if (event == null) {
             return;
         }
         event.setEventTimeMs(usesAppendTime ? timeMs : Math.min(timeMs, event.getEventTimeMs()));
         event.setValue(cursor.getArray(), cursor.getValueOffset(), cursor.getValueLength());
         sink.onEvent(event, timeMs, event.getEventTimeMs() < timeMs, EventRecords.RESTORED, 0);
+    }
+
+    /**
+     * With {@code event_time}, a row's {@code timeMs} may not tell whether its record was appended before {@link #currentRulesFromMs}.
+     * Returns null if the id depends on that, because a record that is still in the input could then be counted twice.
+     */
+    private @Nullable DecodedEvent decodeRow(long timeMs) {
+        DecodedEvent event = decodeValue(timeMs, timeMs);
+        if (usesAppendTime || timeMs >= currentRulesFromMs + maxClockSkewMs) {
+            return event;
+        }
+        DecodedEvent otherRulesEvent =
+                decodeValue(timeMs, timeMs < currentRulesFromMs ? currentRulesFromMs : currentRulesFromMs - 1);
+        if (event == null) {
+            return otherRulesEvent;
+        }
+        return otherRulesEvent == null || event.getId().hasSameValue(otherRulesEvent.getId()) ? event : null;
+    }
+
+    private @Nullable DecodedEvent decodeValue(long timeMs, long appendTimeMs) {
+        try {
+            return decoders.selectDecoder(timeMs, appendTimeMs)
+                    .decodeValue(cursor.getArray(), cursor.getValueOffset(), cursor.getValueLength());
+        } catch (MalformedDataException e) {
+            // A loss of metadata can take the schema with which the job had read the record.
+            return null;
+        }
     }
 }

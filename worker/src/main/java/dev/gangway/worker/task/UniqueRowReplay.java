@@ -64,14 +64,12 @@ final class UniqueRowReplay {
     /** Returns null unless the attempt processes a period in which lost input may have had unique rows. */
     static @Nullable UniqueRowReplay createIfNeeded(TaskContext context, SourceOperator source, PlanTasks stages) {
         Deployment deployment = context.getDeployment();
-        JobSpec.Source input = deployment.spec().source();
-        if (input.decoding().readsOutput() || deployment.bounds().uniqueTopicId() == Deployment.NO_TOPIC) {
+        if (deployment.bounds().uniqueTopicId() == Deployment.NO_TOPIC) {
             return null;
         }
-        // The input of an earlier row may have had other decoding rules, and a row does not have its append time.
-        long currentRulesFromMs = input.decoding().rules().currentFromMs() + input.maxClockSkewMs();
         long startMs = Math.max(
-                Math.max(deployment.base().watermark(), deployment.bounds().readFromMs()), currentRulesFromMs);
+                Math.max(deployment.base().watermark(), deployment.bounds().readFromMs()),
+                deployment.spec().source().decoding().rules().outputBatchTimesUntilMs());
         long endMs = deployment.base().checkpoints().stream()
                 .flatMap(checkpoint -> checkpoint.listLosses().stream())
                 .mapToLong(InputLoss::minWatermark)
