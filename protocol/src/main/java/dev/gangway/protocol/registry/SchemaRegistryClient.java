@@ -39,7 +39,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Flow;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLException;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
@@ -64,7 +63,7 @@ public final class SchemaRegistryClient implements SchemaRegistryService {
     private static final int MAX_TOKEN_COUNT = 50_000;
 
     /** Of the answers for one schema and its references. */
-    private static final int MAX_SCHEMA_CHARS = 2 << 20;
+    private static final int MAX_SCHEMA_NODE_COUNT = 500_000;
 
     private static final int THREAD_COUNT = 8;
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
@@ -147,7 +146,10 @@ public final class SchemaRegistryClient implements SchemaRegistryService {
             return WriterSchema.NOT_AVRO;
         }
         List<String> texts = new ArrayList<>();
-        collectTexts(url, answer, new HashSet<>(), texts, new AtomicInteger());
+        if (!collectTexts(url, answer, new HashSet<>(), texts, new AnswerSize())) {
+            // A schema id is immutable, so a retry would stall the job for good.
+            return WriterSchema.NOT_AVRO;
+        }
         // One tree at a time bounds the memory.
         synchronized (parserLock) {
             return mergeTexts(texts);
@@ -164,24 +166,42 @@ public final class SchemaRegistryClient implements SchemaRegistryService {
         }
     }
 
-    /** Adds each schema to {@code texts} after those that it refers to. */
-    private void collectTexts(
-            String url, JsonNode answer, Set<String> names, List<String> texts, AtomicInteger charCount)
-            throws Exception {
-        if (charCount.addAndGet(answer.toString().length()) > MAX_SCHEMA_CHARS) {
-            throw new IOException("the schema and its references exceed " + MAX_SCHEMA_CHARS + " characters");
+    private static final class AnswerSize {
+        private long charCount;
+        private long nodeCount;
+
+        /** Returns whether the total is within the limits. */
+        boolean addAnswer(JsonNode answer) {
+            String text = answer.toString();
+            charCount += text.length();
+            // An upper bound: each node of a JSON tree but the root follows one of these.
+            nodeCount += text.chars()
+                    .filter(character -> "[{,".indexOf(character) >= 0)
+                    .count();
+            return charCount <= MAX_BODY_BYTES && nodeCount <= MAX_SCHEMA_NODE_COUNT;
         }
-        if (!answer.path("schema").isTextual() || names.size() > MAX_REFERENCE_COUNT) {
-            throw new IOException("the answer has no schema, or more than " + MAX_REFERENCE_COUNT + " references");
+    }
+
+    /** Adds each schema to {@code texts} after those that it refers to. Returns false if they exceed a limit. */
+    private boolean collectTexts(String url, JsonNode answer, Set<String> names, List<String> texts, AnswerSize size)
+            throws Exception {
+        if (!answer.path("schema").isTextual()) {
+            throw new IOException("the answer has no schema");
+        }
+        if (!size.addAnswer(answer) || names.size() > MAX_REFERENCE_COUNT) {
+            return false;
         }
         for (JsonNode reference : answer.path("references")) {
             if (names.add(reference.path("name").asText())) {
                 String path = buildPath(reference.path("subject").asText()) + "/versions/"
                         + reference.path("version").asInt() + "?deleted=true";
-                collectTexts(url, requireNonNull(sendRequest(url, path, null)), names, texts, charCount);
+                if (!collectTexts(url, requireNonNull(sendRequest(url, path, null)), names, texts, size)) {
+                    return false;
+                }
             }
         }
         texts.add(answer.get("schema").textValue());
+        return true;
     }
 
     /** Returns null for status 404 with one of {@code notFoundCodes}. A proxy's 404 has none, and is a failure. */

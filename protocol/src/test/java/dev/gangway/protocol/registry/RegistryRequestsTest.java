@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpServer;
 import dev.gangway.testsupport.KnownIssue;
 import java.io.BufferedReader;
@@ -90,14 +92,49 @@ class RegistryRequestsTest {
         assertThat(message).contains("exceeds 8388608 bytes");
     }
 
-    @ParameterizedTest
-    @CsvSource({"100000, 0, has no schema", "0, 3000000, exceed 2097152 characters"})
-    void largeJsonTreeIsNotBuilt(int arrayCount, int schemaLength, String expected) throws Exception {
-        String body = "{\"other\":[" + "[],".repeat(arrayCount) + "0],\"schema\":\"" + " ".repeat(schemaLength) + "\"}";
+    @Test
+    void largeJsonTreeIsNotBuilt() throws Exception {
+        String body = "{\"other\":[" + "[],".repeat(100_000) + "0],\"schema\":\"\"}";
         String response = "HTTP/1.1 200 OK\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
 
         assertThat(fetchFailureMessage(output -> output.write(response.getBytes(UTF_8))))
-                .contains(expected);
+                .contains("has no schema");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 3000000, 0, true", "0, 3000000, 2, false", "600000, 0, 0, false", "0, 0, 257, false"})
+    void largeSchemaGetsAPermanentAnswer(int arrayCount, int paddingLength, int referenceCount, boolean isAccepted)
+            throws Exception {
+        ObjectNode answer = JsonNodeFactory.instance.objectNode();
+        answer.put(
+                "schema",
+                "{\"type\":\"int\",\"other\":[" + "[],".repeat(arrayCount) + " ".repeat(paddingLength) + "0]}");
+        byte[] referenceBody = answer.toString().getBytes(UTF_8);
+        for (int index = 0; index < referenceCount; index++) {
+            answer.withArrayProperty("references")
+                    .addObject()
+                    .put("name", "type" + index)
+                    .put("subject", "type");
+        }
+        byte[] schemaBody = answer.toString().getBytes(UTF_8);
+        HttpServer server = HttpServer.create(new InetSocketAddress("localhost", 0), 0);
+        server.createContext("/", exchange -> {
+            byte[] body = exchange.getRequestURI().getPath().startsWith("/schemas") ? schemaBody : referenceBody;
+            // Otherwise each response waits for a delayed acknowledgement.
+            exchange.getResponseHeaders().add("Connection", "close");
+            exchange.sendResponseHeaders(200, body.length);
+            exchange.getResponseBody().write(body);
+            exchange.close();
+        });
+        server.start();
+        try {
+            String url = "http://localhost:" + server.getAddress().getPort();
+
+            assertThat(new SchemaRegistryClient(null).fetchSchema(url, 1).get())
+                    .contains(isAccepted ? "{\"type\":\"int\",\"other\":[0]}" : WriterSchema.NOT_AVRO);
+        } finally {
+            server.stop(0);
+        }
     }
 
     /** The mock ends only when the client closes the connection. */
