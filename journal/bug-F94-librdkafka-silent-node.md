@@ -45,5 +45,5 @@ For any other, the error is `UNKNOWN_MEMBER_ID` while the member has sent this n
 
 **Tests.** The static case of the test above, and `KcatTest.restartedStaticMemberIsNotFencedByItsOwnFormerId`, fail without the fix.
 
-The same rule covers a static member whose node failed between its join and the stored assignment, which a model tester suspected (`LoadedStaticMemberTest`).
-Its cost: a predecessor that reaches the next node before its successor's first heartbeat joins again, and fences the successor instead.
+For a while, the same rule covered a static member whose node failed between its join and the stored assignment, which a model tester suspected (`LoadedStaticMemberTest`).
+Its cost: a predecessor that reaches the next node before its successor's first heartbeat joins again, and fences the successor instead. That part is [reverted](bug-zombie-static-member.md).

@@ -235,6 +235,11 @@ final class ConsumerGroup {
         if (memberGeneration < 0 && state == GroupState.EMPTY) {
             return Errors.NONE;
         }
+        ConsumerGroupMember staticMember = findStaticMember(instanceId);
+        if (memberId.isEmpty() && staticMember != null && unconfirmedIds.contains(staticMember.getId())) {
+            // The sender may be that member, whose session ended on the previous node. FENCED_INSTANCE_ID is fatal.
+            return Errors.UNKNOWN_MEMBER_ID;
+        }
         Errors error = checkMember(memberId, instanceId, memberGeneration);
         return error == Errors.NONE && state == GroupState.COMPLETING_REBALANCE ? Errors.REBALANCE_IN_PROGRESS : error;
     }
@@ -324,7 +329,7 @@ final class ConsumerGroup {
             return Errors.NOT_COORDINATOR;
         }
         if (!isFirstJoin && isFenced(member.getId(), member.getInstanceId())) {
-            return selectFencingError(member.getInstanceId());
+            return Errors.FENCED_INSTANCE_ID;
         }
         if (!isFirstJoin && !members.containsKey(member.getId()) && !reservedIds.containsKey(member.getId())) {
             return Errors.UNKNOWN_MEMBER_ID;
@@ -347,7 +352,7 @@ final class ConsumerGroup {
             return Errors.NOT_COORDINATOR;
         }
         if (isFenced(memberId, instanceId)) {
-            return selectFencingError(instanceId);
+            return Errors.FENCED_INSTANCE_ID;
         }
         if (member == null) {
             return Errors.UNKNOWN_MEMBER_ID;
@@ -371,17 +376,6 @@ final class ConsumerGroup {
     private boolean isFenced(String memberId, @Nullable String instanceId) {
         ConsumerGroupMember staticMember = findStaticMember(instanceId);
         return staticMember != null && !staticMember.getId().equals(memberId);
-    }
-
-    /**
-     * {@code FENCED_INSTANCE_ID} ends a client. A loaded member may be the sender itself, which has forgotten its id or
-     * received another from the previous node.
-     */
-    private Errors selectFencingError(@Nullable String instanceId) {
-        return unconfirmedIds.contains(
-                        Objects.requireNonNull(findStaticMember(instanceId)).getId())
-                ? Errors.UNKNOWN_MEMBER_ID
-                : Errors.FENCED_INSTANCE_ID;
     }
 
     /** The first protocol of {@code candidate} that every other member supports. */
