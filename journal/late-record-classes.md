@@ -15,6 +15,8 @@ A late record is in class 1 if some node had evidence in time. That is a bug. It
 | a paused producer's event times are mostly in the future | those times | [fixed](bug-F71-steady-producer-behind.md) |
 | a continuous producer slows down | its batches in other partitions | [open](bug-F71-steady-producer-behind.md): the attempt broke the latency promise |
 | a continuous producer pauses often | it falls silent | [fixed](bug-K7-frequent-producer-pauses.md) above 250 batches per second in a shard |
+| a steady producer's pause outlasts its request timeout | the silence before its close | [fixed](bug-starved-producer.md) |
+| a client that lacks CPU reconnects, or exceeds `producer_timeout` in one shard | its retries, and its batches in other shards | [open](bug-starved-producer.md) |
 | a client waits at its limit of five requests | the unanswered requests | [fixed](bug-K6-unexplained-late-records.md), but not for a lower limit or a slow handshake |
 | an idempotent librdkafka producer stays at that limit | the same, and its batches' ages | [fixed](bug-saturated-producer.md) for waits of up to 1 s, or `retry_timeout` if they grow gradually; also [across a leader change](bug-leader-change-drops-read-clock.md) |
 | another shard's stall blocks a producer's connection | the same | [fixed](bug-stalled-shard-blocks-connection.md) |
@@ -83,8 +85,8 @@ With seed 1, eleven scenarios of the promise check passed with no late record. `
 | scenario | outcome | class |
 |---|---|---|
 | `sticky-1k` | passed twice, with 1 and 2 records sent late. Just before, on overloaded cores, it failed twice, with 1 and 4 unexplained records, and with 24 without the wait | not traced. A producer that pauses and then moves to another shard is not covered |
-| `sticky-100k` | passed once, and failed once with 4,391 late records within 2 s, of which 654 were unexplained. Neither producer had been steady by the check's rule | not traced |
-| `sparse-80k` | failed, with 34,973 late records, of which 2,190 were unexplained. All were of the producer that sends event times that are ahead. The printed ones were over 2 s behind before the first fault | not traced; they fit K10 and a delay beyond `producer_timeout` |
+| `sticky-100k` | passed once, and failed once with 4,391 late records within 2 s, of which 654 were unexplained. Neither producer had been steady by the check's rule | 1 in a [reproduction](bug-starved-producer.md#sticky-100k): silences beyond the wait of 100 ms |
+| `sparse-80k` | failed, with 34,973 late records, of which 2,190 were unexplained. All were of the producer that sends event times that are ahead. The printed ones were over 2 s behind before the first fault | 1 in a [reproduction](bug-starved-producer.md): a reconnection and a gap beyond `producer_timeout` |
 
 ## Not classified
 

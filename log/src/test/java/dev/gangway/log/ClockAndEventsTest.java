@@ -116,4 +116,23 @@ class ClockAndEventsTest {
                     assertThat(event.timeMs()).isGreaterThan(appendMs);
                 });
     }
+
+    @Test
+    void recordsNoCloseThatFollowsAPauseBeyondTheRequestTimeout() {
+        cluster.produceBatch(1, 0, TestBatches.createBatch(11, 0, 0, 1, 0, 0, 0));
+        cluster.produceBatch(3, 0, TestBatches.createBatch(13, 0, 0, 1, 0, 0, 0));
+        poller.pollEvents(1_000);
+        cluster.produceBatch(2, 0, TestBatches.createBatch(12, 0, 0, 1, 0, 0, 0));
+        cluster.produceBatch(3, 0, TestBatches.createBatch(13, 0, 1, 1, 0, 0, 0));
+        cluster.callService("log0", service -> {
+            service.closeProducerConnection(3, true);
+            service.closeProducerConnection(1, true);
+            service.closeProducerConnection(2, true);
+        });
+
+        assertThat(poller.pollEvents(200))
+                .filteredOn(event -> event.kind() == LogEvent.Kind.PRODUCER_CLOSED)
+                .extracting(LogEvent::value)
+                .containsExactly(12L);
+    }
 }

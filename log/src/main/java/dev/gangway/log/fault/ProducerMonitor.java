@@ -45,6 +45,12 @@ public final class ProducerMonitor {
     /** After this many appends without a pause, another one is expected. */
     private static final int FREQUENT_APPEND_COUNT = 8;
 
+    /**
+     * Half of the recommended {@code request.timeout.ms}. A client that resumes from a pause beyond that timeout closes its
+     * connection without reading the responses, and sends its backlog on a new one.
+     */
+    private static final long LONG_PAUSE_MS = 500;
+
     private static final long NEVER = Long.MAX_VALUE;
     private static final long IDLE_TIMEOUT_MS = 60_000;
     private static final int MAX_PRODUCER_COUNT = 10_000;
@@ -94,6 +100,8 @@ public final class ProducerMonitor {
         long lastAppendMs;
         /** The first append after the last pause. */
         long resumeMs;
+        /** The first append after the last pause above {@code LONG_PAUSE_MS}. */
+        long longPauseEndMs;
         /** The ends of the first and the last idle gap of the latest series. */
         long firstIdleGapMs;
 
@@ -141,6 +149,7 @@ public final class ProducerMonitor {
             if (timeMs - lastAppendMs > PAUSE_MS) {
                 appendCount = 1;
                 resumeMs = timeMs;
+                longPauseEndMs = lastAppendMs > 0 && timeMs - lastAppendMs > LONG_PAUSE_MS ? timeMs : longPauseEndMs;
                 pauseLimiter.recordOccurrence(timeMs);
             }
             batchLimiter.recordOccurrence(timeMs);
@@ -179,6 +188,11 @@ public final class ProducerMonitor {
         /** A producer that sends short bursts has no idle gap between two pauses. */
         boolean isBusy(long timeMs) {
             return !batchLimiter.isWithinLimit(timeMs) && timeMs - lastIdleGapMs <= KNOWN_PRODUCER_GRACE_MS;
+        }
+
+        /** A client that resumes may send one more request before it notices its request timeout. */
+        boolean mayHaveTimedOut(long timeMs) {
+            return timeMs - lastAppendMs > LONG_PAUSE_MS || timeMs - longPauseEndMs <= LONG_PAUSE_MS;
         }
 
         private boolean checkAllPartitions(long timeMs) {
@@ -286,10 +300,11 @@ public final class ProducerMonitor {
         return durationMs;
     }
 
-    /** Removes and returns the producers whose last append came on {@code connectionId}. */
-    public List<Long> removeProducers(long connectionId) {
+    /** Removes and returns the producers that have ended with the close of {@code connectionId} at {@code timeMs}. */
+    public List<Long> removeProducers(long connectionId, long timeMs) {
         List<Long> producerIds = producers.entrySet().stream()
                 .filter(entry -> entry.getValue().connectionId == connectionId)
+                .filter(entry -> !entry.getValue().mayHaveTimedOut(timeMs))
                 .map(Map.Entry::getKey)
                 .toList();
         producerIds.forEach(producers::remove);

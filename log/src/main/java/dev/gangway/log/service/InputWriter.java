@@ -216,7 +216,7 @@ final class InputWriter {
     }
 
     void closeConnection(long connectionId) {
-        closedProducerIds.addAll(producers.removeProducers(connectionId));
+        closedProducerIds.addAll(producers.removeProducers(connectionId, clock.getTimeMs()));
     }
 
     /** Returns the time of the next entry. */

@@ -58,4 +58,17 @@ class KnownLateRecordsTest extends PartitionDriver {
         appendEvents(pauseStartMs + 20);
         expectLateRecord("K10");
     }
+
+    @Test
+    void backlogThatFollowsAGapBeyondProducerTimeoutIsOnTime() throws Exception {
+        produceFreshEvents(2000, 10);
+        advanceTime(2500);
+        for (int index = 0; index < 10; index++) {
+            // The first 2 batches may be behind the watermark that the gap has released.
+            lateCount = index <= 2 ? 0 : lateCount;
+            advanceTime(380);
+            appendEvents(nowMs - 500);
+        }
+        expectLateRecord("starved-producer");
+    }
 }
