@@ -147,13 +147,15 @@ final class VoterMaintenance {
                 .toList();
     }
 
+    /** Selects the next healthy peer in the cyclic order of node ids, so that repeated transfers reach every replica. */
     void transferLeadership(ReplicaStatus self) throws IOException {
-        Optional<PeerObservation> successor = findRespondingMembers(self)
-                .filter(peer -> findHealthyPeers(self).contains(peer.status()))
-                .max(Comparator.comparingLong(PeerObservation::lastRequestNs));
+        Optional<ReplicaStatus> successor = findHealthyPeers(self).stream()
+                .min(Comparator.comparing(
+                                (ReplicaStatus peer) -> peer.findNodeId().compareTo(self.findNodeId()) < 0)
+                        .thenComparing(ReplicaStatus::findNodeId));
         if (self.role() == ReplicaStatus.Role.LEADER && successor.isPresent() && mayStartChange()) {
-            LOG.info("Transferring leadership to {}", successor.get().status().findNodeId());
-            trackChange(incarnation.transferLeadership(successor.get().status().peerId()));
+            LOG.info("Transferring leadership to {}", successor.get().findNodeId());
+            trackChange(incarnation.transferLeadership(successor.get().peerId()));
         }
     }
 

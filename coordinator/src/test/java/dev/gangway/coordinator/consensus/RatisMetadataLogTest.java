@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -221,5 +223,23 @@ class RatisMetadataLogTest {
         });
         cluster.commitValues(1000);
         cluster.waitUntilConverged();
+    }
+
+    @Test
+    void leadershipTransfersReachEveryReplica() {
+        startCluster(3);
+        Set<TestReplica> leaders = new HashSet<>();
+        // Three transfers suffice, unless an election intervenes.
+        for (int transferCount = 0; transferCount < 9 && leaders.size() < 3; transferCount++) {
+            TestReplica leader = cluster.waitForLeader();
+            TestCluster.createWait().until(() -> {
+                if (leader.getLog().getHealthyReplicas().size() == 3) {
+                    leader.getLog().transferLeadership();
+                }
+                return cluster.findLeader().filter(next -> !next.equals(leader)).isPresent();
+            });
+            leaders.add(cluster.waitForLeader());
+        }
+        assertThat(leaders).hasSize(3);
     }
 }
