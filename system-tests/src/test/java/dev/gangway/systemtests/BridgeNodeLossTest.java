@@ -7,6 +7,7 @@ import dev.gangway.systemtests.support.EventProducer;
 import dev.gangway.systemtests.support.KafkaBroker;
 import dev.gangway.systemtests.support.TestCluster;
 import dev.gangway.systemtests.support.Waiting;
+import dev.gangway.testsupport.KnownIssue;
 import dev.gangway.testsupport.TestPorts;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -68,6 +69,35 @@ class BridgeNodeLossTest {
                 }
                 assertThat(export.waitForResult().requireExitCode(1).stderr())
                         .contains("has lost the export's position");
+            }
+        }
+    }
+
+    /** Kafka has what the loss of the position's only replica leaves: a copied record, and an empty position topic. */
+    @Test
+    void exportThatStartsAfterPositionLossRepeatsNoRecord(@TempDir Path directory) throws Exception {
+        try (KafkaBroker broker = new KafkaBroker(directory, TestPorts.getBasePort() + 990)) {
+            for (var clients : List.of(CLUSTER.getClients(), broker.getClients())) {
+                clients.createTopic("copied", 1);
+                try (EventProducer producer = new EventProducer(clients, "copied")) {
+                    producer.sendValue(0, new byte[1]);
+                }
+            }
+            broker.getClients().createTopic("gangway-export.copied.copied", 1);
+
+            try (Command export = startBridge("export", "copied", broker)) {
+                Waiting.waitUntil(
+                        export::readStderr,
+                        text -> text.contains("--accept-data-loss")
+                                || broker.getClients()
+                                                .readTopics(List.of("copied"), "read_committed")
+                                                .size()
+                                        > 1);
+                KnownIssue.expectFailure(
+                        "export-position-loss",
+                        "Expected size: 1 but was: 2",
+                        () -> assertThat(broker.getClients().readTopics(List.of("copied"), "read_committed"))
+                                .hasSize(1));
             }
         }
     }
