@@ -1,0 +1,90 @@
+package dev.gangway.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.testsupport.KnownIssue;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An accepted loss of input while the rows of a continued backfill end ahead of the log's clock. */
+class ContinuedBackfillLossTest {
+    private static final int LOST_CARD = 77;
+    private static final int NEW_CARD = 78;
+    private static final JobSpec LIVE_JOB = CountingFixture.createJob(
+            "job",
+            null,
+            JobSpec.Mode.LIVE,
+            JobSpec.Source.EARLIEST,
+            new JobSpec.Window(
+                    0, "card", List.of(45_000L), List.of("count_45s"), 1_000, JobSpec.Emit.EVERY_WINDOW, "cards"));
+
+    private final CountingFixture fixture = new CountingFixture(3);
+    private final RecoveryFixture base = fixture.base;
+
+    @Test
+    void newEventIsEmittedWithoutLoss() {
+        fixture.sendEvent(1, fixture.getTimeMs());
+        finishBackfill();
+        fixture.updateJob(LIVE_JOB);
+
+        sendNewEvent();
+
+        assertThat(countUniqueRows(NEW_CARD)).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newEventIsEmittedAfterLoss(boolean continuesBeforeLoss) throws Exception {
+        fixture.sendEventToAllPartitions(fixture.getTimeMs());
+        base.runForSeconds(1);
+        Runnable restore = base.saveDirectories(base.listShardDirectories(TopicKind.INPUT));
+        CountingFixture.Event lostEvent = fixture.sendEvent(LOST_CARD, fixture.getTimeMs());
+        finishBackfill();
+        if (continuesBeforeLoss) {
+            fixture.updateJob(LIVE_JOB);
+            base.runForSeconds(2);
+        }
+        restore.run();
+        base.runForSeconds(5);
+        base.acceptDataLoss();
+        base.awaitReplication();
+        if (!continuesBeforeLoss) {
+            fixture.updateJob(LIVE_JOB);
+        }
+
+        fixture.sendCopy(lostEvent);
+        sendNewEvent();
+
+        assertThat(countUniqueRows(LOST_CARD)).isEqualTo(1);
+        assertThat(fixture.readRows("job-exceptions")).hasSize(2);
+        KnownIssue.expectFailure(
+                "continued-backfill-after-loss",
+                "but was: 0L",
+                () -> assertThat(countUniqueRows(NEW_CARD)).isEqualTo(1));
+    }
+
+    private void finishBackfill() {
+        base.runForSeconds(2);
+        fixture.submitJob(LIVE_JOB.replaceSource(LIVE_JOB.source().replaceTiming(300, JobSpec.Mode.BACKFILL)));
+        fixture.waitForJob("job", job -> job.state() == JobState.FINISHED);
+    }
+
+    /** Returns after the watermark has passed the end of the backfill's rows. */
+    private void sendNewEvent() {
+        base.runForSeconds(3);
+        fixture.sendEvent(NEW_CARD, fixture.getTimeMs());
+        base.runForSeconds(45);
+        fixture.stopSending("job");
+    }
+
+    private long countUniqueRows(int card) {
+        return fixture.readRows("job-unique").stream()
+                .filter(row -> row.contains("\"card\":" + card))
+                .count();
+    }
+}
