@@ -67,6 +67,26 @@ class CompleteRowsTest {
         assertThat(fixture.readRows("job-unique")).hasSize(1);
     }
 
+    @Test
+    void latestIgnoresOneFastLogNodeWhileTheLogStarts() {
+        CountingFixture replicated = new CountingFixture(3);
+        RecoveryFixture recovery = replicated.base;
+        recovery.runForSeconds(2);
+        recovery.cluster.getLogNodes().forEach(host -> host.killProcess());
+        recovery.getLogNode(0).setClockOffset(Duration.ofSeconds(20));
+        recovery.getLogNode(0).restartProcess();
+        recovery.getLogNode(1).restartProcess();
+        recovery.runForSeconds(2);
+        recovery.simulator.scheduleAction(
+                Duration.ofSeconds(3), () -> recovery.getLogNode(2).restartProcess());
+        replicated.submitJob(createJob("job", null, Mode.LIVE, JobSpec.Source.LATEST, CARDS));
+        recovery.runForSeconds(5);
+        replicated.sendEvent(7, replicated.getTimeMs());
+        replicated.stopSending("job");
+
+        assertThat(replicated.readRows("job-unique")).hasSize(1);
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"LIVE", "BACKFILL"})
     void startTimeGivesTheRowsOfTheLiveJob(Mode mode) {

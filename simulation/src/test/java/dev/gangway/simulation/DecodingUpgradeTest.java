@@ -124,6 +124,28 @@ class DecodingUpgradeTest {
                 .contains("\"event_id\":null");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, -60})
+    void backlogKeepsTheFormerRules(int coordinatorClockErrorSeconds) throws Exception {
+        base.setCoordinatorClockError(coordinatorClockErrorSeconds);
+        fixture.submitJob(CountingFixture.createJob(
+                "job", null, JobSpec.Mode.LIVE, EARLIEST, CountingFixture.createWindow("id", "ids")));
+        base.runForSeconds(2);
+        suspendJob("job");
+        fixture.appendValue(0, "{\"id\":77}".getBytes(UTF_8));
+        upgradeCluster();
+        resumeJob("job");
+        fixture.stopSending("job");
+
+        String exception = fixture.readRows("job-exceptions").get(0);
+        KnownIssue.Check check = () -> assertThat(exception).doesNotContain("\"event_id\":null");
+        if (coordinatorClockErrorSeconds == 0) {
+            check.assertPromise();
+        } else {
+            KnownIssue.expectFailure("upgrade-clock", "not to contain", check);
+        }
+    }
+
     /** Under the former rules, an included event time is late in the reader. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

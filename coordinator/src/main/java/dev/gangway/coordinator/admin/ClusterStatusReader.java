@@ -275,7 +275,7 @@ final class ClusterStatusReader {
                 session == null ? 0 : session.getHeartbeat().totalDiskBytes(),
                 session == null ? 0 : session.getClockOffsetMs(),
                 session == null ? null : session.getHeartbeat().disk().remainingMs(),
-                session == null ? 0 : session.getHeartbeat().clockErrorMs(),
+                session == null ? 0 : session.getHeartbeat().findKnownClockErrorMs(),
                 session == null ? null : session.getCertificateExpiryMs());
     }
 

@@ -38,7 +38,7 @@ final class LogNodeWarnings {
             warnings.add("its disk has no space for the rows of job " + String.join(", ", refusedJobs)
                     + "; lower a retention or delete a topic");
         }
-        long errorMs = heartbeat.clockErrorMs();
+        long errorMs = heartbeat.findKnownClockErrorMs();
         if (errorMs != 0) {
             warnings.add("its clock is " + Durations.formatApproximately(Math.abs(errorMs))
                     + (errorMs > 0 ? " ahead of" : " behind")

@@ -128,11 +128,11 @@ public final class Membership {
         return session != null && session.isAlive() ? session : null;
     }
 
-    /** The median over the live log nodes, if there is one. This coordinator's own wall clock may be wrong. */
+    /** The median over the live log nodes whose clock is ready. This coordinator's own wall clock may be wrong. */
     public OptionalLong estimateLogTimeMs() {
         long[] timesMs = getLogNodes().stream()
                 .filter(node -> findLiveLogNode(node.getNodeId()) != null
-                        && node.getHeartbeat().wallClockMs() != 0)
+                        && node.getHeartbeat().hasLogTime())
                 .mapToLong(node -> node.estimateLogTimeMs(clock.getTimeMs()))
                 .sorted()
                 .toArray();

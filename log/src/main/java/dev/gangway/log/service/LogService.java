@@ -220,6 +220,8 @@ public final class LogService implements CoordinatorSession.Listener {
                         .filter(Objects::nonNull)
                         .toList(),
                 services.budget().getForecast(),
-                services.clock().getWallClockErrorMs()));
+                services.clock().isReady()
+                        ? services.clock().getWallClockErrorMs()
+                        : NodeMessage.LogHeartbeat.CLOCK_NOT_READY));
     }
 }

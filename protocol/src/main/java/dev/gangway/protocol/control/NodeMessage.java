@@ -141,7 +141,8 @@ public sealed interface NodeMessage {
      *
      * @param unreachablePeers log nodes that do not answer this one
      * @param inputEnds of the replicas that recover or wait, and of all without a serving leader while a log node is down
-     * @param clockErrorMs the wall clock minus the log's clock; 0 if they agree
+     * @param clockErrorMs the wall clock minus the log's clock; 0 if they agree; {@link #CLOCK_NOT_READY} while
+     *     the node does not know the log's clock
      */
     record LogHeartbeat(
             long wallClockMs,
@@ -152,7 +153,18 @@ public sealed interface NodeMessage {
             List<InputEnd> inputEnds,
             DiskForecast disk,
             long clockErrorMs)
-            implements NodeMessage {}
+            implements NodeMessage {
+        public static final long CLOCK_NOT_READY = Long.MIN_VALUE;
+
+        public boolean hasLogTime() {
+            return wallClockMs != 0 && clockErrorMs != CLOCK_NOT_READY;
+        }
+
+        /** {@code clockErrorMs}, or 0 if it is unknown. */
+        public long findKnownClockErrorMs() {
+            return hasLogTime() ? clockErrorMs : 0;
+        }
+    }
 
     /** Answers the {@link CoordinatorMessage.Probe} with {@code timeNs}. */
     record ProbeReply(long timeNs) implements NodeMessage {}
