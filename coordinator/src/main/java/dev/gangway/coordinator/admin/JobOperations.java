@@ -80,10 +80,6 @@ final class JobOperations {
         JobDefinition definition;
         try {
             definition = JobDefinitions.defineJob(transaction, jobId, spec, logTimeMs);
-            if (spec.source().startFromMs() == JobSpec.Source.LATEST
-                    && membership.estimateLogTimeMs().isEmpty()) {
-                throw new AdminException(Kind.UNAVAILABLE, "no log node has reported the time for start_from=latest");
-            }
         } catch (AdminException e) {
             if (e.getError().kind() == Kind.UNAVAILABLE) {
                 // A refusal must not wait for log nodes.
@@ -94,6 +90,10 @@ final class JobOperations {
         }
         TopicOperations.applyOutputRetentions(transaction, spec);
         requireFreeSlots(metadata, spec, SlotAllocator.countFullSlots(spec), "");
+        if (spec.source().startFromMs() == JobSpec.Source.LATEST
+                && membership.estimateLogTimeMs().isEmpty()) {
+            throw new AdminException(Kind.UNAVAILABLE, "no log node has reported the time for start_from=latest");
+        }
         transaction.addChange(new Change.DefineJob(jobId, definition, logTimeMs));
         transaction.addChange(new Change.FenceJob(jobId, null));
         if (spec.replicas() > 1) {
