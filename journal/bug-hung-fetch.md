@@ -7,6 +7,6 @@
 **Fix.** A leader tracks the reads of Fetch and ListOffsets requests in `ClientReads`, and fails them with `NOT_LEADER` when its term ends. A result that arrives later is released.
 On real processes, the first record now arrives after 3.3 s.
 
-**Limit.** If no other replica can lead, the fetch still waits for the disk.
+**Limit.** If no other replica can lead, the fetch still waits for the disk. That breaks no promise: the shard then has no readable leader, and the client retries after its own timeout.
 
 **Test.** `DamageTest.leaderChangeAnswersHungReadsExactlyOnce`.

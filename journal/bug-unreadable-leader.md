@@ -15,4 +15,4 @@ repeated every second. A read that has been a replica's oldest for 3 s makes all
 
 The fetch whose read hangs has [its own entry](bug-hung-fetch.md).
 
-**Tests.** `UnreadableDiskTest`, and `DamageTest.slowReadThatEndsDoublesTheReadTimeout`.
+**Tests.** `UnreadableDiskTest`, and `DamageTest.slowReadThatEndsDoublesTheReadTimeout`, which fails without the doubling.
