@@ -1,6 +1,7 @@
-# update-without-log-time: a schema update is dated by the coordinator while the log is down (open)
+# update-without-log-time: a schema update was dated by the coordinator while the log was down
 
 - **Found by** a tester. With the coordinator 20 s ahead and an update during the log's restart, 143 of 200 later records were `malformed`.
-- **Cause:** `JobOperations.updateJob` falls back to the wall clock. So does the continuation of a backfill, which was not run.
-- **Not fixed**, and no fix was tried: `UNAVAILABLE` would have to spare the updates that need no time, and the refusals.
-- **Test:** `SchemaRegistryTest.updateWithoutLogNodesAppliesToLaterRecords`, an expected failure with a control.
+- **Cause:** `JobOperations.updateJob` fell back to the wall clock.
+- **Fix:** an update that stores an append time answers `UNAVAILABLE` without a log time, and the client retries. The check comes last, so refusals and other updates do not wait.
+- **Wrong guess:** the continuation of a backfill has the same fallback, but nothing reads the time that it stores.
+- **Test:** `SchemaRegistryTest.updateWithoutLogNodesAppliesToLaterRecords`. Its log node now returns while the update waits, as in the tester's run.

@@ -126,7 +126,7 @@ class DecodingUpgradeTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, -60})
-    void backlogKeepsTheFormerRules(int coordinatorClockErrorSeconds) throws Exception {
+    void backlogKeepsTheFormerRules(int coordinatorClockErrorSeconds) {
         base.setCoordinatorClockError(coordinatorClockErrorSeconds);
         fixture.submitJob(CountingFixture.createJob(
                 "job", null, JobSpec.Mode.LIVE, EARLIEST, CountingFixture.createWindow("id", "ids")));
@@ -138,12 +138,7 @@ class DecodingUpgradeTest {
         fixture.stopSending("job");
 
         String exception = fixture.readRows("job-exceptions").get(0);
-        KnownIssue.Check check = () -> assertThat(exception).doesNotContain("\"event_id\":null");
-        if (coordinatorClockErrorSeconds == 0) {
-            check.assertPromise();
-        } else {
-            KnownIssue.expectFailure("upgrade-clock", "not to contain", check);
-        }
+        assertThat(exception).doesNotContain("\"event_id\":null");
     }
 
     /** Under the former rules, an included event time is late in the reader. */

@@ -382,29 +382,25 @@ class SchemaRegistryTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 20})
-    void updateWithoutLogNodesAppliesToLaterRecords(int coordinatorClockErrorSeconds) throws Exception {
+    void updateWithoutLogNodesAppliesToLaterRecords(int coordinatorClockErrorSeconds) {
         base.setCoordinatorClockError(coordinatorClockErrorSeconds);
         submitJob();
         base.callAdmin((service, requestId) -> service.suspendJob(new AdminRequest.ChangeJob(requestId, "job")));
         base.runForSeconds(2);
         base.getLogNode(0).killProcess();
         base.runForSeconds(3);
+        // An update that keeps the schema needs no log node.
+        fixture.updateJob(createJob(VERSION_1, CountingFixture.createWindow("card", "cards")));
+        base.simulator.scheduleAction(Duration.ofSeconds(2), base.getLogNode(0)::restartProcess);
         fixture.updateJob(
                 createJob(createSchema("id", "card", "time", "amount"), CountingFixture.createWindow("card", "cards")));
-        base.getLogNode(0).restartProcess();
         base.runForSeconds(5);
         sendEvent(VERSION_1);
         base.callAdmin((service, requestId) -> service.resumeJob(new AdminRequest.ChangeJob(requestId, "job")));
         fixture.stopSending("job");
 
         List<String> exceptions = fixture.readRows("job-exceptions");
-        KnownIssue.Check check =
-                () -> assertThat(exceptions).singleElement().asString().contains("field amount");
-        if (coordinatorClockErrorSeconds == 0) {
-            check.assertPromise();
-        } else {
-            KnownIssue.expectFailure("update-without-log-time", "but was: 0", check);
-        }
+        assertThat(exceptions).singleElement().asString().contains("field amount");
     }
 
     private static String createEnumSchema(String... symbols) {

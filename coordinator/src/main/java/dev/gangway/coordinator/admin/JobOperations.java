@@ -34,6 +34,7 @@ import dev.gangway.protocol.job.AvroSchemas;
 import dev.gangway.protocol.job.InvalidJobException;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.JobSpecValidator;
+import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -90,9 +91,8 @@ final class JobOperations {
         }
         TopicOperations.applyOutputRetentions(transaction, spec);
         requireFreeSlots(metadata, spec, SlotAllocator.countFullSlots(spec), "");
-        if (spec.source().startFromMs() == JobSpec.Source.LATEST
-                && membership.estimateLogTimeMs().isEmpty()) {
-            throw new AdminException(Kind.UNAVAILABLE, "no log node has reported the time for start_from=latest");
+        if (spec.source().startFromMs() == JobSpec.Source.LATEST) {
+            requireLogTime("start_from=latest");
         }
         transaction.addChange(new Change.DefineJob(jobId, definition, logTimeMs));
         transaction.addChange(new Change.FenceJob(jobId, null));
@@ -156,6 +156,18 @@ final class JobOperations {
             transaction.addChange(
                     new Change.PutTopic(metadata.getTopic(input.info().id()).replaceSchema(extended)));
             adoptTopicSchema(transaction, input.info().name(), extended);
+        }
+        if (merged.decoding().formerSchemas().stream()
+                .skip(job.spec().source().decoding().formerSchemas().size())
+                .anyMatch(former -> former.untilAppendMs() != Watermarks.MIN)) {
+            requireLogTime("the update of source.schema");
+        }
+    }
+
+    /** The coordinator's wall clock may be wrong. Call this last, so that no refusal waits for log nodes. */
+    private void requireLogTime(String purpose) {
+        if (membership.estimateLogTimeMs().isEmpty()) {
+            throw new AdminException(Kind.UNAVAILABLE, "no log node has reported the time for " + purpose);
         }
     }
 

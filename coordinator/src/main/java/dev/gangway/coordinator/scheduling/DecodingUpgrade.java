@@ -3,6 +3,7 @@ package dev.gangway.coordinator.scheduling;
 import static java.util.Objects.requireNonNull;
 
 import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
@@ -18,11 +19,12 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.registry.SchemaRegistry;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Stores the point from which a job of an earlier release has the current {@link DecodingRules}. */
 final class DecodingUpgrade {
-    /** The earlier release has read no record after the point, even if the log's clock was this far ahead. */
+    /** The earlier release has read no record after the point, even if a shard's clock was this far ahead of the estimate. */
     private static final long CLOCK_MARGIN_MS = 1_000;
 
     /** Such a job appears with a term or a restore. */
@@ -30,15 +32,19 @@ final class DecodingUpgrade {
 
     private DecodingUpgrade() {}
 
-    static void scheduleUpgrades(LeaderClock clock, MetadataStore store) {
+    static void scheduleUpgrades(LeaderClock clock, MetadataStore store, Membership membership) {
         JobSteps steps = new JobSteps(store);
         clock.schedulePeriodicTask(CHECK_INTERVAL_MS, () -> {
+            OptionalLong logTimeMs = membership.estimateLogTimeMs();
+            if (logTimeMs.isEmpty()) {
+                return;
+            }
             for (Job job : store.getProposed().getJobs()) {
                 if (awaitsUpgrade(job) && !awaitsWriter(store.getProposed(), job)) {
                     steps.proposeStep(
                             job.id(),
                             "upgrade",
-                            () -> transaction -> upgradeJob(transaction, job, clock.getWallClockMs()),
+                            () -> transaction -> upgradeJob(transaction, job, logTimeMs.getAsLong()),
                             () -> {});
                 }
             }

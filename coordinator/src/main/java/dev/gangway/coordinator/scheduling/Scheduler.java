@@ -70,7 +70,7 @@ public final class Scheduler {
         copyLags = new CopyLags(clock);
         steps = new JobSteps(store);
         lostWorkers = new LostWorkers(store.getProposed());
-        DecodingUpgrade.scheduleUpgrades(clock, store);
+        DecodingUpgrade.scheduleUpgrades(clock, store, membership);
         clock.schedulePeriodicTask(CHECK_INTERVAL_MS, this::scheduleJobs);
     }
 
