@@ -1,4 +1,4 @@
-# continued-backfill-after-loss: a continued backfill expires new events after an accepted loss (open)
+# continued-backfill-after-loss: a continued backfill expires new events after an accepted loss (partly open)
 
 A model tester found it. A backfill with a 45 s `every_window` stage lost one input record and continued as a live job, before or after the loss.
 All 100 new events with current times were `expired`. Without the loss, or with `on_event`, all were emitted.
@@ -14,7 +14,13 @@ continuation after the loss.
 - `minWatermark` is also the lowest watermark of the records after the loss, and the end of `UniqueRowReplay`. After a backward clock step, the cap could
   be below the rows of any live job, whose replay would then drop records without an exception row.
 
-**Proposed fix.** Store a separate expiry limit with the loss: the highest event time that a lost record with rows can have. That changes the checkpoint's
-layout. A cap only for jobs whose rows end at their continuation would reduce the interval to `max_clock_skew`. There was no time to try either.
+**Fix.** A backfill's checkpoints have its highest event time (state version 6), and its last epoch renews all of them. The continuation derives
+`UpdateHistory.backfillEndMs` from it. If the rows at a loss end where the backfill's did, no live record has a row, and only event times up to that bound expire.
+`minWatermark` is unchanged. The tester's case now emits all 100 events in both orders, and the resent events of the earlier case still expire.
 
-**Test.** `ContinuedBackfillLossTest.newEventIsEmittedAfterLoss` is an expected failure for both orders. `newEventIsEmittedWithoutLoss` is its control.
+**Rejected.** The end of the rows minus the window size is no bound: a later event may lack that stage's key, and have rows in another stage.
+
+**Open.** The highest event time is unknown if the loss precedes the backfill's end, since lost records after a checkpoint may have rows. It is also unknown if an earlier
+release began the backfill. The bound is then the time of the continuation plus `max_clock_skew`. A fence at the loss could lower it in the first case; that is untried.
+
+**Tests.** In `ContinuedBackfillLossTest`: `newEventIsEmittedAfterLoss` and `expiryEndsAtTheHighestEventTimeOfTheBackfill`. `laterEventIsCountedAfterALossDuringTheBackfill` is the expected failure.

@@ -8,6 +8,6 @@
 
 **Rejected.** Doing that after any loss in the topic would expire late events although no lost record has a row. The committed offsets cannot decide it, since a checkpoint may be older than its commit.
 
-**Cost.** With `emit: every_window`, the rows end one window after the last event. After such a loss, new events up to that time are `expired` instead of `late`.
+**Cost.** With `emit: every_window`, the rows end one window after the last event. After such a loss, new events up to that time [were `expired`](bug-continued-backfill-after-loss.md) instead of `late`.
 
 **Test.** `ResentInputTest.backfillThatContinuesAfterTheLossEmitsEventOnce`.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.testsupport.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -39,7 +40,7 @@ class ContinuedBackfillLossTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void newEventIsEmittedAfterLoss(boolean continuesBeforeLoss) throws Exception {
+    void newEventIsEmittedAfterLoss(boolean continuesBeforeLoss) {
         fixture.sendEventToAllPartitions(fixture.getTimeMs());
         base.runForSeconds(1);
         Runnable restore = base.saveDirectories(base.listShardDirectories(TopicKind.INPUT));
@@ -62,15 +63,75 @@ class ContinuedBackfillLossTest {
 
         assertThat(countUniqueRows(LOST_CARD)).isEqualTo(1);
         assertThat(fixture.readRows("job-exceptions")).hasSize(2);
+        assertThat(countUniqueRows(NEW_CARD)).isEqualTo(1);
+    }
+
+    /** The job has no ids, so only the expiry drops the copy. The last epoch renews the checkpoints of both partitions. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void expiryEndsAtTheHighestEventTimeOfTheBackfill(int lostPartition) {
+        List<String> exceptions = sendCopyAndLaterEvent(lostPartition, true);
+
+        assertThat(exceptions.get(0)).contains("\"expired\"");
+        assertThat(exceptions.get(1)).contains("\"late\"");
+    }
+
+    @Test
+    void laterEventIsCountedAfterALossDuringTheBackfill() throws Exception {
+        List<String> exceptions = sendCopyAndLaterEvent(0, false);
+
+        assertThat(exceptions.get(0)).contains("\"expired\"");
         KnownIssue.expectFailure(
                 "continued-backfill-after-loss",
-                "but was: 0L",
-                () -> assertThat(countUniqueRows(NEW_CARD)).isEqualTo(1));
+                "accepted loss",
+                () -> assertThat(exceptions.get(1)).contains("\"late\""));
+    }
+
+    /** Returns the exception rows of a copy of the lost event, and of a new event that is 1 ms later. */
+    private List<String> sendCopyAndLaterEvent(int lostPartition, boolean finishesBeforeLoss) {
+        JobSpec job = LIVE_JOB.replaceStages("job", null, LIVE_JOB.windows());
+        fixture.sendEventToAllPartitions(fixture.getTimeMs());
+        base.runForSeconds(1);
+        Runnable restore = base.saveShards(TopicKind.INPUT);
+        long eventTimeMs = fixture.getTimeMs() + 300;
+        byte[] lostValue = CountingFixture.encodeEvent(new CountingFixture.Event(-1, LOST_CARD, 0, eventTimeMs));
+        fixture.appendValue(lostPartition, lostValue);
+        submitBackfill(job);
+        if (finishesBeforeLoss) {
+            awaitFinishedState();
+        } else {
+            base.cluster.getWorkers().forEach(SimulatedHost::killProcess);
+        }
+        restore.run();
+        base.runForSeconds(5);
+        assertThat(base.getJob("job").state().hasEnded()).isEqualTo(finishesBeforeLoss);
+        base.acceptDataLoss();
+        base.cluster.getWorkers().forEach(SimulatedHost::restartProcess);
+        base.awaitReplication();
+        awaitFinishedState();
+        fixture.updateJob(job);
+
+        fixture.appendValue(
+                0, lostValue, CountingFixture.encodeEvent(new CountingFixture.Event(-2, NEW_CARD, 0, eventTimeMs + 1)));
+        base.runForSeconds(45);
+        fixture.stopSending("job");
+
+        List<String> exceptions = fixture.readRows("job-exceptions");
+        assertThat(exceptions).hasSize(2);
+        return exceptions;
     }
 
     private void finishBackfill() {
+        submitBackfill(LIVE_JOB);
+        awaitFinishedState();
+    }
+
+    private void submitBackfill(JobSpec liveJob) {
         base.runForSeconds(2);
-        fixture.submitJob(LIVE_JOB.replaceSource(LIVE_JOB.source().replaceTiming(300, JobSpec.Mode.BACKFILL)));
+        fixture.submitJob(liveJob.replaceSource(liveJob.source().replaceTiming(300, JobSpec.Mode.BACKFILL)));
+    }
+
+    private void awaitFinishedState() {
         fixture.waitForJob("job", job -> job.state() == JobState.FINISHED);
     }
 

@@ -15,10 +15,12 @@ import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.OutputSchemas;
 import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.UpdateHistory;
+import dev.gangway.protocol.job.Watermarks;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -65,8 +67,11 @@ final class LiveContinuation {
             transaction.addChange(new Change.PutTopic(unique.replaceSchema(OutputSchemas.getInputSchema(merged))));
         }
         Decoding decoding = merged.source().decoding();
-        JobSpec spec = merged.replaceDecoding(decoding.replaceUpdates(
-                new UpdateHistory(List.of(), decoding.updates().retentions(), UpdateHistory.PENDING, timeMs)));
+        JobSpec spec = merged.replaceDecoding(decoding.replaceUpdates(new UpdateHistory(
+                List.of(),
+                decoding.updates().retentions(),
+                UpdateHistory.PENDING,
+                findBackfillEndMs(transaction.getMetadata().findNewestCopy(job), timeMs))));
 
         List<Integer> shardIds = ShardPlacer.createChangelogShards(
                 transaction, job.id(), old.outputShardIds().size());
@@ -107,6 +112,16 @@ final class LiveContinuation {
         InputLosses.continueBackfill(transaction, transaction.getMetadata().getJob(job.id()));
         transaction.addChange(new Change.FenceJob(job.id(), null));
         TopicOperations.applyOutputRetentions(transaction, update);
+    }
+
+    /** See {@link UpdateHistory#backfillEndMs}. All input of {@code backfill} was appended by {@code timeMs}. */
+    private static long findBackfillEndMs(Job backfill, long timeMs) {
+        long maxEventTimeMs = backfill.committed().checkpoints().stream()
+                .mapToLong(SourceCheckpoint::readMaxEventTimeMs)
+                .reduce(0, Math::max);
+        return maxEventTimeMs == Watermarks.MAX || backfill.committed().watermark() != Watermarks.MAX
+                ? timeMs
+                : maxEventTimeMs - backfill.spec().source().maxClockSkewMs();
     }
 
     private static Job replaceSpec(Job job, JobSpec spec) {

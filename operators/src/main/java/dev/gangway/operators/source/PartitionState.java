@@ -14,7 +14,7 @@ import java.util.List;
 /**
  * The progress of one partition reader.
  *
- * <p>A checkpoint's state is a version byte, the end offset, the clock, {@link #legacyClassesUntil} and the watermark's state. The metadata log that
+ * <p>A checkpoint's state is a version byte, the end offset, {@link #maxEventTimeMs} if that offset is finite, the clock, {@link #legacyClassesUntil} and the watermark's state. The metadata log that
  * stores it adds the checksum. {@link InputLoss} prefixes may precede it.
  */
 final class PartitionState {
@@ -34,6 +34,15 @@ final class PartitionState {
     /** The backfill has emitted the rows below it. */
     private final long minWatermark;
 
+    /** Every event time of the backfill that the job continues is below it. */
+    private final long backfillEventsEndMs;
+
+    /**
+     * Bounds the event times of the valid records before {@link #nextOffset}, and is {@link Watermarks#MAX} if they are
+     * unknown. Only the value of a finished backfill is used.
+     */
+    long maxEventTimeMs;
+
     long nextOffset;
     long clockMs = Watermarks.MIN;
 
@@ -52,23 +61,21 @@ final class PartitionState {
         this.endOffset = continues ? Long.MAX_VALUE : endOffset;
         backfillEndOffset = continues ? endOffset : 0;
         minWatermark = liveFromMs == null ? Watermarks.MIN : liveFromMs;
+        backfillEventsEndMs = source.decoding().updates().backfillEndMs() + source.maxClockSkewMs() + 1;
         this.committedWatermark = committedWatermark;
         watermark = WatermarkFactory.createForSource(source);
         backlogDetector = new BacklogDetector(source.computeWatermarkHistoryMs());
     }
 
     static PartitionState restoreState(JobSpec.Source source, SourceCheckpoint checkpoint, long committedWatermark) {
-        List<InputLoss> losses = new ArrayList<>();
-        ByteReader input = readLosses(checkpoint, losses);
+        ByteReader input = openState(checkpoint);
         byte version = input.readByte();
         if (version < 1 || version > PartitionWatermark.STATE_VERSION) {
             throw new IllegalArgumentException(
                     "source checkpoint of partition=" + checkpoint.partition() + " has version=" + version
                             + ", but this build reads versions 1 to " + PartitionWatermark.STATE_VERSION);
         }
-        PartitionState state = new PartitionState(
-                source, checkpoint.partition(), checkpoint.offset(), readEndOffset(input, losses), committedWatermark);
-        state.losses.addAll(losses);
+        PartitionState state = readHeader(source, checkpoint, input, checkpoint.offset(), committedWatermark);
         state.clockMs = input.readZigzag();
         state.legacyClassesUntil =
                 version <= SourceCheckpoint.LAST_LEGACY_VERSION ? committedWatermark : input.readZigzag();
@@ -78,12 +85,9 @@ final class PartitionState {
 
     /** Takes only the end offset, the input losses and {@link #legacyClassesUntil} from {@code checkpoint}, which may be of another mode. */
     static PartitionState restartState(JobSpec.Source source, SourceCheckpoint checkpoint, long startOffset) {
-        List<InputLoss> losses = new ArrayList<>();
-        ByteReader input = readLosses(checkpoint, losses);
+        ByteReader input = openState(checkpoint);
         byte version = input.readByte();
-        PartitionState state = new PartitionState(
-                source, checkpoint.partition(), startOffset, readEndOffset(input, losses), Watermarks.MIN);
-        state.losses.addAll(losses);
+        PartitionState state = readHeader(source, checkpoint, input, startOffset, Watermarks.MIN);
         if (version <= SourceCheckpoint.LAST_LEGACY_VERSION) {
             // The job has not committed since its upgrade, which has stored the committed watermark.
             state.legacyClassesUntil = source.decoding().rules().outputBatchTimesUntilMs();
@@ -94,26 +98,42 @@ final class PartitionState {
         return state;
     }
 
-    /** Adds the checkpoint's prefixes to {@code losses}, and returns the rest of its state. */
-    private static ByteReader readLosses(SourceCheckpoint checkpoint, List<InputLoss> losses) {
-        losses.addAll(checkpoint.listLosses());
+    private static ByteReader openState(SourceCheckpoint checkpoint) {
         byte[] bytes = checkpoint.removeLossPrefixes();
         return new ByteReader().wrapArray(bytes, 0, bytes.length);
     }
 
-    /** The records that replace lost ones were appended after a backfill's submission, so they are no part of it. */
-    private static long readEndOffset(ByteReader input, List<InputLoss> losses) {
-        long endOffset = input.readZigzag();
-        return endOffset == Long.MAX_VALUE
-                ? endOffset
-                : losses.stream().mapToLong(InputLoss::offset).reduce(endOffset, Math::min);
+    /** Advances {@code input} from the end offset to the clock. */
+    private static PartitionState readHeader(
+            JobSpec.Source source,
+            SourceCheckpoint checkpoint,
+            ByteReader input,
+            long nextOffset,
+            long committedWatermark) {
+        List<InputLoss> losses = checkpoint.listLosses();
+        long storedEndOffset = input.readZigzag();
+        // The records that replace lost ones were appended after a backfill's submission, so they are no part of it.
+        long endOffset = storedEndOffset == Long.MAX_VALUE
+                ? storedEndOffset
+                : losses.stream().mapToLong(InputLoss::offset).reduce(storedEndOffset, Math::min);
+        PartitionState state =
+                new PartitionState(source, checkpoint.partition(), nextOffset, endOffset, committedWatermark);
+        state.losses.addAll(losses);
+        long maxEventTimeMs = checkpoint.hasMaxEventTime() ? input.readZigzag() : Watermarks.MAX;
+        // Lost records after the checkpoint may have rows.
+        state.maxEventTimeMs = endOffset < storedEndOffset ? Watermarks.MAX : maxEventTimeMs;
+        return state;
     }
 
     /** Valid between two batches. */
     SourceCheckpoint createCheckpoint() {
         ByteWriter output = new ByteWriter(128);
         output.writeByte(PartitionWatermark.STATE_VERSION);
-        output.writeZigzag(backfillEndOffset > 0 ? backfillEndOffset : endOffset);
+        long storedEndOffset = backfillEndOffset > 0 ? backfillEndOffset : endOffset;
+        output.writeZigzag(storedEndOffset);
+        if (storedEndOffset != Long.MAX_VALUE) {
+            output.writeZigzag(maxEventTimeMs);
+        }
         output.writeZigzag(clockMs);
         output.writeZigzag(legacyClassesUntil);
         watermark.writeState(output);
@@ -147,7 +167,11 @@ final class PartitionState {
             boolean followsLoss = loss.offset() == InputLoss.NO_LOST_OFFSET
                     ? findWatermark(offset) >= loss.minWatermark()
                     : OffsetGaps.spansGap(loss.offset(), offset);
-            if (eventTimeMs < loss.minWatermark() && followsLoss) {
+            // If the rows end where the backfill's did, only its events have rows. They may precede that end by a
+            // window size.
+            boolean mayHaveRows = eventTimeMs < loss.minWatermark()
+                    && (loss.minWatermark() > minWatermark || eventTimeMs < backfillEventsEndMs);
+            if (mayHaveRows && followsLoss) {
                 return !readsOutput;
             }
         }

@@ -112,6 +112,7 @@ final class RecordClassifier {
             sink.onEvent(event, effectiveTime, late, state.partition, offset);
         }
         state.watermark.observeEventTime(eventTimeMs);
+        state.maxEventTimeMs = Math.max(state.maxEventTimeMs, eventTimeMs);
     }
 
     private static String describeInvalidLength(int length) {

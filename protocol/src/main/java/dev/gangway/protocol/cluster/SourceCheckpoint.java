@@ -1,20 +1,25 @@
 package dev.gangway.protocol.cluster;
 
+import dev.gangway.protocol.job.Watermarks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.avro.io.Decoder;
 import org.apache.avro.io.DecoderFactory;
 
 /**
  * Where the replay of one input partition starts. Every record before {@code offset} has an effective time below the
  * committed watermark. An older checkpoint stays valid, so an epoch need not renew it.
  *
- * @param state the reader's watermark state at {@code offset}; only its version and end offset are read outside the source operator
+ * @param state the reader's watermark state at {@code offset}; only its version, end offset and highest event time are read outside the source operator
  */
 public record SourceCheckpoint(int partition, long offset, byte[] state) {
     /** The version of the state that release 0.2.0 wrote. */
     public static final int LAST_LEGACY_VERSION = 3;
+
+    /** The first version of the state that has a backfill's highest event time. */
+    private static final int FIRST_MAX_EVENT_TIME_VERSION = 6;
 
     public List<InputLoss> listLosses() {
         List<InputLoss> losses = new ArrayList<>();
@@ -40,15 +45,32 @@ public record SourceCheckpoint(int partition, long offset, byte[] state) {
         return bytes.length > 0 && bytes[0] <= LAST_LEGACY_VERSION;
     }
 
-    /** The offset at which a backfill ends. It follows the version, as a zigzag varint. */
+    /** The offset at which a backfill ends. */
     public long readEndOffset() {
+        return readHeaderField(0);
+    }
+
+    /** The highest event time that a backfill has read before {@code offset}; {@link Watermarks#MAX} if it is unknown. */
+    public long readMaxEventTimeMs() {
+        return hasMaxEventTime() ? readHeaderField(1) : Watermarks.MAX;
+    }
+
+    public boolean hasMaxEventTime() {
+        return removeLossPrefixes()[0] >= FIRST_MAX_EVENT_TIME_VERSION && readEndOffset() != Long.MAX_VALUE;
+    }
+
+    /** The header's fields follow the version, as zigzag varints. */
+    private long readHeaderField(int fieldIndex) {
         byte[] bytes = removeLossPrefixes();
         try {
-            return DecoderFactory.get()
-                    .binaryDecoder(bytes, 1, bytes.length - 1, null)
-                    .readLong();
+            Decoder decoder = DecoderFactory.get().binaryDecoder(bytes, 1, bytes.length - 1, null);
+            for (int index = 0; index < fieldIndex; index++) {
+                decoder.readLong();
+            }
+            return decoder.readLong();
         } catch (IOException e) {
-            throw new UncheckedIOException("the checkpoint of partition=" + partition + " has no end offset", e);
+            throw new UncheckedIOException(
+                    "the checkpoint of partition=" + partition + " has no header field at fieldIndex=" + fieldIndex, e);
         }
     }
 

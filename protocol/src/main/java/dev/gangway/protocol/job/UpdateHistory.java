@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param outOfOrderness the former values of {@code source.max_out_of_orderness}, by the log's clock
  * @param retentions the former values of {@code deduplicate.retention}, by effective time
  * @param liveFromMs if the job continues a finished backfill, the effective time at which its rows ended; otherwise null
- * @param backfillEndMs all input of that backfill was appended by this time; otherwise {@link Watermarks#MIN}
+ * @param backfillEndMs no event of that backfill is more than {@code source.max_clock_skew} after this time; otherwise {@link Watermarks#MIN}
  */
 public record UpdateHistory(
         List<FormerValue> outOfOrderness,

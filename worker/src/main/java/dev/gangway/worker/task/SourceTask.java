@@ -164,12 +164,12 @@ final class SourceTask {
         }
     }
 
-    /** The checkpoints that an epoch at {@code watermark} commits. */
+    /** The checkpoints that an epoch at {@code watermark} commits. A backfill's last epoch has all, for their highest event times. */
     List<SourceCheckpoint> takeCheckpoints(long watermark, long epoch) {
         List<SourceCheckpoint> checkpoints = new ArrayList<>();
         for (InputPartition partition : partitions) {
             SourceCheckpoint checkpoint = partition.getReader().takeCheckpoint(watermark);
-            if (!startCommitted || isCheckpointDue(checkpoint, epoch)) {
+            if (!startCommitted || watermark == Watermarks.MAX || isCheckpointDue(checkpoint, epoch)) {
                 checkpoints.add(checkpoint);
             }
         }
