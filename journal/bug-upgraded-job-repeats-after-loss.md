@@ -6,6 +6,6 @@ A tester upgraded a job of 0.4.0 without `event_time`, lost 20 emitted events, a
 So the replay skipped every row before `currentFromMs + max_clock_skew`.
 
 **Fix.** The replay starts at `outputBatchTimesUntilMs` again. Without `event_time`, a row's timestamp is the append time. With it, `UniqueRowDecoder` decodes such a row under both rules.
-It skips the row only if they give different ids, because a record that is still in the input could then be counted twice. No test covers rows that the two rules decode differently.
+It skips the row only if they give different ids, because a record that is still in the input could then be counted twice. The row's partition [now decides most such cases](bug-restored-row-decoder.md).
 
 **Test.** `ResentInputTest.upgradedJobRestoresAnEventWithinMaxClockSkewOfTheUpgrade`.

@@ -91,12 +91,21 @@ public final class EventDecoders {
 
     /** {@code watermark} is that of the record's partition at the record. */
     public EventDecoder selectDecoder(long watermark, long appendTimeMs) {
+        return getDecoder(findSchemaIndex(watermark, appendTimeMs), appendTimeMs < currentRulesFromMs);
+    }
+
+    public EventDecoder getDecoder(int schemaIndex, boolean usesFormerRules) {
+        return (usesFormerRules ? formerRulesDecoders : decoders)[schemaIndex];
+    }
+
+    /** The job's oldest schema has the index 0. */
+    public int findSchemaIndex(long watermark, long appendTimeMs) {
         int index = 0;
         while (index < formerSchemas.length
                 && watermark >= formerSchemas[index].untilWatermark()
                 && appendTimeMs >= formerSchemas[index].untilAppendMs()) {
             index++;
         }
-        return (appendTimeMs < currentRulesFromMs ? formerRulesDecoders : decoders)[index];
+        return index;
     }
 }

@@ -174,7 +174,7 @@ final class UniqueRowReplay {
                 for (int index = batches.readerIndex();
                         index < batches.writerIndex() && !closed;
                         index += RecordBatches.getSize(batches, index)) {
-                    decoder.decodeBatch(batches, index, Math.max(startMs, readUntilMs), endMs);
+                    decoder.decodeBatch(keyGroup, batches, index, Math.max(startMs, readUntilMs), endMs);
                     nextOffset =
                             batches.getLong(index) + batches.getInt(index + RecordBatches.LAST_OFFSET_DELTA_OFFSET) + 1;
                     readUntilMs = Math.max(

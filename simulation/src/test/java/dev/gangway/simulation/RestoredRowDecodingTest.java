@@ -1,0 +1,184 @@
+package dev.gangway.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.coordinator.metadata.FormerRules;
+import dev.gangway.operators.format.ByteWriter;
+import dev.gangway.operators.format.Key;
+import dev.gangway.protocol.admin.AdminRequest;
+import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.SourceBuilder;
+import dev.gangway.protocol.registry.SchemaPrefix;
+import dev.gangway.protocol.registry.SchemaRegistry;
+import dev.gangway.simulatedruntime.Simulator;
+import dev.gangway.testsupport.KnownIssue;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** After an accepted loss, a job restores an event from its unique row, which lacks the append time that selected the decoder. */
+class RestoredRowDecodingTest {
+    private static final int KEY_GROUP_COUNT = 4;
+    private static final long EVENT_ID = 1;
+    private static final String BASE_SCHEMA = createSchema("{'name':'id','type':'long'}");
+
+    private final RecoveryFixture base = new RecoveryFixture(new Simulator(1), 3, "");
+    private final CountingFixture fixture = new CountingFixture(base);
+
+    @Test
+    void eventTimeBeforeTheUpdateHasTheNewSchema() {
+        String fields =
+                "{'name':'id','type':'long'},{'name':'kind','type':{'type':'enum','name':'Kind','symbols':[%s]}}";
+        String extended = createSchema(fields.formatted("'CARD','WALLET'"));
+        submitJob(createSchema(fields.formatted("'CARD'")));
+        long eventTimeMs = fixture.getTimeMs() - 500;
+        fixture.updateJob(createJob(extended));
+
+        resendAfterLoss(extended, eventTimeMs, EVENT_ID, 1);
+
+        assertThat(fixture.readValues("job-unique")).hasSize(1);
+    }
+
+    @Test
+    void eventTimeAfterTheUpdateHasTheFormerSchema() {
+        String extended = createSchema("{'name':'id','type':'long'},{'name':'amount','type':'long'}");
+        submitJob(BASE_SCHEMA);
+        loseInput(() -> {
+            appendEvent(base.cluster.schemaRegistry.addSchema(BASE_SCHEMA), fixture.getTimeMs() + 5_000, EVENT_ID);
+            base.runForSeconds(1);
+            fixture.updateJob(createJob(extended));
+        });
+
+        appendEvent(base.cluster.schemaRegistry.addSchema(extended), fixture.getTimeMs(), EVENT_ID, 9);
+        fixture.stopSending("job");
+
+        assertThat(fixture.readValues("job-unique")).hasSize(1);
+    }
+
+    @Test
+    void eventTimeMayPrecedeADenialOfItsSchemaId() {
+        String writer = createSchema("{'name':'id','type':'int'}");
+        submitJob(BASE_SCHEMA);
+        long eventTimeMs = fixture.getTimeMs() - 500;
+        appendEvent(base.cluster.schemaRegistry.addSchema(BASE_SCHEMA) + 1, eventTimeMs, EVENT_ID);
+        base.runForSeconds(3);
+
+        resendAfterLoss(writer, eventTimeMs, EVENT_ID);
+
+        assertThat(fixture.readRows("job-exceptions"))
+                .singleElement()
+                .asString()
+                .contains("does not exist");
+        assertThat(fixture.readValues("job-unique")).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void partitionOfTheRowSelectsTheRules(boolean precedesUpgrade) {
+        resendEventWithTwoIds(precedesUpgrade, false);
+
+        assertThat(fixture.readValues("job-unique")).hasSize(1);
+    }
+
+    @Test
+    void eventWithTwoIdsInOneKeyGroupIsEmittedOnce() throws Exception {
+        resendEventWithTwoIds(false, true);
+
+        List<byte[]> rows = fixture.readValues("job-unique");
+        KnownIssue.expectFailure(
+                "ambiguous-unique-row", "but was: 2", () -> assertThat(rows).hasSize(1));
+    }
+
+    /** The id is the writer's field {@code serial} under the former rules, and its field {@code id} under the current ones. */
+    private void resendEventWithTwoIds(boolean precedesUpgrade, boolean sharesKeyGroup) {
+        long serial = LongStream.range(EVENT_ID + 1, 100)
+                .filter(id -> (computeKeyGroup(id) == computeKeyGroup(EVENT_ID)) == sharesKeyGroup)
+                .findFirst()
+                .orElseThrow();
+        submitJob(createSchema(
+                "{'name':'id','type':'long','aliases':['serial']},{'name':'old_id','type':'long','aliases':['id']}"));
+        int schemaId = base.cluster.schemaRegistry.addSchema(
+                createSchema("{'name':'id','type':'long'},{'name':'serial','type':'long'}"));
+        base.callAdmin((service, requestId) -> service.suspendJob(new AdminRequest.ChangeJob(requestId, "job")));
+        fixture.waitForJob("job", status -> status.state() == JobState.SUSPENDED);
+        loseInput(() -> {
+            if (precedesUpgrade) {
+                appendEvent(schemaId, fixture.getTimeMs(), EVENT_ID, serial);
+            }
+            base.runForSeconds(1);
+            base.cluster.getConsensus().injectCommand(FormerRules::encodeCommand);
+            base.runForSeconds(5);
+            if (!precedesUpgrade) {
+                appendEvent(schemaId, fixture.getTimeMs(), EVENT_ID, serial);
+            }
+            base.callAdmin((service, requestId) -> service.resumeJob(new AdminRequest.ChangeJob(requestId, "job")));
+        });
+        appendEvent(schemaId, fixture.getTimeMs(), precedesUpgrade ? serial : EVENT_ID, serial);
+        fixture.stopSending("job");
+    }
+
+    private static int computeKeyGroup(long id) {
+        return new Key().setLong(id).computeKeyGroup(KEY_GROUP_COUNT);
+    }
+
+    /** The copy has a new event time, so only its id identifies it. */
+    private void resendAfterLoss(String writerSchema, long eventTimeMs, long... fieldValues) {
+        int schemaId = base.cluster.schemaRegistry.addSchema(writerSchema);
+        loseInput(() -> appendEvent(schemaId, eventTimeMs, fieldValues));
+        appendEvent(schemaId, fixture.getTimeMs(), fieldValues);
+        fixture.stopSending("job");
+    }
+
+    /** Only the unique row remains of the event that {@code producer} appends. */
+    private void loseInput(Runnable producer) {
+        Runnable restore = base.saveDirectories(Stream.of(TopicKind.INPUT, TopicKind.CHANGELOG)
+                .flatMap(kind -> base.listShardDirectories(kind).stream())
+                .toList());
+        producer.run();
+        base.runForSeconds(5);
+        fixture.stopSending("job");
+        assertThat(fixture.readValues("job-unique")).hasSize(1);
+        restore.run();
+        base.runForSeconds(5);
+        base.acceptDataLoss();
+        base.awaitReplication();
+    }
+
+    private void appendEvent(int schemaId, long eventTimeMs, long... fieldValues) {
+        ByteWriter datum = new ByteWriter(32);
+        datum.writeZigzag(eventTimeMs);
+        Arrays.stream(fieldValues).forEach(datum::writeZigzag);
+        fixture.appendValue(0, SchemaPrefix.addPrefix(schemaId, datum.toByteArray()));
+    }
+
+    private void submitJob(String schema) {
+        base.runForSeconds(3);
+        base.createTopic(RecoveryFixture.TOPIC);
+        fixture.submitJob(createJob(schema));
+        fixture.stopSending("job");
+    }
+
+    private static JobSpec createJob(String schema) {
+        JobSpec.Source source = new SourceBuilder(RecoveryFixture.TOPIC, JobSpec.Format.AVRO)
+                .setSchema(schema)
+                .setEventTimeField("time")
+                .setMaxOutOfOrdernessMs(5_000)
+                .setMaxClockSkewMs(60_000)
+                .setFailoverTimeoutMs(5_000)
+                .buildSource();
+        JobSpec.Deduplicate deduplicate = new JobSpec.Deduplicate("id", 120_000, "job-unique");
+        return new JobSpec("job", 2, 1, KEY_GROUP_COUNT, source, deduplicate, List.of(), "job-exceptions")
+                .replaceRegistry(new SchemaRegistry("http://registry"));
+    }
+
+    private static String createSchema(String fields) {
+        return ("{'type':'record','name':'Event','fields':[{'name':'time','type':'long'}," + fields + "]}")
+                .replace('\'', '"');
+    }
+}
