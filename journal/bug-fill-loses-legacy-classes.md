@@ -12,8 +12,17 @@ lacked its key. If a later release has run the job, only the stages of its submi
 
 **Cost.** Input from before the upgrade is decoded twice. The metadata's version is 6, within stored format 6.
 
-**Limit (legacy-stage-keys).** No record exists of a stage that 0.2.0 itself removed, so its key is not required. Nor is that of a stage that 0.2.0 added, if 0.3.0 or 0.4.0 has run the job since.
-So no fix can use the metadata: two jobs that differ only in such a stage have the same. Only the `malformed` rows in the exceptions topic differ. Reading those was not attempted;
-they have their own retention, and every source would need all partitions.
+The second version missed a stage of the submission that a later release had removed or resized. Its output topic identifies it: a submission creates the exceptions topic last,
+and topic ids ascend (`legacyInputNeedsTheKeyOfARemovedStage`, `legacyInputNeedsTheKeyOfAStageWithUpdatedSizes`).
+
+**Open (legacy-stage-keys).** The metadata does not say from when, or whether, these keys were required:
+
+- that of a stage that 0.2.0 removed, or whose topic was deleted after its removal. No record of it exists;
+- that of a stage that 0.2.0 added and a later release removed or resized. Its start was overwritten.
+
+Only the `malformed` rows in the exceptions topic tell. Reading those was not attempted; they have their own retention, and every source would need all partitions.
+
+A stage that 0.2.0 added also stays unknown if 0.3.0 or 0.4.0 has run the job. A start more than one window before the checkpoint's `legacyClassesUntil` suggests 0.2.0.
+That rule was not implemented: a stage that a later release adds again starts at its emit position, which may be as early, and a wrong guess drops valid records.
 
 **Test.** `DecodingRulesTest.restartedReaderOfALegacyJobRequiresTheFormerWindowKeys`.

@@ -58,23 +58,48 @@ class DecodingUpgradeTest {
     }
 
     @Test
-    void legacyInputNeedsTheKeyOfARemovedStage() throws Exception {
-        JobSpec.Window cards = CountingFixture.createWindow("card", "cards");
-        fixture.submitJob(CountingFixture.createJob(
-                "writer",
-                null,
-                JobSpec.Mode.LIVE,
-                EARLIEST,
-                cards,
-                CountingFixture.createWindow("merchant", "merchants")));
-        base.runForSeconds(2);
-        updateWriter(cards);
-        base.runForSeconds(2);
+    void legacyInputNeedsTheKeyOfARemovedStage() {
+        updateWriterWithTwoStages(CountingFixture.createWindow("card", "cards"));
+
+        assertThat(upgradeLegacyWriter()).containsExactly("card", "merchant");
+    }
+
+    @Test
+    void legacyInputNeedsTheKeyOfAStageWithUpdatedSizes() {
+        updateWriterWithTwoStages(
+                CountingFixture.createWindow("card", "cards"),
+                CountingFixture.createWindow("merchant", 30, "merchants"));
+
+        assertThat(upgradeLegacyWriter()).containsExactly("card", "merchant");
+    }
+
+    /** An update drops the record of a removed stage whose topic is deleted. Release 0.2.0 stored no such record. */
+    @Test
+    void legacyInputNeedsTheKeyOfAnUnrecordedStage() throws Exception {
+        updateWriterWithTwoStages(CountingFixture.createWindow("card", "cards"));
+        base.callAdmin(
+                (service, requestId) -> service.deleteTopic(new AdminRequest.DeleteTopic(requestId, "merchants")));
+        updateWriter(CountingFixture.createWindow("card", 30, "cards"));
+        base.runForSeconds(5);
 
         List<String> keyFields = upgradeLegacyWriter();
 
         KnownIssue.expectFailure(
                 "legacy-stage-keys", "merchant", () -> assertThat(keyFields).contains("merchant"));
+    }
+
+    /** Submits the writer with a stage for {@code card} and one for {@code merchant}, and replaces them by {@code windows}. */
+    private void updateWriterWithTwoStages(JobSpec.Window... windows) {
+        fixture.submitJob(CountingFixture.createJob(
+                "writer",
+                null,
+                JobSpec.Mode.LIVE,
+                EARLIEST,
+                CountingFixture.createWindow("card", "cards"),
+                CountingFixture.createWindow("merchant", "merchants")));
+        base.runForSeconds(2);
+        updateWriter(windows);
+        base.runForSeconds(2);
     }
 
     /** Returns the key fields that the input of release 0.2.0 must have. */

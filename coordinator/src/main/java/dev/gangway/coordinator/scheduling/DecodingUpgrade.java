@@ -18,6 +18,7 @@ import dev.gangway.protocol.job.DecodingRules;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.registry.SchemaRegistry;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -81,19 +82,36 @@ final class DecodingUpgrade {
                 : Math.min(requireNonNull(writer.fence().endWatermark()) + 1, DecodingRules.PENDING - 1);
     }
 
-    /** A stage with rules or a fill is of a later release. So may be any added stage, if such a release has run the job. */
+    /**
+     * The stages of the submission, even if a later release has removed or resized them, and those that release 0.2.0 added. A
+     * stage with rules or a fill is of a later release. So may be any added stage, if such a release has run the job.
+     */
     private static List<DecodingRules.LegacyStage> listLegacyStages(Job job) {
+        if (!job.spec().source().decoding().legacyRules()) {
+            return List.of();
+        }
         JobDefinition definition = job.findRunningDefinition();
         boolean isDirectUpgrade = job.committed().checkpoints().stream().allMatch(SourceCheckpoint::hasLegacyVersion);
-        return definition.stages().stream()
-                .filter(stage -> isDirectUpgrade || stage.historyStart() == Watermarks.MIN)
-                .filter(stage -> job.spec().source().decoding().legacyRules()
-                        && stage.stageId() != JobSpec.DEDUPLICATE_STAGE_ID
-                        && !stage.filling())
-                .map(stage ->
-                        new DecodingRules.LegacyStage(definition.findWindow(stage.stageId()), stage.historyStart()))
-                .filter(stage -> !stage.window().hasRules())
-                .toList();
+        List<DecodingRules.LegacyStage> stages = new ArrayList<>();
+        for (JobDefinition.Stage stage : definition.stages()) {
+            long startMs = isSubmittedTopic(definition, stage.outputTopicId()) ? Watermarks.MIN : stage.historyStart();
+            boolean isLegacy = isSubmittedTopic(definition, stage.outputTopicId())
+                    || (!stage.filling() && (isDirectUpgrade || startMs == Watermarks.MIN));
+            if (isLegacy && stage.stageId() != JobSpec.DEDUPLICATE_STAGE_ID) {
+                stages.add(new DecodingRules.LegacyStage(definition.findWindow(stage.stageId()), startMs));
+            }
+        }
+        for (JobDefinition.RemovedStage stage : definition.removedStages()) {
+            if (isSubmittedTopic(definition, stage.outputTopicId())) {
+                stages.add(new DecodingRules.LegacyStage(stage.window(), Watermarks.MIN));
+            }
+        }
+        return stages.stream().filter(stage -> !stage.window().hasRules()).toList();
+    }
+
+    /** Topic ids ascend, and every release creates the exceptions topic as the last one of a submission. */
+    private static boolean isSubmittedTopic(JobDefinition definition, int outputTopicId) {
+        return outputTopicId < definition.exceptionsTopicId();
     }
 
     private static void upgradeJob(Transaction transaction, Job job, long timeMs) {
