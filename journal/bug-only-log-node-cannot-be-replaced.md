@@ -13,4 +13,7 @@ Two voters have no majority without their leader, so `ShardLeaderSupervisor` als
 **Rejected.** Returning from three replicas to two. The metadata does not tell two log nodes and their replacement from a cluster of three, which would lose its fault tolerance.
 So with two log nodes, the removal comes first. The other order is the known issue two-node-replacement, with the expected failure `ReplicaMoveTest.oneOfTwoLogNodesIsReplaced`.
 
+**Why it stays open.** "Two nodes, a third joins, `node remove`" is also the history of a cluster of three whose last node started late, and whose removal must be refused. No rule on that history can answer both.
+It takes new input from the operator, such as a replica count or an option, which is a feature. The refusal changes nothing, and `docs/operations.md` has the order that works.
+
 **Test.** `ReplicaMoveTest.onlyLogNodeIsReplaced` and `removalOfTheOnlyLiveLogNodeIsRefused`. On real processes, the new node alone serves 1,000 records from before the removal and 1,000 from after it.

@@ -254,6 +254,26 @@ class ReplicaMoveTest {
     }
 
     @Test
+    void remainingNodeStaysAVoterIfBothFailWhileTwoReplicasShrinkToOne() {
+        LogWorkload log = new LogWorkload(1);
+        log.produceHistory(8);
+        String removedId = log.getShard().leader();
+        String addedId = log.cluster.addLogNode();
+        log.runForMs(5_000);
+        log.changeNode(removedId, AdminService::removeNode);
+        log.simulator.runUntil(() -> log.getShard().hasExcessVoter(), Duration.ofSeconds(10));
+        assertThat(log.getShard().leader()).isEqualTo(removedId);
+
+        log.getHost(addedId).killProcess();
+        replaceDisk(log.getHost(removedId));
+        log.runForMs(5_000);
+        log.getHost(addedId).restartProcess();
+
+        log.waitUntil(() -> log.getNodeStatus(removedId).safeToStop());
+        log.assertAcknowledgedRecordsReadable();
+    }
+
+    @Test
     void oneOfTwoLogNodesIsReplaced() throws Exception {
         LogWorkload log = new LogWorkload(2);
         AdminRequest.ChangeNode request =

@@ -104,12 +104,14 @@ public final class ReplicaMover {
 
     /**
      * Four voters need three, so the loss of the new one can stall a shard that its previous voters would serve. Their
-     * majorities intersect with those of the four, so returning to them needs no commit.
+     * majorities intersect with those of the four, so returning to them needs no commit. Two voters return only to a
+     * healthy leader, since the other voter may have the last copy.
      */
     private @Nullable ShardInfo revertFailedPromotion(ShardInfo shard) {
         String promotedId = shard.replicas().get(shard.replicas().size() - 1);
         boolean failed = shard.hasExcessVoter()
                 && !promotedId.equals(shard.leader())
+                && (shard.replicas().size() > 2 || health.isHealthy(shard, shard.leader()))
                 && !membership.isAwaited(promotedId)
                 && !health.isHealthy(shard, promotedId);
         return failed ? ShardChanges.beginEpoch(ShardChanges.demoteVoter(shard, promotedId)) : null;
