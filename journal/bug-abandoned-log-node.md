@@ -14,8 +14,15 @@ If it registers before them and causes a wait, the consent ignores its copy and 
 **Cost.** After a metadata restore, a node that joined after the backup is refused too if a majority of every shard's replicas has recorded nothing since the backup. That state equals a restored cold copy.
 After a deferral, a consent is possible 5 s into the term instead of 2.5 s.
 
-**Open.** A node that the cold copy has, but whose directory was not put back, still wins if no topic id conflicts, as when its history has deleted those topics. It looks like the one current node after a metadata restore, which must be admitted.
-From the code, not reproduced: a consent still accepts the abandoned history's term if `--missing-nodes` names its node, and may adopt its copy if that option names a majority of some shard.
+**Second fix.** Three more cases showed in the simulation.
 
-**Tests.** `MetadataRollbackTest.logNodeOfAnAbandonedHistoryReplacesNoCurrentTopic`. Its cold copy now also restarts the coordinators, as a real one does. Without that, both histories share a term, which a consent accepts as a whole, so the node is then admitted with its files.
-`knownLogNodeOfAnAbandonedHistoryDeletesNoCurrentTopic` is an expected failure.
+- A node that the cold copy has won if no topic id conflicted, as when its history had deleted those topics. The metadata (version 8) now records the position of the newest topic's creation. A copy whose history lacks it diverges too.
+- A consent accepts whole terms. So it admitted the node with its files if both histories shared a term, or if `--missing-nodes` named it. A node with another topic under a known id is now refused even within the history.
+
+Their cost: a node from `--missing-nodes` that returns with an unknown term may be refused until it is empty, instead of causing another consent.
+
+**Open.** If no topic was created since the restore, a node that the cold copy has, but whose directory was not put back, still wins, and its deletions apply. The other nodes then have the directories
+that stale nodes have after a metadata restore, where the one newer node must win. From the code: the consent may also adopt its copy if `--missing-nodes` names a majority of some shard.
+
+**Tests.** In `MetadataRollbackTest`: `logNodeOfAnAbandonedHistoryReplacesNoCurrentTopic` and `missingLogNodeOfAnAbandonedHistoryIsRefusedWhenItReturns`.
+`knownLogNodeOfAnAbandonedHistoryDeletesNoTopicOfTheColdCopy` is an expected failure.

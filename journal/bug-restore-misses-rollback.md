@@ -13,7 +13,6 @@ and 2,000 of 2,000 records were lost.
 
 **Cost.** A node from `--missing-nodes` that returns with a term that no other node knew makes the coordinators wait for another consent.
 
-**Open (unrecorded-fork).** A history has only its last 1,024 terms, and none before a consent under 0.3.0 or 0.4.0. An earlier position may be an old disk's or a fork's, and nothing stored tells which.
-Treating it as a fork would let one old disk stop a healthy cluster.
+A fork before the oldest recorded term is [unrecorded-fork](bug-unrecorded-fork.md).
 
 **Tests.** `MetadataRollbackTest.backupOfAnAbandonedHistoryDeletesNothingOfTheCurrentOne` with `hadRestore`, and `MetadataHistoryTest`. `oldLogDiskFromATermThatARestoreHasLostCausesNoWait` guards the former behavior.

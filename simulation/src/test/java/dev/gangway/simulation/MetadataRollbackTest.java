@@ -13,6 +13,7 @@ import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.protocol.admin.TopicSchema;
 import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.cluster.LogTopology;
+import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
@@ -24,6 +25,7 @@ import dev.gangway.simulation.client.History;
 import dev.gangway.simulation.cluster.ConsensusGroup;
 import dev.gangway.simulation.cluster.SimulatedCluster;
 import dev.gangway.testsupport.KnownIssue;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -696,23 +698,25 @@ class MetadataRollbackTest {
         assertThat(listBrokerIds()).doesNotHaveDuplicates().isEqualTo(expectedIds);
     }
 
-    @ParameterizedTest(name = "isInColdCopy={0}, startsFirst={1}")
-    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-    void logNodeOfAnAbandonedHistoryReplacesNoCurrentTopic(boolean isInColdCopy, boolean startsFirst) {
-        SimulatedHost abandonedNode = forkHistory(isInColdCopy, false);
+    @ParameterizedTest(name = "isInColdCopy={0}, startsFirst={1}, deletesTopics={2}, sharesTerm={3}")
+    @CsvSource({
+        "false, false, false, false",
+        "false, true, false, false",
+        "true, false, false, false",
+        "true, true, false, false",
+        "true, false, true, false",
+        "true, true, true, false",
+        "false, false, false, true",
+        "false, true, false, true"
+    })
+    void logNodeOfAnAbandonedHistoryReplacesNoCurrentTopic(
+            boolean isInColdCopy, boolean startsFirst, boolean deletesTopics, boolean sharesTerm) {
+        SimulatedHost abandonedNode = forkHistory(isInColdCopy, deletesTopics, sharesTerm);
         fixture.produceRecords(NEW_TOPIC, 1);
         List<String> expectedNames = fixture.listTopicNames();
 
         if (startsFirst) {
-            List<SimulatedHost> currentNodes = cluster.getLogNodes().stream()
-                    .filter(host -> !host.equals(abandonedNode))
-                    .toList();
-            currentNodes.forEach(SimulatedHost::killProcess);
-            cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
-            abandonedNode.restartProcess();
-            awaitRollback();
-            currentNodes.forEach(SimulatedHost::restartProcess);
-            fixture.runForSeconds(3);
+            triggerRollback(abandonedNode);
             assertThat(fixture.acceptDataLoss().losses()).noneMatch(loss -> loss.contains("topic " + NEW_TOPIC));
         } else {
             abandonedNode.restartProcess();
@@ -736,18 +740,123 @@ class MetadataRollbackTest {
     }
 
     @Test
-    void knownLogNodeOfAnAbandonedHistoryDeletesNoCurrentTopic() throws Exception {
-        forkHistory(true, true).restartProcess();
+    void missingLogNodeOfAnAbandonedHistoryIsRefusedWhenItReturns() {
+        SimulatedHost abandonedNode = forkHistory(false, false, false);
+        fixture.produceRecords(NEW_TOPIC, 1);
+        triggerRollback(abandonedNode);
+        abandonedNode.killProcess();
+        cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
+        fixture.callAdmin(
+                (service, id) -> service.acceptDataLoss(new AdminRequest.AcceptDataLoss(id, List.of("log-4"))));
+
+        abandonedNode.restartProcess();
+        fixture.runForSeconds(8);
+
+        assertThat(fixture.awaitReplication().warnings())
+                .anyMatch(warning -> warning.contains("node log-4") && warning.contains("cold copy"));
+        fixture.verifyRecords();
+    }
+
+    @Test
+    void knownLogNodeOfAnAbandonedHistoryDeletesNoTopicOfTheColdCopy() throws Exception {
+        restoreColdCopy(true, false, () -> deleteTopic(TOPIC)).restartProcess();
         awaitRollback();
         fixture.acceptDataLoss();
 
         List<String> topicNames = fixture.listTopicNames();
         KnownIssue.expectFailure(
-                "abandoned-log-node", NEW_TOPIC, () -> assertThat(topicNames).contains(NEW_TOPIC));
+                "abandoned-log-node", TOPIC, () -> assertThat(topicNames).contains(TOPIC));
     }
 
-    /** Restores a cold copy on all nodes but log-4, which is returned stopped, and then creates {@link #NEW_TOPIC}. */
-    private SimulatedHost forkHistory(boolean isInColdCopy, boolean deletesTopics) {
+    @Test
+    void backupThatNoLongerRecordsTheForkDeletesNothing() {
+        fixture.produceRecords(TOPIC, 1);
+        List<ConsensusGroup.Backup> backups = new ArrayList<>();
+        restoreColdCopy(false, false, () -> {
+            deleteTopic(TOPIC);
+            truncateHistory();
+            backups.add(cluster.getConsensus().takeBackup());
+        });
+        fixture.produceRecords(TOPIC, 1);
+
+        restoreCoordinators(backups.get(0));
+        awaitRollback();
+        fixture.runForSeconds(3);
+        fixture.acceptDataLoss();
+
+        assertThat(fixture.awaitReplication().waitingFor()).isNull();
+        assertThat(fixture.listTopicNames()).containsExactly(TOPIC);
+        fixture.produceRecords(TOPIC, 1);
+        fixture.verifyRecords();
+    }
+
+    @Test
+    void logDiskFromBeforeTheOldestRecordedTermCausesNoWaitIfItStartsFirst() {
+        fixture.createTopic(NEW_TOPIC);
+        fixture.produceRecords(NEW_TOPIC, 1);
+        ShardInfo shard = cluster.getShard(cluster.getTopic(TOPIC), 0);
+        SimulatedHost host = fixture.simulator.getHost(shard.leader());
+        host.killProcess();
+        deleteTopic(TOPIC);
+        truncateHistory();
+        cluster.getLogNodes().forEach(SimulatedHost::killProcess);
+        cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
+
+        host.restartProcess();
+        fixture.runForSeconds(8);
+        assertThat(hasShardFiles(host, shard.id())).isTrue();
+        cluster.getLogNodes().forEach(SimulatedHost::restartProcess);
+        fixture.runForSeconds(8);
+
+        assertThat(fixture.awaitReplication().waitingFor()).isNull();
+        assertThat(hasShardFiles(host, shard.id())).isFalse();
+        fixture.verifyRecords();
+    }
+
+    /** Begins more terms than the metadata records. */
+    private void truncateHistory() {
+        for (int index = 0; index < 1_100; index++) {
+            cluster.getConsensus().forceElection();
+            fixture.runForSeconds(1);
+            fixture.listTopicNames();
+        }
+        fixture.runForSeconds(3);
+    }
+
+    private void deleteTopic(String name) {
+        fixture.callAdmin((service, id) -> service.deleteTopic(new AdminRequest.DeleteTopic(id, name)));
+    }
+
+    /** Restarts the cluster so that {@code abandonedNode} registers long before the other log nodes. */
+    private void triggerRollback(SimulatedHost abandonedNode) {
+        List<SimulatedHost> currentNodes = cluster.getLogNodes().stream()
+                .filter(host -> !host.equals(abandonedNode))
+                .toList();
+        currentNodes.forEach(SimulatedHost::killProcess);
+        cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
+        abandonedNode.restartProcess();
+        awaitRollback();
+        currentNodes.forEach(SimulatedHost::restartProcess);
+        fixture.runForSeconds(3);
+    }
+
+    /** Like {@link #restoreColdCopy}, and then creates {@link #NEW_TOPIC}. */
+    private SimulatedHost forkHistory(boolean isInColdCopy, boolean deletesTopics, boolean sharesTerm) {
+        SimulatedHost abandonedNode = restoreColdCopy(isInColdCopy, sharesTerm, () -> {
+            for (int index = 0; deletesTopics && index < 5; index++) {
+                deleteTopic("abandoned-" + index);
+            }
+        });
+        fixture.createTopic(NEW_TOPIC);
+        fixture.runForSeconds(3);
+        return abandonedNode;
+    }
+
+    /**
+     * Takes a cold copy, creates ten topics, runs {@code abandonedChanges}, and restores the copy on all nodes but log-4,
+     * which is returned stopped. With {@code sharesTerm}, the coordinators keep running while they are copied.
+     */
+    private SimulatedHost restoreColdCopy(boolean isInColdCopy, boolean sharesTerm, Runnable abandonedChanges) {
         if (isInColdCopy) {
             cluster.addLogNode();
             fixture.runForSeconds(3);
@@ -759,20 +868,18 @@ class MetadataRollbackTest {
                 .toList();
         ConsensusGroup.Backup coldCopy = cluster.getConsensus().takeBackup();
         cluster.getLogNodes().forEach(SimulatedHost::restartProcess);
-        // A cold copy stops the coordinators too, so the two histories share no later term.
-        cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
+        if (!sharesTerm) {
+            cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
+        }
         fixture.awaitReplication();
         if (!isInColdCopy) {
             cluster.addLogNode();
         }
         SimulatedHost abandonedNode = fixture.getLogNode(4);
         for (int index = 0; index < 10; index++) {
-            String name = "abandoned-" + index;
-            fixture.createTopic(name);
-            if (deletesTopics && index < 5) {
-                fixture.callAdmin((service, id) -> service.deleteTopic(new AdminRequest.DeleteTopic(id, name)));
-            }
+            fixture.createTopic("abandoned-" + index);
         }
+        abandonedChanges.run();
         fixture.runForSeconds(3);
         // The fixture reads the topology of each host's last process, even of a killed one.
         abandonedNode.restartProcess();
@@ -784,8 +891,6 @@ class MetadataRollbackTest {
         }
         fixture.awaitReplication();
         cluster.forgetTopology();
-        fixture.createTopic(NEW_TOPIC);
-        fixture.runForSeconds(3);
         return abandonedNode;
     }
 

@@ -10,6 +10,7 @@ import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.control.ConsumerOffset;
 import dev.gangway.protocol.control.CoordinatorMessage.Reply;
 import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.simulatedruntime.SimulatedDisk;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulation.client.History;
 import dev.gangway.simulation.cluster.ConsensusGroup;
@@ -48,11 +49,7 @@ class OutputLossTest {
         long formerEndOffset = fixture.findEndOffset(OUTPUT, 0);
         ConsumerOffset behind = new ConsumerOffset(topicId, 1, 1, "");
         List<ConsumerOffset> offsets = List.of(new ConsumerOffset(topicId, 0, formerEndOffset, "note"), behind);
-        long changeNumber = fetchOffsets().changeNumber();
-        assertThat(requestCoordinator(id -> new NodeMessage.CommitOffsets(
-                                id, changeNumber, new NodeMessage.Origin(1, changeNumber, -1), "group", offsets))
-                        .status())
-                .isEqualTo(Reply.Status.OK);
+        commitOffsets(offsets);
 
         acceptLossOfRows();
 
@@ -149,6 +146,52 @@ class OutputLossTest {
         History output = new History();
         fixture.readTopics(output);
         return output.listRecords(OUTPUT).size();
+    }
+
+    @Test
+    void backupOfAnAbandonedHistoryMovesNoConsumerGroupPastUnreadRecords() throws Exception {
+        int topicId = fixture.cluster.getTopic(TOPIC).id();
+        long forkOffset = fixture.findEndOffset(TOPIC, 0);
+        List<SimulatedHost> logNodes = fixture.cluster.getLogNodes();
+        logNodes.forEach(SimulatedHost::killProcess);
+        List<SimulatedDisk.Snapshot> disks =
+                logNodes.stream().map(host -> host.getDisk().takeSnapshot()).toList();
+        ConsensusGroup.Backup coldCopy = fixture.cluster.getConsensus().takeBackup();
+        logNodes.forEach(SimulatedHost::restartProcess);
+        fixture.produceRecords(TOPIC, 1, new History());
+        commitOffsets(List.of(new ConsumerOffset(topicId, 0, fixture.findEndOffset(TOPIC, 0), "")));
+        ConsensusGroup.Backup abandoned = fixture.cluster.getConsensus().takeBackup();
+        logNodes.forEach(SimulatedHost::killProcess);
+        fixture.cluster.getConsensus().restoreBackup(coldCopy);
+        for (int index = 0; index < disks.size(); index++) {
+            logNodes.get(index).getDisk().restoreSnapshot(disks.get(index));
+        }
+        fixture.cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
+        logNodes.forEach(SimulatedHost::restartProcess);
+        fixture.awaitReplication();
+        fixture.cluster.forgetTopology();
+        fixture.produceRecords(TOPIC, 3);
+
+        fixture.cluster.getConsensus().restoreBackup(abandoned);
+        fixture.cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
+        fixture.waitUntil(status -> status.waitingFor() != null);
+        fixture.acceptDataLoss();
+        fixture.awaitReplication();
+
+        List<ConsumerOffset> offsets = fetchOffsets().offsets();
+        KnownIssue.expectFailure(
+                "abandoned-offsets",
+                "to be less than or equal to",
+                () -> assertThat(offsets)
+                        .allSatisfy(offset -> assertThat(offset.offset()).isLessThanOrEqualTo(forkOffset)));
+    }
+
+    private void commitOffsets(List<ConsumerOffset> offsets) {
+        long changeNumber = fetchOffsets().changeNumber();
+        assertThat(requestCoordinator(id -> new NodeMessage.CommitOffsets(
+                                id, changeNumber, new NodeMessage.Origin(1, changeNumber, -1), "group", offsets))
+                        .status())
+                .isEqualTo(Reply.Status.OK);
     }
 
     private Reply fetchOffsets() {

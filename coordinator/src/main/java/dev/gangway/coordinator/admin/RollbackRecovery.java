@@ -84,10 +84,12 @@ final class RollbackRecovery {
         }
         // Each id, attempt or leader epoch that was allocated has also raised the topology version.
         int skippedIdCount = Math.toIntExact(Math.max(0, recordedVersion - metadata.getTopologyVersion()) + MARGIN);
-        findNewestCopy(copies.stream()
-                        .filter(copy -> !copy.topology().nodes().isEmpty())
-                        .toList())
-                .filter(this::isOutsideHistory)
+        findNewestCopy(
+                        copies.stream()
+                                .filter(copy -> !copy.topology().nodes().isEmpty())
+                                .toList(),
+                        witnesses)
+                .filter(copy -> isOutsideHistory(copy, witnesses))
                 .map(summary -> witnesses.findNewerCopy(summary.position().termId()))
                 .ifPresent(copy -> adoptCopy(copy, witnesses));
         acceptMissingNodes(rollback, witnesses, missingNodeIds);
@@ -121,11 +123,11 @@ final class RollbackRecovery {
      * Restored coordinators also raise the topology version for an empty or stale node that registers first. So the term is
      * that in which a shard has served last, and only copies of one term are compared by position.
      */
-    private Optional<MetadataCopy> findNewestCopy(List<MetadataCopy> copies) {
+    private Optional<MetadataCopy> findNewestCopy(List<MetadataCopy> copies, LogWitnesses witnesses) {
         Comparator<MetadataCopy> byPosition = Comparator.comparing(MetadataCopy::position, MetadataPosition.ORDER);
         return copies.stream()
                 .max(Comparator.comparingLong(MetadataCopy::servedVersion)
-                        .thenComparing(this::isOutsideHistory)
+                        .thenComparing(copy -> isOutsideHistory(copy, witnesses))
                         .thenComparingLong(copy -> copy.topology().version())
                         .thenComparing(byPosition))
                 .flatMap(served -> copies.stream()
@@ -134,8 +136,9 @@ final class RollbackRecovery {
                         .max(byPosition));
     }
 
-    private boolean isOutsideHistory(MetadataCopy copy) {
-        return !metadata.getLossRecords().getHistory().containsPosition(copy.position());
+    private boolean isOutsideHistory(MetadataCopy copy, LogWitnesses witnesses) {
+        return !metadata.getLossRecords().getHistory().recordsPosition(copy.position())
+                && witnesses.findNewerCopy(copy.position().termId()) != null;
     }
 
     /** Any log node may be the only one with the newest copy, so a majority does not suffice. */

@@ -2,16 +2,20 @@ package dev.gangway.coordinator.membership;
 
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.JobBackup;
 import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.coordinator.metadata.MetadataHistory;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.Rollback;
 import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.protocol.cluster.MetadataCopy;
 import dev.gangway.protocol.cluster.MetadataPosition;
+import dev.gangway.protocol.cluster.ShardDeletions;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.protocol.control.NodeMessage;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,6 +34,8 @@ import org.slf4j.LoggerFactory;
  *   <li>A copy that the metadata's history does not contain stops the term's timers, and is proposed as a {@link
  *       Rollback}.
  *   <li>The exception is a node with an {@linkplain #hasAbandonedHistory abandoned history}, which is refused.
+ *   <li>A copy from before the oldest recorded term may be an old directory's or another history's. If the metadata
+ *       would change its topics or delete its replicas, the other nodes decide.
  *   <li>A deposed leader is behind the log too, but cannot commit that proposal.
  *   <li>A term whose metadata has a rollback accepts no node. It only collects the copies, from which the operator's
  *       consent restores the topology.
@@ -52,8 +58,14 @@ public final class LogWitnesses {
     /** The nodes whose copy the metadata contains, and whose directory has served a shard. */
     private final Set<String> confirmingNodeIds = new TreeSet<>();
 
-    /** The nodes whose copy is outside the history, and that are unknown or have another topic under a known id. */
+    /** The nodes whose copy is outside the history, and that are unknown, or lack the creation of a known topic. */
     private final Set<String> divergentNodeIds = new TreeSet<>();
+
+    /** The nodes whose copy precedes the recorded terms and differs from the metadata, until they are admitted. */
+    private final Set<String> unverifiedNodeIds = new TreeSet<>();
+
+    /** The terms in the copies of each term, by its first position. A waiting node presents its copy repeatedly. */
+    private final Map<MetadataPosition, List<MetadataPosition>> decodedTerms = new HashMap<>();
 
     private boolean confirmed;
     private boolean hasDeferredRegistration;
@@ -63,6 +75,8 @@ public final class LogWitnesses {
         RECORDED,
         /** The node must try again, when the other nodes have presented their copies. */
         DEFERRED,
+        /** The copy precedes the recorded terms, and under half of the log nodes have confirmed the metadata. */
+        UNVERIFIED_HISTORY,
         ABANDONED_HISTORY
     }
 
@@ -156,15 +170,35 @@ public final class LogWitnesses {
             return CheckResult.RECORDED;
         }
         Metadata metadata = store.getCommitted();
-        boolean inHistory = metadata.getLossRecords().getHistory().containsPosition(copy.position());
+        MetadataHistory history = metadata.getLossRecords().getHistory();
+        confirmingNodeIds.remove(nodeId);
+        divergentNodeIds.remove(nodeId);
+        unverifiedNodeIds.remove(nodeId);
+        boolean inHistory = history.containsPosition(copy.position());
+        if (inHistory && !history.recordsPosition(copy.position()) && changesStoredData(metadata, nodeId, copy)) {
+            unverifiedNodeIds.add(nodeId);
+            if (2 * unverifiedNodeIds.size() > metadata.getLogNodes().size()) {
+                inHistory = false;
+            } else if (findRollback() == null) {
+                if (2 * countConfirmingNodes(metadata) < metadata.getLogNodes().size()) {
+                    return CheckResult.UNVERIFIED_HISTORY;
+                }
+                unverifiedNodeIds.remove(nodeId);
+            }
+        }
+        // A consent accepts whole terms, even those of a history that it does not adopt.
+        if (inHistory && findRollback() == null && hasTopicIdConflict(metadata, copy)) {
+            return CheckResult.ABANDONED_HISTORY;
+        }
         boolean contained = inHistory
                 && copy.topology().version() <= metadata.getTopologyVersion()
                 && registration.storedShardIds().stream().allMatch(shardId -> shardId < metadata.getNextShardId());
-        confirmingNodeIds.remove(nodeId);
-        divergentNodeIds.remove(nodeId);
-        if (contained && copy.servedVersion() > 0) {
+        if (contained && copy.servedVersion() > 0 && !unverifiedNodeIds.contains(nodeId)) {
             confirmingNodeIds.add(nodeId);
-        } else if (!inHistory && (metadata.findLogNode(nodeId) == null || hasTopicIdConflict(metadata, copy))) {
+        } else if (!inHistory
+                && (metadata.findLogNode(nodeId) == null
+                        || hasTopicIdConflict(metadata, copy)
+                        || lacksTopicCreation(metadata, copy))) {
             divergentNodeIds.add(nodeId);
             if (findRollback() == null && !metadata.getShards().isEmpty()) {
                 if (hasAbandonedHistory(nodeId)) {
@@ -200,6 +234,37 @@ public final class LogWitnesses {
             Topic known = metadata.findTopic(topic.id());
             return known != null && !known.info().name().equals(topic.name());
         });
+    }
+
+    /** Whether the metadata's newest topic was created outside the history of {@code copy}. */
+    private boolean lacksTopicCreation(Metadata metadata, MetadataCopy copy) {
+        MetadataPosition creation = metadata.getLossRecords().getTopicCreationPosition();
+        if (creation == null) {
+            return false;
+        }
+        MetadataPosition position = copy.position();
+        List<MetadataPosition> terms = decodedTerms.computeIfAbsent(
+                new MetadataPosition(position.termNumber(), position.termId(), 0),
+                termStart -> JobBackup.readTerms(copy.encodedJobs()));
+        return !terms.isEmpty() && !new MetadataHistory(terms, position).containsPosition(creation);
+    }
+
+    /** Whether the metadata has deleted or altered a topic of {@code copy}, or has retired a replica of the node. */
+    private static boolean changesStoredData(Metadata metadata, String nodeId, MetadataCopy copy) {
+        ShardDeletions deletions = metadata.getLossRecords().getDeletions();
+        return copy.topology().shards().stream()
+                        .anyMatch(shard -> shard.hasCopy(nodeId) && deletions.includesCopy(shard.id(), nodeId))
+                || copy.topology().topics().stream().anyMatch(topic -> {
+                    Topic known = metadata.findTopic(topic.id());
+                    return known == null || !known.info().equals(topic);
+                });
+    }
+
+    private long countConfirmingNodes(Metadata metadata) {
+        return metadata.getLogNodes().stream()
+                .filter(node -> confirmingNodeIds.contains(node.id())
+                        || metadata.getShards().stream().anyMatch(shard -> hasHealthyReplica(node.id(), shard.id())))
+                .count();
     }
 
     private boolean hasConfirmingMajority(ShardInfo shard) {

@@ -63,6 +63,13 @@ final class RegistrationValidator {
                         "its data directory diverges from the metadata, and other log nodes are still registering",
                         false);
             }
+            if (result == LogWitnesses.CheckResult.UNVERIFIED_HISTORY) {
+                return recordRefusal(
+                        session,
+                        new Refused(
+                                "its data directory precedes the metadata's recorded history, and has topics or replicas that the metadata has changed. Keep the directory, and start the other log nodes or restore another metadata backup",
+                                false));
+            }
             if (result == LogWitnesses.CheckResult.ABANDONED_HISTORY) {
                 return recordRefusal(
                         session,

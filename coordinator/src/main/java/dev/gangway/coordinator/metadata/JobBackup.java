@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,8 +59,17 @@ public record JobBackup(
 
     /** Empty if {@code encoded}, which may be from any cluster or release, cannot be read. */
     public static List<String> readFormerClusterIds(ByteBuffer encoded) {
+        return readList(encoded, JobBackup::formerClusterIds);
+    }
+
+    /** Empty if {@code encoded} has no terms or cannot be read. */
+    public static List<MetadataPosition> readTerms(ByteBuffer encoded) {
+        return readList(encoded, JobBackup::terms);
+    }
+
+    private static <T> List<T> readList(ByteBuffer encoded, Function<JobBackup, List<T>> accessor) {
         try {
-            return decodeBackup(encoded).formerClusterIds();
+            return accessor.apply(decodeBackup(encoded));
         } catch (IllegalStateException e) {
             return List.of();
         }

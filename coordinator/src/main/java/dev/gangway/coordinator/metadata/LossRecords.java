@@ -17,6 +17,7 @@ public final class LossRecords {
     private ShardDeletions deletions = ShardDeletions.NONE;
     private @Nullable Rollback rollback;
     private @Nullable DataLossReport lastReport;
+    private @Nullable MetadataPosition topicCreationPosition;
 
     /** The stored form. */
     record Stored(
@@ -25,7 +26,8 @@ public final class LossRecords {
             ShardDeletions deletions,
             List<RecordedPosition> shardPositions,
             @Nullable Rollback rollback,
-            @Nullable DataLossReport lastReport) {}
+            @Nullable DataLossReport lastReport,
+            @Nullable MetadataPosition topicCreationPosition) {}
 
     void restoreFrom(Stored stored) {
         origin = stored.origin();
@@ -34,10 +36,12 @@ public final class LossRecords {
         stored.shardPositions().forEach(this::putShardPosition);
         rollback = stored.rollback();
         lastReport = stored.lastReport();
+        topicCreationPosition = stored.topicCreationPosition();
     }
 
     Stored toStored() {
-        return new Stored(origin, history, deletions, listShardPositions(), rollback, lastReport);
+        return new Stored(
+                origin, history, deletions, listShardPositions(), rollback, lastReport, topicCreationPosition);
     }
 
     public ClusterOrigin getOrigin() {
@@ -71,6 +75,15 @@ public final class LossRecords {
 
     public @Nullable DataLossReport getLastReport() {
         return lastReport;
+    }
+
+    /** The position of the command that created the newest topic. Null if no release since 0.5.0 has created one. */
+    public @Nullable MetadataPosition getTopicCreationPosition() {
+        return topicCreationPosition;
+    }
+
+    void recordTopicCreation() {
+        topicCreationPosition = history.countCommand().position();
     }
 
     void putShardPosition(RecordedPosition position) {

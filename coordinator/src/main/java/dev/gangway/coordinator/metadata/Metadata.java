@@ -450,7 +450,10 @@ public final class Metadata {
 
     void putTopic(Topic topic) {
         topics.put(topic.info().id(), topic);
-        lastTopicId = Math.max(lastTopicId, topic.info().id());
+        if (topic.info().id() > lastTopicId) {
+            lastTopicId = topic.info().id();
+            lossRecords.recordTopicCreation();
+        }
         topologyVersion++;
     }
 

@@ -45,16 +45,14 @@ public record MetadataHistory(List<MetadataPosition> termEnds, MetadataPosition 
         return appendPosition().toList();
     }
 
-    /** Returns a history that continues at {@code termNumber}, and contains the whole terms of {@code acceptedTerms}. */
+    /** Returns a history that continues at {@code termNumber}, and contains the whole terms of {@code acceptedTerms}. It records all of them, even beyond {@link #MAX_TERM_COUNT}, since the log nodes may be in the oldest. */
     MetadataHistory restartAt(long termNumber, List<MetadataPosition> acceptedTerms) {
         List<MetadataPosition> ends = acceptedTerms.stream()
                 .map(term -> new MetadataPosition(term.termNumber(), term.termId(), Long.MAX_VALUE))
                 .distinct()
                 .sorted(MetadataPosition.ORDER)
                 .toList();
-        return new MetadataHistory(
-                ends.stream().skip(Math.max(0, ends.size() - MAX_TERM_COUNT)).toList(),
-                new MetadataPosition(termNumber, position.termId(), 0));
+        return new MetadataHistory(ends, new MetadataPosition(termNumber, position.termId(), 0));
     }
 
     private Stream<MetadataPosition> appendPosition() {

@@ -50,6 +50,9 @@ final class MetadataUpgrade {
         if (version < 7) {
             record.findParents("skippedIdCount").forEach(change -> ((ObjectNode) change).putArray("acceptedTerms"));
         }
+        if (version < 8 && record.get("lossRecords") instanceof ObjectNode lossRecords) {
+            lossRecords.putNull("topicCreationPosition");
+        }
         if (version < 3) {
             for (JsonNode source : record.findParents("failoverTimeoutMs")) {
                 ((ObjectNode) source)

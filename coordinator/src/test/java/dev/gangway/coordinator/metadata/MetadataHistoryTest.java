@@ -3,7 +3,7 @@ package dev.gangway.coordinator.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.protocol.cluster.MetadataPosition;
-import dev.gangway.testsupport.KnownIssue;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -23,17 +23,18 @@ class MetadataHistoryTest {
     }
 
     @Test
-    void forkBeforeTheOldestRecordedTermIsNotContained() throws Exception {
+    void forkBeforeTheOldestRecordedTermIsRecordedOnlyAfterAConsent() {
         MetadataHistory truncated = COLD_COPY;
         for (long termId = 1; termId <= 1_100; termId++) {
             truncated = truncated.beginTerm(termId);
         }
 
         for (MetadataHistory history : List.of(truncated, COLD_COPY.restartAt(1_000_000, List.of()))) {
-            KnownIssue.expectFailure(
-                    "unrecorded-fork",
-                    "to be false",
-                    () -> assertThat(history.containsPosition(FORK_POSITION)).isFalse());
+            assertThat(history.recordsPosition(FORK_POSITION)).isFalse();
+            List<MetadataPosition> acceptedTerms = new ArrayList<>(history.listTerms());
+            acceptedTerms.add(FORK_POSITION);
+            assertThat(history.restartAt(2_000_000, acceptedTerms).recordsPosition(FORK_POSITION))
+                    .isTrue();
         }
     }
 }
