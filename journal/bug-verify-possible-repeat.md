@@ -6,7 +6,7 @@ Simulation seeds 701201 and 701426 found it: "is late, but is reported as expire
 
 **Fix.** It accepts such a row for a late record if some input offset shows an accepted loss.
 
-**Limit.** The recount does not know where the job's rows ended at the loss, only a bound: the append time of the first record after the gap. A model tester's review found that it lacked even that. It does not notice a possible repeat that is reported as late.
+**Limit.** The recount does not know where the job's rows ended at the loss, only a bound: the append time of the first record after the gap. A model tester's review found that it lacked even that. It notices [only some](bug-verify-late-repeat.md) possible repeats that are reported as late.
 
 **Before an offset shows the loss,** it still reported a mismatch: the resent records may all be in other shards. That is now `UNVERIFIABLE_LOSS`, and `INCONCLUSIVE`.
 Later records in every partition do not disprove a loss, since a job that lags expires records that were appended before it.

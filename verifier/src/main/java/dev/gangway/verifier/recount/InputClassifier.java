@@ -27,6 +27,9 @@ final class InputClassifier {
         long appendTimeMs = Long.MIN_VALUE;
         long minWatermarkMs = Recount.START_MS;
         long nextOffsetFloor = TopicSink.OFFSET_FLOOR_UNIT;
+
+        /** Of the records that have expired as possible repeats. That limit applies to all later records too. */
+        long maxRepeatEventTimeMs = Long.MIN_VALUE;
     }
 
     private final Int2ObjectOpenHashMap<PartitionState> partitions = new Int2ObjectOpenHashMap<>();
@@ -183,7 +186,13 @@ final class InputClassifier {
         Reason reason = isValid ? classifyTime(eventTimeMs, record.timestampMs(), watermarkMs) : Reason.MALFORMED;
         if (reason == Reason.LATE && exception != null && exception.citesLoss()) {
             repeatEventTimesByLocation.put(record.packLocation(), eventTimeMs);
+            partition.maxRepeatEventTimeMs = Math.max(partition.maxRepeatEventTimeMs, eventTimeMs);
             reason = Reason.EXPIRED;
+        } else if (reason == Reason.LATE && exception != null && eventTimeMs <= partition.maxRepeatEventTimeMs) {
+            reportRecord(
+                    Violation.WRONG_EXCEPTION,
+                    record,
+                    "may repeat a lost record, like every event time up to " + partition.maxRepeatEventTimeMs);
         }
         if (exception != null) {
             checkException(record, exception, reason);

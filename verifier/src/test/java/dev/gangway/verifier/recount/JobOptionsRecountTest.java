@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.gangway.testsupport.KnownIssue;
 import dev.gangway.verifier.format.RegistrySchemas;
 import dev.gangway.verifier.job.Job;
 import dev.gangway.verifier.job.JobReader;
@@ -118,6 +119,53 @@ class JobOptionsRecountTest {
         assertThat(listViolations(job).stream()
                         .filter(kind -> kind != Violation.MISSING_ROW && kind != Violation.DROPPED_RECORD))
                 .containsExactlyElementsOf(Stream.ofNullable(expected).toList());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"850, true", "851, false"})
+    void lateRecordMustFollowTheEventTimesOfEarlierPossibleRepeats(long eventTimeMs, boolean isMismatch) {
+        addRecordAfterGap(0, 850, "expired", "the record may repeat a lost one that has rows");
+        addLateEventAfterGap(1, eventTimeMs);
+
+        assertThat(listViolations(createJob("time", Job.Source.EARLIEST)))
+                .isEqualTo(isMismatch ? List.of(Violation.WRONG_EXCEPTION) : List.of());
+    }
+
+    @Test
+    void lateRecordThatRepeatsARowIsAMismatch() {
+        addRecord("unique", 850, null, "{'id':0,'card':7,'time':850}");
+        addLateEventAfterGap(0, 850);
+
+        assertThat(Recount.checkRecords(createJob("time", Job.Source.EARLIEST), records)
+                        .provesMismatch())
+                .isTrue();
+    }
+
+    /** The job's rows ended at 900 when the loss was accepted, which no topic shows. */
+    @Test
+    void firstPossibleRepeatMustNotBeLate() throws Exception {
+        addLateEventAfterGap(0, 850);
+
+        List<Violation> violations = listViolations(createJob("time", Job.Source.EARLIEST));
+
+        KnownIssue.expectFailure(
+                "verify-late-repeat",
+                "not to be empty",
+                () -> assertThat(violations).isNotEmpty());
+    }
+
+    private void addLateEventAfterGap(int id, long eventTimeMs) {
+        addRecord("unique", 900, null, addRecordAfterGap(id, eventTimeMs, "late", ""));
+        addRecord("counts", 901, "7", "{'card':7,'window_end':901,'count':1}");
+    }
+
+    /** Adds the input record at index {@code id} after an offset gap, and its exception row. Returns its value. */
+    private String addRecordAfterGap(int id, long eventTimeMs, String reason, String detail) {
+        long offset = 2 * TopicSink.OFFSET_FLOOR_UNIT + id;
+        String value = "{\"id\":%d,\"card\":7,\"time\":%d}".formatted(id, eventTimeMs);
+        records.add(new LogRecord("input", 0, offset, 2000, null, value.getBytes(UTF_8)));
+        addException(reason, offset, Integer.toString(id), detail);
+        return value;
     }
 
     @Test
