@@ -245,13 +245,17 @@ class ResentInputTest {
         assertThat(fixture.readRows("added")).containsExactly(rows.get(1));
     }
 
-    /** A lost batch holds the job's watermark. An old event is late only in the fill, which retains its id longer. */
-    @Test
-    void addedStageHasTheEffectiveTimesOfItsJobAfterTheLoss() throws Exception {
+    /** A lost batch holds the job's watermark. Without that hold, an old event would be late in the fill, which would retain its id longer. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void addedStageHasTheEffectiveTimesOfItsJobAfterTheLoss(boolean hasBatchBeforeGap) {
         JobSpec.Window window =
                 CountingFixture.createWindow("card", 30, "cards").replaceStageId(1);
         JobSpec job = EVENT_TIME_JOB.replaceStages("job", LONG_RETENTION, List.of(window));
         fixture.submitJob(job);
+        if (hasBatchBeforeGap) {
+            fixture.appendValue(LOST_PARTITION, encodeEvent(78, fixture.getTimeMs()));
+        }
         fixture.stopSending("job");
         Runnable restore = saveShards();
         for (int batchIndex = 0; batchIndex < 8; batchIndex++) {
@@ -260,11 +264,13 @@ class ResentInputTest {
                         ProgressHeader.NAME, Long.toString(fixture.getTimeMs()).getBytes(UTF_8))
             };
             fixture.appendRecords(LOST_PARTITION, new SimpleRecord(0, (byte[]) null, null, headers));
+            fixture.appendValue(INTACT_PARTITION, encodeEvent(100 + batchIndex, fixture.getTimeMs()));
             base.runForSeconds(1);
         }
         restore.run();
         acceptLoss();
         base.runForSeconds(40);
+        assertThat(base.getJob("job").committedWatermark()).isLessThan(fixture.getTimeMs() - 40_000);
         fixture.appendValue(LOST_PARTITION, encodeEvent(77, fixture.getTimeMs() - 30_000));
         base.runForSeconds(35);
         fixture.appendValue(LOST_PARTITION, encodeEvent(77, fixture.getTimeMs()));
@@ -273,11 +279,8 @@ class ResentInputTest {
         addCardStage(COUNTING_JOB);
 
         List<String> rows = countAnotherEvent();
-        assertThat(rows).hasSize(3).last().asString().endsWith(":2}");
-        List<String> addedRows = fixture.readRows("added");
-        assertThat(addedRows).hasSize(1);
-        KnownIssue.expectFailure(
-                "fill-watermark-after-loss", ":1}", () -> assertThat(addedRows).containsExactly(rows.get(1)));
+        assertThat(rows).hasSize(3).last().asString().endsWith(":3}");
+        assertThat(fixture.readRows("added")).containsExactly(rows.get(2));
     }
 
     private void addCardStage(JobSpec job) {

@@ -9,6 +9,7 @@ import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.RestartPhases;
 import dev.gangway.protocol.cluster.EmitPosition;
+import dev.gangway.protocol.cluster.GapState;
 import dev.gangway.protocol.cluster.InputLoss;
 import dev.gangway.protocol.cluster.MetadataPosition;
 import dev.gangway.protocol.cluster.RecordCounts;
@@ -116,6 +117,16 @@ public sealed interface Change {
         @Override
         public void applyTo(Metadata metadata) {
             metadata.replaceCopies(metadata.getJob(jobId), copy -> copy.rewindInput(losses));
+        }
+    }
+
+    /** Follows {@link RewindInput}. Gives the job's copies and fills the {@link GapState}s of its newest commit. */
+    record RecordGapStates(long jobId) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            Job newest = metadata.findNewestCopy(metadata.getJob(jobId));
+            metadata.replaceCopies(newest, copy -> copy.addGapStates(newest));
+            metadata.listFills(newest).forEach(fill -> metadata.putJob(fill.addGapStates(newest)));
         }
     }
 

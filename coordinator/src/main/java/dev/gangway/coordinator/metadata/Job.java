@@ -5,6 +5,7 @@ import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.RestartPhases;
 import dev.gangway.protocol.cluster.Deployment.CommittedEpoch;
 import dev.gangway.protocol.cluster.EmitPosition;
+import dev.gangway.protocol.cluster.GapState;
 import dev.gangway.protocol.cluster.InputLoss;
 import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
@@ -359,6 +360,19 @@ public record Job(
                 .map(checkpoint -> {
                     InputLoss loss = losses.get(checkpoint.partition());
                     return loss == null ? checkpoint : checkpoint.addLoss(loss);
+                })
+                .toList());
+    }
+
+    Job addGapStates(Job newestCopy) {
+        return replaceCheckpoints(committed().checkpoints().stream()
+                .map(checkpoint -> {
+                    GapState gapState = newestCopy
+                            .committed()
+                            .checkpoints()
+                            .get(checkpoint.partition())
+                            .createGapState();
+                    return gapState == null ? checkpoint : checkpoint.addGapState(gapState);
                 })
                 .toList());
     }

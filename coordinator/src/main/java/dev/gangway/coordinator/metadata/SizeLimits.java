@@ -60,11 +60,20 @@ public final class SizeLimits {
                         - (current == null ? 0 : GroupMemberships.estimateBytes(current)));
     }
 
-    static void checkCommit(Metadata metadata, Change.CommitEpoch commit) {
-        long totalBytes = metadata.getCopiesAndFills().stream()
+    /** Whether twice the present checkpoints leave half of the limit for their growth. */
+    public static boolean canDoubleCheckpoints(Metadata metadata) {
+        return sumCheckpointBytes(metadata) <= MAX_CHECKPOINT_BYTES / 4;
+    }
+
+    private static long sumCheckpointBytes(Metadata metadata) {
+        return metadata.getCopiesAndFills().stream()
                 .filter(JobBackup::needsCheckpoints)
                 .mapToLong(job -> countCheckpointBytes(job.committed().checkpoints()))
                 .sum();
+    }
+
+    static void checkCommit(Metadata metadata, Change.CommitEpoch commit) {
+        long totalBytes = sumCheckpointBytes(metadata);
         if (totalBytes + countCheckpointBytes(commit.checkpoints()) > MAX_CHECKPOINT_BYTES) {
             Job job = metadata.getJob(commit.jobId());
             checkTotal(

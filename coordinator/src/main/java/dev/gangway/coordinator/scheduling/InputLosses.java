@@ -2,6 +2,7 @@ package dev.gangway.coordinator.scheduling;
 
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.SizeLimits;
 import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.protocol.cluster.InputLoss;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
@@ -34,6 +35,18 @@ public final class InputLosses {
         endOffsets.forEach((partition, offset) -> losses.put(partition, new InputLoss(offset, minWatermark)));
         listReaders(transaction, job)
                 .forEach(reader -> transaction.addChange(new Change.RewindInput(reader.id(), losses)));
+        if (hasWatermarkHolds(job) && SizeLimits.canDoubleCheckpoints(transaction.getMetadata())) {
+            transaction.addChange(new Change.RecordGapStates(job.id()));
+        }
+    }
+
+    /** Whether the job's checkpoints may have holds. Those of a discarded commit are never restored. */
+    private static boolean hasWatermarkHolds(Job job) {
+        JobSpec.Source source = job.spec().source();
+        return job.committed().epoch() > 0
+                && source.mode() != JobSpec.Mode.BACKFILL
+                && source.eventTimeField() != null
+                && !source.decoding().readsOutput();
     }
 
     /** A backfill that may have rows of lost records continues as a live job. The caller fences it. */

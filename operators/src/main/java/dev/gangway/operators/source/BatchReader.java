@@ -122,6 +122,7 @@ final class BatchReader {
         }
         state.nextOffset = endOffset;
         state.watermark.observeBatch(summary);
+        state.applyGapState();
         return decodedBytes;
     }
 

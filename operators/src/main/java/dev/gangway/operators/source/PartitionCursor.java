@@ -35,10 +35,7 @@ public abstract sealed class PartitionCursor permits PartitionReader, RangeReade
      * @throws UnknownSchemasException with {@code batches} at the batch that cannot be read yet
      */
     public final long readSlice(ByteBuf batches, List<LogEvent> events, long clockMs, long readClockMs, long maxBytes) {
-        int eventIndex = 0;
-        while (eventIndex < events.size() && events.get(eventIndex).timeMs() <= state.clockMs) {
-            eventIndex++;
-        }
+        int eventIndex = skipObservedEvents(events, 0);
         long decodedBytes = 0;
         while (batches.isReadable() && !isAtEnd()) {
             if (decodedBytes >= maxBytes) {
@@ -58,6 +55,8 @@ public abstract sealed class PartitionCursor permits PartitionReader, RangeReade
                         RecordBatches.hasReadClock(batches.getShort(index + RecordBatches.ATTRIBUTES_OFFSET));
                 eventIndex = advanceClock(events, eventIndex, timeMs, hasReadClock ? baseTimeMs : timeMs);
                 decodedBytes += readBatch(batches, index);
+                // A GapState may have advanced the clock.
+                eventIndex = skipObservedEvents(events, eventIndex);
                 onProgress();
             }
             batches.skipBytes(RecordBatches.getSize(batches, index));
@@ -66,6 +65,14 @@ public abstract sealed class PartitionCursor permits PartitionReader, RangeReade
         advanceClock(events, eventIndex, clockMs, readClockMs);
         onProgress();
         return decodedBytes;
+    }
+
+    private int skipObservedEvents(List<LogEvent> events, int firstEventIndex) {
+        int eventIndex = firstEventIndex;
+        while (eventIndex < events.size() && events.get(eventIndex).timeMs() <= state.clockMs) {
+            eventIndex++;
+        }
+        return eventIndex;
     }
 
     /** Observes the events up to {@code clockMs} and returns the index of the next one. */

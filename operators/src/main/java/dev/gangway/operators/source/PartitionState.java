@@ -3,6 +3,7 @@ package dev.gangway.operators.source;
 import dev.gangway.operators.format.ByteReader;
 import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.operators.watermark.PartitionWatermark;
+import dev.gangway.protocol.cluster.GapState;
 import dev.gangway.protocol.cluster.InputLoss;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.job.JobSpec;
@@ -15,14 +16,15 @@ import java.util.List;
  * The progress of one partition reader.
  *
  * <p>A checkpoint's state is a version byte, the end offset, {@link #maxEventTimeMs} if that offset is finite, the clock, {@link #legacyClassesUntil} and the watermark's state. The metadata log that
- * stores it adds the checksum. {@link InputLoss} prefixes may precede it.
+ * stores it adds the checksum. {@link InputLoss} and {@link GapState} prefixes may precede it.
  */
 final class PartitionState {
     final int partition;
     final boolean readsOutput;
     final long endOffset;
     final long committedWatermark;
-    final PartitionWatermark watermark;
+    private final JobSpec.Source source;
+    private final List<GapState> gapStates = new ArrayList<>();
 
     /** None is ever removed, because a fill or a rebuild may read any retained record again. */
     final List<InputLoss> losses = new ArrayList<>();
@@ -43,6 +45,7 @@ final class PartitionState {
      */
     long maxEventTimeMs;
 
+    PartitionWatermark watermark;
     long nextOffset;
     long clockMs = Watermarks.MIN;
 
@@ -53,6 +56,7 @@ final class PartitionState {
     long legacyClassesUntil = Watermarks.MIN;
 
     PartitionState(JobSpec.Source source, int partition, long nextOffset, long endOffset, long committedWatermark) {
+        this.source = source;
         this.partition = partition;
         readsOutput = source.decoding().readsOutput();
         this.nextOffset = nextOffset;
@@ -83,7 +87,7 @@ final class PartitionState {
         return state;
     }
 
-    /** Takes only the end offset, the input losses and {@link #legacyClassesUntil} from {@code checkpoint}, which may be of another mode. */
+    /** Takes only the end offset, the prefixes and {@link #legacyClassesUntil} from {@code checkpoint}, which may be of another mode. */
     static PartitionState restartState(JobSpec.Source source, SourceCheckpoint checkpoint, long startOffset) {
         ByteReader input = openState(checkpoint);
         byte version = input.readByte();
@@ -95,11 +99,36 @@ final class PartitionState {
             input.readZigzag(); // clock
             state.legacyClassesUntil = input.readZigzag();
         }
+        state.applyGapState();
         return state;
     }
 
+    /** Continues with the job's watermark and clock if {@link #nextOffset} has just reached a loss. */
+    void applyGapState() {
+        for (int index = 0; index < gapStates.size(); index++) {
+            GapState gapState = gapStates.get(index);
+            if (isAtGap(gapState.offset())) {
+                PartitionState restored = restoreState(
+                        source, new SourceCheckpoint(partition, nextOffset, gapState.state()), committedWatermark);
+                // A reader that has started within a hold may be further already, and no watermark may decrease.
+                if (restored.watermark.getWatermark() >= watermark.getWatermark()) {
+                    watermark = restored.watermark;
+                    clockMs = Math.max(clockMs, restored.clockMs);
+                }
+            }
+        }
+    }
+
+    private boolean isAtGap(long gapOffset) {
+        return OffsetGaps.canFollow(gapOffset, nextOffset)
+                && losses.stream()
+                        .noneMatch(loss -> loss.offset() > gapOffset
+                                && loss.offset() < nextOffset
+                                && !OffsetGaps.isPossibleFloor(loss.offset()));
+    }
+
     private static ByteReader openState(SourceCheckpoint checkpoint) {
-        byte[] bytes = checkpoint.removeLossPrefixes();
+        byte[] bytes = checkpoint.removePrefixes();
         return new ByteReader().wrapArray(bytes, 0, bytes.length);
     }
 
@@ -119,6 +148,7 @@ final class PartitionState {
         PartitionState state =
                 new PartitionState(source, checkpoint.partition(), nextOffset, endOffset, committedWatermark);
         state.losses.addAll(losses);
+        state.gapStates.addAll(checkpoint.listGapStates());
         long maxEventTimeMs = checkpoint.hasMaxEventTime() ? input.readZigzag() : Watermarks.MAX;
         // Lost records after the checkpoint may have rows.
         state.maxEventTimeMs = endOffset < storedEndOffset ? Watermarks.MAX : maxEventTimeMs;
@@ -138,6 +168,9 @@ final class PartitionState {
         output.writeZigzag(legacyClassesUntil);
         watermark.writeState(output);
         byte[] state = output.toByteArray();
+        for (GapState gapState : gapStates) {
+            state = gapState.addPrefix(state);
+        }
         for (InputLoss loss : losses) {
             state = loss.addPrefix(state);
         }

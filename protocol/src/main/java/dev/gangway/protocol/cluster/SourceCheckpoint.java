@@ -1,12 +1,16 @@
 package dev.gangway.protocol.cluster;
 
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.log.OffsetGaps;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.avro.io.Decoder;
 import org.apache.avro.io.DecoderFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where the replay of one input partition starts. Every record before {@code offset} has an effective time below the
@@ -31,8 +35,20 @@ public record SourceCheckpoint(int partition, long offset, byte[] state) {
         return losses;
     }
 
-    /** Returns {@code state} without its {@link InputLoss} prefixes. */
-    public byte[] removeLossPrefixes() {
+    public List<GapState> listGapStates() {
+        return GapState.readPrefixes(ByteBuffer.wrap(removeLossPrefixes()));
+    }
+
+    /** Returns {@code state} without its {@link InputLoss} and {@link GapState} prefixes. */
+    public byte[] removePrefixes() {
+        byte[] bytes = removeLossPrefixes();
+        ByteBuffer buffer = ByteBuffer.wrap(bytes);
+        return GapState.readPrefixes(buffer).isEmpty()
+                ? bytes
+                : Arrays.copyOfRange(bytes, buffer.position(), bytes.length);
+    }
+
+    private byte[] removeLossPrefixes() {
         byte[] bytes = state;
         while (InputLoss.readPrefix(bytes) != null) {
             bytes = InputLoss.removePrefix(bytes);
@@ -41,7 +57,7 @@ public record SourceCheckpoint(int partition, long offset, byte[] state) {
     }
 
     public boolean hasLegacyVersion() {
-        byte[] bytes = removeLossPrefixes();
+        byte[] bytes = removePrefixes();
         return bytes.length > 0 && bytes[0] <= LAST_LEGACY_VERSION;
     }
 
@@ -56,12 +72,12 @@ public record SourceCheckpoint(int partition, long offset, byte[] state) {
     }
 
     public boolean hasMaxEventTime() {
-        return removeLossPrefixes()[0] >= FIRST_MAX_EVENT_TIME_VERSION && readEndOffset() != Long.MAX_VALUE;
+        return removePrefixes()[0] >= FIRST_MAX_EVENT_TIME_VERSION && readEndOffset() != Long.MAX_VALUE;
     }
 
     /** The header's fields follow the version, as zigzag varints. */
     private long readHeaderField(int fieldIndex) {
-        byte[] bytes = removeLossPrefixes();
+        byte[] bytes = removePrefixes();
         try {
             Decoder decoder = DecoderFactory.get().binaryDecoder(bytes, 1, bytes.length - 1, null);
             for (int index = 0; index < fieldIndex; index++) {
@@ -72,6 +88,28 @@ public record SourceCheckpoint(int partition, long offset, byte[] state) {
             throw new UncheckedIOException(
                     "the checkpoint of partition=" + partition + " has no header field at fieldIndex=" + fieldIndex, e);
         }
+    }
+
+    /** Returns null unless no batch remains between {@code offset} and a pending loss. */
+    public @Nullable GapState createGapState() {
+        boolean isAtLoss = listLosses().stream()
+                .anyMatch(loss ->
+                        loss.minWatermark() == InputLoss.PENDING && OffsetGaps.canFollow(offset, loss.offset()));
+        return isAtLoss && !hasLegacyVersion() ? new GapState(offset, removePrefixes()) : null;
+    }
+
+    /** {@code gapState} replaces those from its offset on, and the reader's state if that is at its offset. */
+    public SourceCheckpoint addGapState(GapState gapState) {
+        byte[] newState = gapState.addPrefix(offset == gapState.offset() ? gapState.state() : removePrefixes());
+        for (GapState earlier : listGapStates()) {
+            if (earlier.offset() < gapState.offset()) {
+                newState = earlier.addPrefix(newState);
+            }
+        }
+        for (InputLoss loss : listLosses()) {
+            newState = loss.addPrefix(newState);
+        }
+        return new SourceCheckpoint(partition, offset, newState);
     }
 
     /** Continues at {@code loss.offset()} at the latest. {@code loss} absorbs a pending one, if both or neither have a lost offset. */
