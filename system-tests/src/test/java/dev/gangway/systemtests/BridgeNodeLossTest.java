@@ -10,8 +10,10 @@ import dev.gangway.systemtests.support.Waiting;
 import dev.gangway.testsupport.KnownIssue;
 import dev.gangway.testsupport.TestPorts;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
@@ -73,33 +75,115 @@ class BridgeNodeLossTest {
         }
     }
 
-    /** Kafka has what the loss of the position's only replica leaves: a copied record, and an empty position topic. */
+    /** Kafka loses the end of the position topic, and later all of it. The target keeps its records. */
     @Test
     void exportThatStartsAfterPositionLossRepeatsNoRecord(@TempDir Path directory) throws Exception {
+        String positionTopic = "gangway-export.copied.copied";
         try (KafkaBroker broker = new KafkaBroker(directory, TestPorts.getBasePort() + 990)) {
-            for (var clients : List.of(CLUSTER.getClients(), broker.getClients())) {
-                clients.createTopic("copied", 1);
-                try (EventProducer producer = new EventProducer(clients, "copied")) {
-                    producer.sendValue(0, new byte[1]);
-                }
-            }
-            broker.getClients().createTopic("gangway-export.copied.copied", 1);
+            CLUSTER.getClients().createTopic("copied", 1);
+            long initialBytes = exportRecord("copied", broker);
 
+            for (long sizeBytes : new long[] {initialBytes, 0}) {
+                truncateTopic(broker, positionTopic, sizeBytes);
+                try (Command export = startBridge("export", "copied", broker)) {
+                    assertThat(waitForSessionStart(export)).contains("has lost the export's position");
+                    export.waitForResult().requireExitCode(1);
+                }
+                assertThat(countRecords(broker, "copied")).isEqualTo(1);
+            }
+
+            try (Command export = startBridge("export --accept-data-loss --from=latest", "copied", broker)) {
+                waitForMessage(export, "copying");
+            }
             try (Command export = startBridge("export", "copied", broker)) {
-                Waiting.waitUntil(
-                        export::readStderr,
-                        text -> text.contains("--accept-data-loss")
-                                || broker.getClients()
-                                                .readTopics(List.of("copied"), "read_committed")
-                                                .size()
-                                        > 1);
-                KnownIssue.expectFailure(
-                        "export-position-loss",
-                        "Expected size: 1 but was: 2",
-                        () -> assertThat(broker.getClients().readTopics(List.of("copied"), "read_committed"))
-                                .hasSize(1));
+                waitForMessage(export, "copying");
+            }
+            assertThat(countRecords(broker, "copied")).isEqualTo(1);
+
+            try (Admin admin = broker.getClients().createAdmin()) {
+                admin.deleteTopics(List.of(positionTopic)).all().get();
+            }
+            try (Command export = startBridge("export", "copied", broker)) {
+                waitForMessage(export, "copying");
+                Waiting.waitUntil(() -> countRecords(broker, "copied"), count -> count == 2);
             }
         }
+    }
+
+    /** The group has no checkpoint of the lost position, as for an export that was killed before its offset commit. */
+    @Test
+    void exportReportsTheLossOfAPositionWithoutCheckpoint(@TempDir Path directory) throws Exception {
+        try (KafkaBroker broker = new KafkaBroker(directory, TestPorts.getBasePort() + 990);
+                Admin admin = CLUSTER.getClients().createAdmin()) {
+            CLUSTER.getClients().createTopic("recent", 1);
+            long initialBytes = exportRecord("recent", broker);
+            admin.deleteConsumerGroups(List.of(fetchGroupId(broker, "gangway-export.recent.recent")))
+                    .all()
+                    .get();
+            truncateTopic(broker, "gangway-export.recent.recent", initialBytes);
+
+            try (Command export = startBridge("export", "recent", broker)) {
+                String stderr = waitForSessionStart(export);
+                KnownIssue.expectFailure(
+                        "export-position-loss",
+                        "copying",
+                        () -> assertThat(stderr).contains("has lost the export's position"));
+            }
+        }
+    }
+
+    /** Returns the size of the position topic before the record, once the export's group has the offset after it. */
+    private static long exportRecord(String topic, KafkaBroker broker) throws Exception {
+        String positionTopic = "gangway-export." + topic + "." + topic;
+        try (Command export = startBridge("export", topic, broker);
+                Admin admin = CLUSTER.getClients().createAdmin()) {
+            waitForMessage(export, "copying");
+            // The session's marker and the initial position.
+            Waiting.waitUntil(() -> countRecords(broker, positionTopic), count -> count >= 2);
+            long initialBytes = Files.size(broker.getSegmentFile(positionTopic));
+            try (EventProducer producer = new EventProducer(CLUSTER.getClients(), topic)) {
+                producer.sendValue(0, new byte[1]);
+            }
+            String groupId = fetchGroupId(broker, positionTopic);
+            Waiting.waitUntil(() -> countRecords(broker, topic), count -> count == 1);
+            Waiting.waitUntil(
+                    () -> admin.listConsumerGroupOffsets(groupId)
+                            .partitionsToOffsetAndMetadata()
+                            .toCompletionStage()
+                            .toCompletableFuture()
+                            .join(),
+                    offsets -> offsets.values().stream().anyMatch(offset -> offset.offset() == 1));
+            return initialBytes;
+        }
+    }
+
+    private static String fetchGroupId(KafkaBroker broker, String positionTopic) throws Exception {
+        try (Admin admin = broker.getClients().createAdmin()) {
+            return "gangway-export."
+                    + admin.describeTopics(List.of(positionTopic))
+                            .allTopicNames()
+                            .get()
+                            .get(positionTopic)
+                            .topicId();
+        }
+    }
+
+    private static void truncateTopic(KafkaBroker broker, String topic, long sizeBytes) throws IOException {
+        broker.killProcess();
+        try (FileChannel segment = FileChannel.open(broker.getSegmentFile(topic), StandardOpenOption.WRITE)) {
+            segment.truncate(sizeBytes);
+        }
+        broker.startProcess();
+    }
+
+    private static int countRecords(KafkaBroker broker, String topic) {
+        return broker.getClients().readTopics(List.of(topic), "read_committed").size();
+    }
+
+    /** Returns the standard error, once the export copies or has reported a loss. */
+    private static String waitForSessionStart(Command export) {
+        return Waiting.waitUntil(
+                export::readStderr, text -> text.contains("copying") || text.contains("--accept-data-loss"));
     }
 
     /** Runs last, since it leaves the cluster with two dead log nodes. */

@@ -56,7 +56,7 @@ public final class BridgeCommand {
     static void exportTopic(@Mixin BridgeOptions options) throws IOException, InterruptedException {
         try (Endpoint target = options.openKafka(options.targetTopic);
                 Endpoint source = options.openGangway(options.sourceTopic)) {
-            Exporter exporter = new Exporter();
+            Exporter exporter = new Exporter(new ExportCheckpoints(source));
             options.runSessions(source, () -> exporter.runSession(source, target, options));
         }
     }

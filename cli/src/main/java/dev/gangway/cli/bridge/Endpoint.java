@@ -146,6 +146,24 @@ final class Endpoint implements AutoCloseable {
                 admin.listOffsets(specs, new ListOffsetsOptions(isolationLevel)).all());
     }
 
+    /** The committed offsets of this topic, by partition. */
+    Map<Integer, OffsetAndMetadata> fetchGroupOffsets(String groupId) {
+        Map<Integer, OffsetAndMetadata> offsets = new HashMap<>();
+        waitForResult(admin.listConsumerGroupOffsets(groupId).partitionsToOffsetAndMetadata())
+                .forEach((partition, offset) -> {
+                    if (offset != null && partition.topic().equals(topic)) {
+                        offsets.put(partition.partition(), offset);
+                    }
+                });
+        return offsets;
+    }
+
+    KafkaFuture<Void> commitGroupOffsets(String groupId, Map<Integer, OffsetAndMetadata> offsetsByPartition) {
+        Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+        offsetsByPartition.forEach((partition, offset) -> offsets.put(new TopicPartition(topic, partition), offset));
+        return admin.alterConsumerGroupOffsets(groupId, offsets).all();
+    }
+
     /** Null without the permission {@code DescribeConfigs}. */
     @Nullable
     Config describeConfig() {
@@ -166,7 +184,7 @@ final class Endpoint implements AutoCloseable {
                 .toList();
     }
 
-    private <T> T waitForResult(KafkaFuture<T> future) {
+    <T> T waitForResult(KafkaFuture<T> future) {
         try {
             return future.get();
         } catch (InterruptedException error) {

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
@@ -28,6 +29,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidTimestampException;
@@ -42,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>It fences every earlier session, and so aborts that one's open transaction.
  *   <li>It commits a marker to a compacted topic, and reads the last position before it. A consumer group's offsets would
- *       expire.
+ *       expire. {@link ExportCheckpoints} shows whether Kafka has lost a later position.
  *   <li>Each transaction writes some records and the position after them.
  * </ol>
  */
@@ -60,7 +62,11 @@ final class Exporter {
             TopicConfig.SEGMENT_BYTES_CONFIG,
             Integer.toString(16 << 20));
 
-    private boolean hasCommittedPosition;
+    private final ExportCheckpoints checkpoints;
+
+    Exporter(ExportCheckpoints checkpoints) {
+        this.checkpoints = checkpoints;
+    }
 
     void runSession(Endpoint source, Endpoint target, BridgeOptions options) throws InterruptedException {
         // Names both the transactional producer and the topic of its position.
@@ -69,7 +75,8 @@ final class Exporter {
         TopicDescription targetTopic =
                 createMissingTarget(target, sourceTopic.partitions().size());
         TargetRetention retention = new TargetRetention(target, options);
-        target.createMissingTopic(exportId, () -> definePositionTopic(exportId, target, targetTopic));
+        TopicDescription positionTopic =
+                target.createMissingTopic(exportId, () -> definePositionTopic(exportId, target, targetTopic));
         List<TopicPartition> positionPartitions = List.of(new TopicPartition(exportId, 0));
         Map<String, Object> config = createProducerConfig(target, exportId);
         int batchBytes = Integer.parseInt(
@@ -79,17 +86,16 @@ final class Exporter {
         try (SourceReader reader = new SourceReader(source, sourceTopic, options, /* usesFingerprints= */ true)) {
             try (KafkaConsumer<byte[], byte[]> consumer = target.createConsumer()) {
                 Sessions.waitUntilQuiet(consumer, positionPartitions);
-                SourcePosition stored = takeOverPosition(producer, consumer, exportId, MARKER_TIMEOUT, options);
-                if (stored == null && hasCommittedPosition) {
-                    Sessions.reportLoss(
-                            options,
-                            "Kafka has lost the export's position in topic=" + exportId
-                                    + ", so starting again at --from could repeat or skip records");
-                }
+                checkpoints.fetchCheckpoint(Objects.requireNonNullElse(positionTopic.topicId(), Uuid.ZERO_UUID));
+                ConsumerRecord<byte[], byte[]> record =
+                        takeOverPosition(producer, consumer, exportId, MARKER_TIMEOUT, options);
+                checkpoints.checkPosition(record, exportId, options);
+                SourcePosition stored = record == null ? null : SourcePosition.parseHeader(record);
                 reader.seekPositions(partition -> stored);
             }
-            commitRecords(producer, batchBytes, ConsumerRecords.empty(), targetTopic, exportId, reader.getPosition());
-            hasCommittedPosition = true;
+            long recordOffset = commitRecords(
+                    producer, batchBytes, ConsumerRecords.empty(), targetTopic, exportId, reader.getPosition());
+            checkpoints.recordInitialPosition(recordOffset, reader.getPosition(), options);
             Sessions.printStatus("copying " + source + " to " + target);
             while (true) {
                 SourcePosition previous = reader.getPosition().copyPosition();
@@ -97,8 +103,11 @@ final class Exporter {
                 // An accepted loss changes the position without a record.
                 if (!reader.getPosition().equals(previous)) {
                     records.forEach(retention::checkRecord);
-                    commitRecords(producer, batchBytes, records, targetTopic, exportId, reader.getPosition());
+                    recordOffset =
+                            commitRecords(producer, batchBytes, records, targetTopic, exportId, reader.getPosition());
+                    checkpoints.recordPosition(recordOffset, reader.getPosition());
                 }
+                checkpoints.commitDueCheckpoint();
             }
         } catch (KafkaException error) {
             if (Sessions.hasCause(error, InvalidTimestampException.class)) {
@@ -112,10 +121,10 @@ final class Exporter {
     }
 
     /**
-     * Fences every earlier session, and returns its last position. A deposed Kafka leader still answers consumers, from a
+     * Fences every earlier session, and returns the record of its last position. A deposed Kafka leader still answers consumers, from a
      * prefix of the log, so the consumer's broker must first have a marker that was committed after that position.
      */
-    static @Nullable SourcePosition takeOverPosition(
+    static @Nullable ConsumerRecord<byte[], byte[]> takeOverPosition(
             Producer<byte[], byte[]> producer,
             Consumer<byte[], byte[]> consumer,
             String exportId,
@@ -126,12 +135,7 @@ final class Exporter {
         producer.beginTransaction();
         Future<RecordMetadata> marker = producer.send(new ProducerRecord<>(exportId, 0, MARKER_KEY, new byte[0]));
         producer.commitTransaction();
-        long markerOffset;
-        try {
-            markerOffset = marker.get().offset();
-        } catch (ExecutionException error) {
-            throw new KafkaException(error.getCause());
-        }
+        long markerOffset = awaitOffset(marker);
         List<TopicPartition> partitions = List.of(new TopicPartition(exportId, 0));
         long deadlineMs = SourceMonitor.getMonotonicTimeMs() + markerTimeout.toMillis();
         Map<TopicPartition, Long> endOffsets = consumer.endOffsets(partitions);
@@ -143,7 +147,17 @@ final class Exporter {
             Thread.sleep(MARKER_POLL_INTERVAL_MS);
             endOffsets = consumer.endOffsets(partitions);
         }
-        return StoredPositions.readPositions(consumer, endOffsets, options).findPosition(0);
+        return StoredPositions.readPositions(consumer, endOffsets, options)
+                .records()
+                .get(0);
+    }
+
+    private static long awaitOffset(Future<RecordMetadata> sentRecord) throws InterruptedException {
+        try {
+            return sentRecord.get().offset();
+        } catch (ExecutionException error) {
+            throw new KafkaException(error.getCause());
+        }
     }
 
     /** The position must survive every fault that the rows survive, and Kafka's default is one replica. */
@@ -183,15 +197,16 @@ final class Exporter {
         }
     }
 
-    /** A failed send makes the commit fail. */
+    /** Returns the offset of the position's record. A failed send makes the commit fail. */
     @SuppressWarnings("FutureReturnValueIgnored")
-    private static void commitRecords(
+    private static long commitRecords(
             KafkaProducer<byte[], byte[]> producer,
             int batchBytes,
             ConsumerRecords<byte[], byte[]> records,
             TopicDescription target,
             String exportId,
-            SourcePosition position) {
+            SourcePosition position)
+            throws InterruptedException {
         producer.beginTransaction();
         for (ConsumerRecord<byte[], byte[]> record : records) {
             if (record.value() != null || record.headers().lastHeader(ProgressHeader.NAME) == null) {
@@ -203,9 +218,10 @@ final class Exporter {
                 }
             }
         }
-        producer.send(
+        Future<RecordMetadata> positionRecord = producer.send(
                 new ProducerRecord<>(exportId, 0, POSITION_KEY, new byte[0], position.formatHeadersWithFingerprints()));
         producer.commitTransaction();
+        return awaitOffset(positionRecord);
     }
 
     /** Kafka's partitioner places a record with a key. Records without one keep the order of their partition. */

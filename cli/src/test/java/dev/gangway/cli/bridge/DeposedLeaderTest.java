@@ -189,7 +189,9 @@ class DeposedLeaderTest {
         };
         consumer.updateBeginningOffsets(Map.of(partition, 0L));
         consumer.updateEndOffsets(Map.of(partition, endOffset));
-        return Exporter.takeOverPosition(producer, consumer, partition.topic(), Duration.ZERO, new BridgeOptions());
+        var record =
+                Exporter.takeOverPosition(producer, consumer, partition.topic(), Duration.ZERO, new BridgeOptions());
+        return record == null ? null : SourcePosition.parseHeader(record);
     }
 
     private Endpoint openSource() {
