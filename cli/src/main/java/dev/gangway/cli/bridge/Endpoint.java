@@ -2,6 +2,7 @@ package dev.gangway.cli.bridge;
 
 import dev.gangway.cli.command.CommandException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -25,6 +27,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthorizationException;
@@ -144,6 +147,16 @@ final class Endpoint implements AutoCloseable {
         listPartitions(description).forEach(partition -> specs.put(partition, spec));
         return waitForResult(
                 admin.listOffsets(specs, new ListOffsetsOptions(isolationLevel)).all());
+    }
+
+    /** Includes fenced brokers, whose addresses a topic's description lacks. Empty if the request fails, as before Kafka 4.0. */
+    Collection<Node> fetchRegisteredBrokers() {
+        try {
+            return waitForResult(admin.describeCluster(new DescribeClusterOptions().includeFencedBrokers(true))
+                    .nodes());
+        } catch (KafkaException error) {
+            return List.of();
+        }
     }
 
     /** The committed offsets of this topic, by partition. */

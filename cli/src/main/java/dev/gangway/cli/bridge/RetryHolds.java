@@ -33,6 +33,11 @@ final class RetryHolds {
         holds.add(new Hold(previousStartMs, previousStartMs + SILENCE_TIMEOUT_MS + retryTimeoutMs));
     }
 
+    /** A possible former leader has been silent since an unknown time before the first probe, which started at {@code startMs}. */
+    void observeInitialSilence(long startMs) {
+        holds.add(new Hold(NO_PROGRESS, startMs + SILENCE_TIMEOUT_MS + retryTimeoutMs));
+    }
+
     /**
      * Returns the progress that the end offsets of a successful probe cover.
      *

@@ -14,6 +14,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.record.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /** Probes the end offsets of a Kafka topic on its own thread, across sessions. */
@@ -99,6 +100,9 @@ final class SourceMonitor implements AutoCloseable {
             if (afterFault && hasSilentFormerLeader(ends)) {
                 Sessions.printStatus("results wait for the producers of a silent former leader of " + source);
                 holds.observeSilence();
+            } else if (partitions.isEmpty() && hasSilentOutOfSyncReplica(topic, ends)) {
+                Sessions.printStatus("results wait for the producers of a silent replica of " + source);
+                holds.observeInitialSilence(startMs);
             }
             partitions = topic.partitions();
             leaderEpochs = ends.leaderEpochs();
@@ -138,8 +142,43 @@ final class SourceMonitor implements AutoCloseable {
                         .add(LogEndReader.createQuery(info.partition(), epoch.get(), epoch.get()));
             }
         }
-        return queriesByLeader.entrySet().stream()
-                .anyMatch(entry -> BrokerSilence.isSilent(entry.getKey(), BROKER_TIMEOUT_MS)
+        return hasSilentBroker(queriesByLeader);
+    }
+
+    /**
+     * At the first probe, any replica of a partition with an earlier leader epoch may be its former leader. Those in the ISR
+     * have answered the probe. One without an address counts as silent.
+     */
+    private boolean hasSilentOutOfSyncReplica(TopicDescription topic, LogEndReader.LogEnds ends) {
+        Map<Node, List<OffsetForLeaderPartition>> queriesByReplica = new HashMap<>();
+        for (TopicPartitionInfo info : topic.partitions()) {
+            int epoch = ends.leaderEpochs()
+                    .getOrDefault(info.partition(), Optional.empty())
+                    .orElse(0);
+            for (Node replica : info.replicas()) {
+                if (epoch > 0 && !info.isr().contains(replica)) {
+                    queriesByReplica
+                            .computeIfAbsent(replica, node -> new ArrayList<>())
+                            .add(LogEndReader.createQuery(
+                                    info.partition(), RecordBatch.NO_PARTITION_LEADER_EPOCH, epoch));
+                }
+            }
+        }
+        if (queriesByReplica.keySet().stream().anyMatch(Node::isEmpty)) {
+            for (Node broker : source.fetchRegisteredBrokers()) {
+                List<OffsetForLeaderPartition> queries = queriesByReplica.remove(new Node(broker.id(), "", -1));
+                if (queries != null) {
+                    queriesByReplica.put(broker, queries);
+                }
+            }
+        }
+        return hasSilentBroker(queriesByReplica);
+    }
+
+    private boolean hasSilentBroker(Map<Node, List<OffsetForLeaderPartition>> queriesByBroker) {
+        return queriesByBroker.entrySet().stream()
+                .anyMatch(entry -> entry.getKey().isEmpty()
+                        || BrokerSilence.isSilent(entry.getKey(), BROKER_TIMEOUT_MS)
                         || !BrokerSilence.awaitResignation(
                                 source, entry.getKey(), entry.getValue(), BROKER_TIMEOUT_MS));
     }

@@ -12,9 +12,11 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeClusterResponseData;
 import org.apache.kafka.common.message.DescribeClusterResponseData.DescribeClusterBroker;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -67,11 +69,14 @@ public final class FakeKafkaBroker implements AutoCloseable {
     private final ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final ExecutorService executor = Executors.newCachedThreadPool();
     private final List<Socket> sockets = new CopyOnWriteArrayList<>();
+    private final AtomicInteger epochQueryCount = new AtomicInteger();
     private final int id = server.getLocalPort();
     private final String host = server.getInetAddress().getHostAddress();
     private volatile View view = new View(List.of(this), List.of(0L));
 
     private volatile List<FakeKafkaBroker> outOfSyncReplicas = List.of();
+
+    private volatile List<FakeKafkaBroker> fencedBrokers = List.of();
 
     private volatile @Nullable CountDownLatch fencedQueries;
 
@@ -94,11 +99,24 @@ public final class FakeKafkaBroker implements AutoCloseable {
         outOfSyncReplicas = List.of(replicas);
     }
 
+    /** {@code DescribeCluster} returns the addresses of these brokers on request. */
+    void setFencedBrokers(FakeKafkaBroker... brokers) {
+        fencedBrokers = List.of(brokers);
+    }
+
     /** Fences every leader epoch from now on, whatever the view, and returns after {@code queryCount} queries. */
     void awaitFencedQueries(int queryCount) throws InterruptedException {
         CountDownLatch latch = new CountDownLatch(queryCount);
         fencedQueries = latch;
         latch.await();
+    }
+
+    int getEpochQueryCount() {
+        return epochQueryCount.get();
+    }
+
+    void resetEpochQueryCount() {
+        epochQueryCount.set(0);
     }
 
     void stopFencing() {
@@ -147,7 +165,7 @@ public final class FakeKafkaBroker implements AutoCloseable {
     private ApiMessage createResponse(ApiKeys key, ApiMessage request) {
         return switch (key) {
             case API_VERSIONS -> describeVersions();
-            case DESCRIBE_CLUSTER -> describeCluster();
+            case DESCRIBE_CLUSTER -> describeCluster((DescribeClusterRequestData) request);
             case METADATA -> describeTopic();
             case LIST_OFFSETS -> listOffsets((ListOffsetsRequestData) request);
             case OFFSET_FOR_LEADER_EPOCH -> findEpochEnd((OffsetForLeaderEpochRequestData) request);
@@ -167,13 +185,14 @@ public final class FakeKafkaBroker implements AutoCloseable {
         return response;
     }
 
-    private ApiMessage describeCluster() {
+    private ApiMessage describeCluster(DescribeClusterRequestData request) {
         DescribeClusterResponseData response = new DescribeClusterResponseData();
-        view.isr.forEach(broker -> response.brokers()
-                .add(new DescribeClusterBroker()
-                        .setBrokerId(broker.id)
-                        .setHost(host)
-                        .setPort(broker.id)));
+        Stream.concat(view.isr.stream(), fencedBrokers.stream().filter(broker -> request.includeFencedBrokers()))
+                .forEach(broker -> response.brokers()
+                        .add(new DescribeClusterBroker()
+                                .setBrokerId(broker.id)
+                                .setHost(host)
+                                .setPort(broker.id)));
         return response;
     }
 
@@ -216,6 +235,7 @@ public final class FakeKafkaBroker implements AutoCloseable {
     private ApiMessage findEpochEnd(OffsetForLeaderEpochRequestData request) {
         OffsetForLeaderPartition query =
                 request.topics().iterator().next().partitions().get(0);
+        epochQueryCount.incrementAndGet();
         EpochEndOffset end = new EpochEndOffset();
         CountDownLatch latch = fencedQueries;
         if (latch != null) {

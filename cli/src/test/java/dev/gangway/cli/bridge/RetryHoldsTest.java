@@ -51,7 +51,14 @@ class RetryHoldsTest {
         assertThat(probeRegularly(expiryMs, expiryMs)).isEqualTo(expiryMs);
     }
 
-    /** A leader fell silent at 20,000, and the import has restarted at 35,000. */
+    @Test
+    void waitsForTheProducersOfAReplicaThatIsSilentAtTheStart() {
+        holds.observeInitialSilence(35_000);
+        assertThat(probeRegularly(35_000, 109_900)).isEqualTo(RetryHolds.NO_PROGRESS);
+        assertThat(probeRegularly(110_000, 110_000)).isEqualTo(110_000);
+    }
+
+    /** A leader fell silent at 20,000, and answers again when the import restarts at 35,000. */
     @Test
     void restartedImportWaitsForASilentLeadersProducers() throws Exception {
         long progressMs = probeRegularly(35_000, 80_000);

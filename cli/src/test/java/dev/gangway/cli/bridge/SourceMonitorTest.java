@@ -13,6 +13,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The timeout is shorter than the hold for a silent leader. */
 @Timeout(60)
@@ -20,7 +22,7 @@ class SourceMonitorTest {
     private final FakeKafkaBroker first = new FakeKafkaBroker();
     private final FakeKafkaBroker second = new FakeKafkaBroker();
     private final Endpoint source;
-    private final SourceMonitor monitor;
+    private SourceMonitor monitor;
 
     SourceMonitorTest() throws IOException {
         first.setView(List.of(first, second), 100L);
@@ -89,6 +91,39 @@ class SourceMonitorTest {
 
         assertThat(waitForProbe(probe -> probe.progressMs() > endedMs).endOffsets())
                 .isEqualTo(Map.of(0, 200L));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void restartedMonitorWaitsForASilentFormerLeader(boolean hasAddress) throws InterruptedException {
+        first.ignoreNewConnections();
+        if (hasAddress) {
+            second.setFencedBrokers(first);
+        }
+        restartAfterElection();
+
+        // Each probe sends one query, so several have succeeded.
+        while (second.getEpochQueryCount() < 10) {
+            Thread.sleep(2);
+        }
+        assertThat(monitor.getLatestProbe()).isNull();
+    }
+
+    @Test
+    void restartedMonitorContinuesAfterALeaderHasEnded() throws Exception {
+        first.close();
+        second.setFencedBrokers(first);
+        restartAfterElection();
+
+        assertThat(waitForProbe(probe -> true).endOffsets()).isEqualTo(Map.of(0, 200L));
+    }
+
+    private void restartAfterElection() {
+        monitor.close();
+        second.setOutOfSyncReplicas(first);
+        electSecondBroker(200);
+        second.resetEpochQueryCount();
+        monitor = new SourceMonitor(source, Duration.ofMillis(10), Duration.ZERO);
     }
 
     private void electSecondBroker(long endOffset) {
