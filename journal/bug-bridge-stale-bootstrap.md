@@ -6,4 +6,4 @@
 
 **Fix.** It asks again after a session has ended with a timeout or a failure of DNS, and keeps the list if no coordinator answers. Asking before every session would make each retry wait for a coordinator.
 
-**Test.** `BridgeNodeLossTest.importContinuesWithoutTheLogNodesOfItsStart`.
+**Test.** `BridgeNodeLossTest.importContinuesWithoutTheLogNodesOfItsStart`. With d9de5e4c reverted, it fails: the import does not print `copying` within 2 minutes.

@@ -5,6 +5,6 @@
 **Cause.** The position topic had Kafka's default of one replica, and an empty one looked like a first run.
 
 **Fix.** It gets the replica count and `min.insync.replicas` of a replicated target. A process that has committed a position reports its absence as a loss.
-A new process still cannot tell that from a first run, since the target may have other writers. An existing position topic keeps its replicas: changing them needs a permission on Kafka's cluster.
+For a new process, see [export-position-loss](bug-export-position-loss.md). An existing position topic keeps its replicas: changing them needs a permission on Kafka's cluster.
 
-**Test.** `BridgeNodeLossTest.positionHasTheReplicasOfTheTargetAndItsLossIsReported`.
+**Test.** `BridgeNodeLossTest.positionHasTheReplicasOfTheTargetAndItsLossIsReported`. With d9de5e4c reverted, it fails at the replica count: "Expected size: 2 but was: 1". That run does not reach the assertion on the loss report.

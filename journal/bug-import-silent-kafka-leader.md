@@ -9,6 +9,6 @@ The tester's script then had no late record of 28,331.
 
 **Rejected.** The long wait after every slow or failed probe. A killed follower also fails a probe, and its results are due within 60 s.
 
-**Not covered.** The wait is not stored, so an import that restarts during it waits only `--retry-timeout`.
+**Not covered.** The wait is not stored. See [import-restart](bug-import-restart.md).
 
 **Tests.** `BrokerSilenceTest` and `RetryHoldsTest.waitsForTheRequestTimeoutOfASilentLeadersProducers`.

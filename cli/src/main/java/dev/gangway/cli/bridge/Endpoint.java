@@ -45,6 +45,9 @@ final class Endpoint implements AutoCloseable {
     private final Map<String, Object> config;
     private Admin admin;
 
+    /** A group's request may wait for a coordinator, and would delay the requests of {@link #admin} to the same node. */
+    private @Nullable Admin groupAdmin;
+
     Endpoint(String clusterName, String topic, Map<String, Object> config) {
         this.clusterName = clusterName;
         this.topic = topic;
@@ -162,7 +165,7 @@ final class Endpoint implements AutoCloseable {
     /** The committed offsets of this topic, by partition. */
     Map<Integer, OffsetAndMetadata> fetchGroupOffsets(String groupId) {
         Map<Integer, OffsetAndMetadata> offsets = new HashMap<>();
-        waitForResult(admin.listConsumerGroupOffsets(groupId).partitionsToOffsetAndMetadata())
+        waitForResult(getGroupAdmin().listConsumerGroupOffsets(groupId).partitionsToOffsetAndMetadata())
                 .forEach((partition, offset) -> {
                     if (offset != null && partition.topic().equals(topic)) {
                         offsets.put(partition.partition(), offset);
@@ -174,7 +177,14 @@ final class Endpoint implements AutoCloseable {
     KafkaFuture<Void> commitGroupOffsets(String groupId, Map<Integer, OffsetAndMetadata> offsetsByPartition) {
         Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
         offsetsByPartition.forEach((partition, offset) -> offsets.put(new TopicPartition(topic, partition), offset));
-        return admin.alterConsumerGroupOffsets(groupId, offsets).all();
+        return getGroupAdmin().alterConsumerGroupOffsets(groupId, offsets).all();
+    }
+
+    private Admin getGroupAdmin() {
+        if (groupAdmin == null) {
+            groupAdmin = Admin.create(config);
+        }
+        return groupAdmin;
     }
 
     /** Null without the permission {@code DescribeConfigs}. */
@@ -217,5 +227,9 @@ final class Endpoint implements AutoCloseable {
     @Override
     public void close() {
         admin.close(Duration.ZERO);
+        if (groupAdmin != null) {
+            groupAdmin.close(Duration.ZERO);
+            groupAdmin = null;
+        }
     }
 }
