@@ -252,14 +252,43 @@ class SchemaChangeTest {
         base.callAdmin((service, requestId) -> service.cancelJob(new AdminRequest.ChangeJob(requestId, "mistaken")));
         declareSchema(SCHEMA);
         fixture.submitJob(createJob(SCHEMA));
-        base.runForSeconds(2);
 
+        restoreBackup(backup);
+
+        assertThat(readSchema()).isEqualTo(SCHEMA);
+    }
+
+    @Test
+    void topicKeepsItsAppendedFieldsAfterARollback() {
+        declareSchema(SCHEMA);
+        fixture.submitJob(createJob(SCHEMA));
+        ConsensusGroup.Backup backup = base.cluster.getConsensus().takeBackup();
+        declareSchema(EXTENDED);
+
+        restoreBackup(backup);
+
+        assertThat(readSchema()).isEqualTo(EXTENDED);
+    }
+
+    @Test
+    void refusesTheRemovalOfAFieldWhileAJobReadsTheTopic() {
+        fixture.submitJob(createJob(SCHEMA));
+        declareSchema(EXTENDED);
+
+        assertThat(base.readRefusal((service, requestId) -> service.alterTopic(createAlteration(requestId, SCHEMA))))
+                .contains("field terminal cannot be removed while job job reads");
+        assertThat(readSchema()).isEqualTo(EXTENDED);
+        base.callAdmin((service, requestId) -> service.cancelJob(new AdminRequest.ChangeJob(requestId, "job")));
+        declareSchema(SCHEMA);
+        assertThat(readSchema()).isEqualTo(SCHEMA);
+    }
+
+    private void restoreBackup(ConsensusGroup.Backup backup) {
+        base.runForSeconds(2);
         base.cluster.getConsensus().restoreBackup(backup);
         base.cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
         base.waitUntil(status -> status.waitingFor() != null);
         base.runForSeconds(3);
         base.acceptDataLoss();
-
-        assertThat(readSchema()).isEqualTo(SCHEMA);
     }
 }

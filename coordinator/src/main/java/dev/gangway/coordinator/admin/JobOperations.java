@@ -146,12 +146,7 @@ final class JobOperations {
             // 'topic produce' and 'topic consume' need the appended fields too.
             TopicSchema extended = OutputSchemas.getInputSchema(spec);
             if (extended.registryUrl() == null) {
-                // The topic keeps its own defaults.
-                extended = new TopicSchema(
-                        extended.format(),
-                        AvroSchemas.appendFields(
-                                        AvroSchemas.parseSchema(topicSchema), AvroSchemas.parseSchema(jobSchema))
-                                .toString());
+                extended = JobSchemas.appendReaderFields(new TopicSchema(extended.format(), topicSchema), spec);
             }
             transaction.addChange(
                     new Change.PutTopic(metadata.getTopic(input.info().id()).replaceSchema(extended)));
@@ -178,7 +173,7 @@ final class JobOperations {
         TopicSchema schema = request.schema();
         if (former != null && schema != null) {
             listReaders(transaction.getMetadata(), request.name())
-                    .forEach(job -> JobSchemas.requireUnchangedDefaults(job, former.schema(), schema));
+                    .forEach(job -> JobSchemas.requireUnchangedFields(job, former.schema(), schema));
             adoptTopicSchema(transaction, request.name(), schema);
         }
     }

@@ -224,8 +224,11 @@ final class JobSchemas {
                 .toList();
     }
 
-    /** Refuses to change a default of the topic's {@code former} schema to one that {@code job} would not apply. */
-    static void requireUnchangedDefaults(Job job, @Nullable TopicSchema former, TopicSchema update) {
+    /**
+     * Refuses to remove a field of the topic's {@code former} schema, and to change a default to one that {@code job} would
+     * not apply.
+     */
+    static void requireUnchangedFields(Job job, @Nullable TopicSchema former, TopicSchema update) {
         String jobText = job.spec().source().schema();
         if (former == null
                 || former.schema() == null
@@ -238,16 +241,37 @@ final class JobSchemas {
         Schema requested = AvroSchemas.parseSchema(update.schema());
         Schema read = AvroSchemas.parseSchema(jobText);
         if (areCompatible(old, requested) && areCompatible(read, requested)) {
+            int fieldCount = requested.getFields().size();
+            if (fieldCount < old.getFields().size()) {
+                throw refuseChange(
+                        job, "field " + old.getFields().get(fieldCount).name() + " cannot be removed");
+            }
             for (String name : listChangedDefaults(old, requested)) {
                 if (listChangedDefaults(read, requested).contains(name)) {
-                    throw new AdminException(
-                            Kind.INVALID,
-                            "the default of field " + name + " cannot change while job "
-                                    + job.spec().name() + " reads topic "
-                                    + job.spec().source().topic());
+                    throw refuseChange(job, "the default of field " + name + " cannot change");
                 }
             }
         }
+    }
+
+    private static AdminException refuseChange(Job reader, String restriction) {
+        return new AdminException(
+                Kind.INVALID,
+                restriction + " while job " + reader.spec().name() + " reads topic "
+                        + reader.spec().source().topic());
+    }
+
+    /** {@code schema} with the optional fields that only {@code reader} has. The topic keeps its own defaults. */
+    static TopicSchema appendReaderFields(TopicSchema schema, JobSpec reader) {
+        Schema read = parseRawSchema(reader);
+        if (read == null || schema.schema() == null || schema.registryUrl() != null) {
+            return schema;
+        }
+        Schema stored = AvroSchemas.parseSchema(schema.schema());
+        return AvroSchemas.isExtension(stored, read) && !AvroSchemas.isExtension(read, stored)
+                ? new TopicSchema(
+                        schema.format(), AvroSchemas.appendFields(stored, read).toString())
+                : schema;
     }
 
     /**

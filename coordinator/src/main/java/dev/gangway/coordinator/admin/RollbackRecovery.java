@@ -319,6 +319,13 @@ final class RollbackRecovery {
         TopicSchema schema =
                 info.kind() == TopicKind.OUTPUT ? findOutputSchema(info.id(), jobId) : findReaderSchema(topic);
         Topic adopted = schema == null ? topic : topic.replaceSchema(schema);
+        for (Job reader : JobOperations.listReaders(metadata, info.name())) {
+            if (info.kind() == TopicKind.INPUT
+                    && reader.definition().inputTopicId() == info.id()
+                    && adopted.schema() != null) {
+                adopted = adopted.replaceSchema(JobSchemas.appendReaderFields(adopted.schema(), reader.spec()));
+            }
+        }
         // The change contains the schema, and all schemas together may be a large part of the heap.
         if (!adopted.equals(known)) {
             transaction.addChange(new Change.PutTopic(adopted));

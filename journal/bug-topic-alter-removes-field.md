@@ -1,0 +1,11 @@
+# `topic alter` removed a field that producers sent
+
+**Found by** a model tester, who applied a raw Avro topic's former schema again while a job read it. A job that was submitted later reported all 100 records as `malformed`. The restore of a backup from before the field did the same.
+
+**Cause.** The check accepted an extension in either direction, because a job may read more fields than its topic declares. A restore kept any schema that passed it.
+
+**Fix.** The removal is refused while a job reads the topic, as the manual says. After a restore, the topic gets the appended fields of its readers.
+
+**Rejected.** Comparing with the job's schema would refuse the topic's unchanged schema if a submission had appended a field.
+
+**Tests.** `SchemaChangeTest.refusesTheRemovalOfAFieldWhileAJobReadsTheTopic` and `topicKeepsItsAppendedFieldsAfterARollback` fail without the fix.
