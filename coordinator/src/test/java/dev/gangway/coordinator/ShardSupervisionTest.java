@@ -115,6 +115,18 @@ class ShardSupervisionTest {
     }
 
     @Test
+    void workerThatReachesNoLogNodeIsExcludedAfterTheLastBarrier() {
+        SimulatedCluster cluster = startJob(3);
+        cluster.behavior.emitLagMs = 1_000;
+        cluster.behavior.inputEnded = true;
+        cluster.runForMs(20_000);
+        assertThat(cluster.getJob("job").attempt()).isEqualTo(1);
+
+        cluster.behavior.unreachableLogNodes.put("worker-0", cluster.logNodes.keySet());
+        cluster.waitUntilRunning("job", job -> !job.workers().contains("worker-0"), 4);
+    }
+
+    @Test
     void logNodesThatNoWorkerReachesAreExcludedForAJobWithOneWorker() {
         SimulatedCluster cluster = new SimulatedCluster(1, 3, 4, 3);
         cluster.submitJob("job", 1);

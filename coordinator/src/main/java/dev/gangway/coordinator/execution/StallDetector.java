@@ -12,6 +12,7 @@ import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.shard.ShardHealth;
 import dev.gangway.protocol.control.NodeMessage.MemberProgress;
+import dev.gangway.protocol.job.Watermarks;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -77,7 +78,7 @@ final class StallDetector {
         if (membership.isIncomplete() || !driver.isFenced() || !isLogHealthy() || isRestoreAdvancing()) {
             timerStartMs = nowMs;
         }
-        long stallMs = nowMs - Math.max(timerStartMs, driver.getLastProgressMs());
+        long stallMs = nowMs - Math.max(timerStartMs, findLastProgressMs());
         if (stallMs < CHECK_INTERVAL_MS) {
             linksHealthyMs = nowMs;
             return null;
@@ -86,6 +87,17 @@ final class StallDetector {
             return stallMs < START_TIMEOUT_MS ? null : excludeWorker(workerId, "did not prepare in " + stallMs + " ms");
         }
         return findBlockingNode(stallMs);
+    }
+
+    /** After a backfill's last barrier no watermark can advance, but each member with lagging rows must. */
+    private long findLastProgressMs() {
+        long lastProgressMs = driver.getLastProgressMs();
+        if (Stream.of(progressByMember).anyMatch(member -> member.durableWatermark() < Watermarks.MAX)) {
+            return lastProgressMs;
+        }
+        return Stream.of(progressByMember)
+                .mapToLong(member -> clock.getTimeMs() - member.stalledMs())
+                .reduce(lastProgressMs, Math::min);
     }
 
     private @Nullable AttemptFailure findBlockingNode(long stallMs) {

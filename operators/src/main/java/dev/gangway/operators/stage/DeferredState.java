@@ -15,6 +15,9 @@ public interface DeferredState extends KeyGroupState {
      */
     boolean emitRows(long watermark, int maxWork, BatchSink rows);
 
+    /** The work that this object has done, in the unit of {@code maxWork}. */
+    long countWork();
+
     /** Every row below the returned time is written. */
     long getEmittedThrough();
 

@@ -296,7 +296,8 @@ public final class WindowKeyGroup implements DeferredState {
         return entry;
     }
 
-    private long countWork() {
+    @Override
+    public long countWork() {
         return appendedCount + slidingWindow.getWork() + rowCount;
     }
 

@@ -24,7 +24,8 @@ import java.util.function.IntUnaryOperator;
  * committed. So a lagging key group takes bounded memory and delays no other.
  *
  * <p>A barrier grants it work in proportion to the barrier's input and duration, however busy the member is. So its rows
- * lag only while it restores, or if they cost far more than their input. It then also gets the loop's idle time.
+ * lag only while it restores, or if they cost far more than their input, as after a gap in it. It then also gets the
+ * loop's idle time.
  */
 final class DeferredKeyGroupTask implements KeyGroupTask {
     /** A few milliseconds. A key group that keeps up gets it at each barrier, for a burst such as the end of a slide. */
@@ -37,6 +38,12 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
 
     /** For the rows that need no input. All key groups of a member together get up to about a third of a core. */
     private static final long MEMBER_WORK_PER_MS = 4_000;
+
+    /**
+     * The longest duration for which a barrier grants work, unless the barrier interval is longer. No epoch commits during
+     * a pass, so the work for an outage or for the end of a backfill would otherwise exceed the stall timeout.
+     */
+    private static final int MAX_GRANT_MS = 250;
 
     private final TaskContext context;
     private final ChangelogFetcher changelog;
@@ -115,7 +122,8 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
     @Override
     public void advanceWatermark(long watermark) {
         boolean lagging = state.getEmittedThrough() < inputWatermark;
-        grantedWork = Math.min(watermark - inputWatermark, Integer.MAX_VALUE) * workPerMs;
+        int maxGrantMs = Math.max(MAX_GRANT_MS, context.getDeployment().barrierIntervalMs());
+        grantedWork = Math.min(watermark - inputWatermark, maxGrantMs) * workPerMs;
         processor.advanceWatermark(watermark, this::queueBatch, rows);
         changelogWriter.sealRange(watermark);
         inputWatermark = watermark;
@@ -125,7 +133,11 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
     /** Does a slice of the work that the last barrier has granted. Returns false if none is left. */
     boolean continueBarrier() {
         grantedWork -= SLICE_WORK;
-        return grantedWork > 0 && emitRows(SLICE_WORK);
+        long workLimit = state.countWork() + SLICE_WORK;
+        boolean hasAdvanced = grantedWork > 0 && emitRows(SLICE_WORK);
+        // A slice cannot stop inside a window end, which may have many more keys than SLICE_WORK.
+        grantedWork -= Math.max(0, state.countWork() - workLimit);
+        return hasAdvanced;
     }
 
     /** Continues between barriers. Returns false if it could do nothing. */

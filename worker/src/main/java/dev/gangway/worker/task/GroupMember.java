@@ -8,6 +8,7 @@ import dev.gangway.protocol.cluster.EpochStep;
 import dev.gangway.protocol.cluster.MemberMetrics;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.registry.WriterSchema;
 import dev.gangway.runtime.Address;
 import dev.gangway.shuffle.Shuffle;
@@ -19,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -215,7 +217,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     public NodeMessage.MemberProgress readProgress(@Nullable MemberMetrics metrics) {
         long watermark = epochs.findDurableWatermark();
         long nowNs = services.loop().getNanoTime();
-        if (!stages.isRestoring() && source.awaitsInput(watermark)) {
+        if (!stages.isRestoring() && source.awaitsInput(watermark) && !isWritingFinalRows(watermark)) {
             lastProgressNs = nowNs;
         }
         return new NodeMessage.MemberProgress(
@@ -395,8 +397,20 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         stopwatch.finishStep(EpochStep.APPEND, stages.findVisibleTime());
     }
 
-    /** The nodes that keep the durable watermark at {@code watermark}. */
+    /** Whether a backfill's last barrier is durable, but not all rows below it. */
+    private boolean isWritingFinalRows(long durableWatermark) {
+        return durableWatermark == Watermarks.MAX
+                && !stages.listEmitPositions(durableWatermark).isEmpty();
+    }
+
+    /** The nodes that keep the durable watermark at {@code watermark}, or a backfill from finishing. */
     private List<String> listAwaitedNodes(long watermark) {
+        if (isWritingFinalRows(watermark)) {
+            return Stream.of(appender, changelog)
+                    .flatMap(owner -> services.log().listAwaitedNodes(owner).stream())
+                    .distinct()
+                    .toList();
+        }
         if (stages.getWatermark() > watermark || !appender.isWritable()) {
             return services.log().listAwaitedNodes(appender);
         }

@@ -132,6 +132,10 @@ final class MemberFixture {
     static Deployment buildWindowDeployment(Deployment.CommittedEpoch base) {
         JobSpec.Window window =
                 new JobSpec.Window(1, "key", List.of(1_000L), List.of("count"), 1, JobSpec.Emit.ON_EVENT, "rows");
+        return buildWindowDeployment(window, base);
+    }
+
+    static Deployment buildWindowDeployment(JobSpec.Window window, Deployment.CommittedEpoch base) {
         return buildDeployment(
                 new JobSpec("job", 1, 1, 1, SOURCE, null, List.of(window), "exceptions"),
                 List.of(new Deployment.Member("worker", 0, new Address("worker", 1), 2)),

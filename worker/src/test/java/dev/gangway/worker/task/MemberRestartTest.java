@@ -44,7 +44,7 @@ final class MemberRestartTest {
         assertThat(ranges).extracting(LogRequest.Range::start).first().isEqualTo(LOG_POSITION);
     }
 
-    private static Deployment.CommittedEpoch createCommit() {
+    static Deployment.CommittedEpoch createCommit() {
         JobSpec job =
                 MemberFixture.buildWindowDeployment(MemberFixture.NO_COMMIT).spec();
         SourceCheckpoint checkpoint = new SourceOperator(

@@ -1,0 +1,99 @@
+package dev.gangway.worker.task;
+
+import static dev.gangway.worker.task.MemberFixture.OUTPUT_TOPIC_ID;
+import static dev.gangway.worker.task.MemberFixture.encodeResponse;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.cluster.EmitPosition;
+import dev.gangway.protocol.control.CoordinatorMessage;
+import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.log.LogRequest;
+import dev.gangway.protocol.log.LogResponse;
+import dev.gangway.runtime.Connection;
+import dev.gangway.simulatedruntime.Simulator;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** One barrier covers many window ends, as after an outage of the log or at the end of a backfill. */
+final class LongBarrierTest {
+    private static final int SLIDE_MS = 1_000;
+    private static final long GAP_END_MS = Simulator.START_TIME_MS + 150 * SLIDE_MS;
+
+    private final MemberFixture fixture = new MemberFixture();
+    private long rowTime = Simulator.START_TIME_MS;
+    private boolean gapSent;
+
+    @Test
+    void barrierBecomesDurableBeforeMostOfItsRows() {
+        fixture.startLog(this::answerRequest);
+        JobSpec.Window window = new JobSpec.Window(
+                1, "key", List.of(3_600_000L), List.of("count"), SLIDE_MS, JobSpec.Emit.EVERY_WINDOW, "rows");
+        GroupMember member =
+                fixture.prepareMember(MemberFixture.buildWindowDeployment(window, MemberFixture.NO_COMMIT), 0);
+        member.start();
+        long rowTimeAtBarrier = rowTime;
+        for (int epoch = 1; rowTime < GAP_END_MS; epoch++) {
+            assertThat(epoch).as("rowTime=%d", rowTime).isLessThan(1_000);
+            long watermark = member.readProgress(null).durableWatermark();
+            rowTimeAtBarrier = watermark < GAP_END_MS ? rowTime : rowTimeAtBarrier;
+            member.prepareEpoch(new CoordinatorMessage.PrepareEpoch(1, epoch + 1, watermark, epoch, watermark, false));
+            fixture.simulator.runFor(Duration.ofMillis(100));
+        }
+
+        assertThat((rowTimeAtBarrier - Simulator.START_TIME_MS) / SLIDE_MS)
+                .as("window ends of 20,000 keys that the durable watermark waits for")
+                .isLessThan(75);
+    }
+
+    @Test
+    void memberReportsTheLogNodeThatBlocksTheFinalRowsOfABackfill() {
+        fixture.startLog((request, connection) -> {});
+        var base = new Deployment.CommittedEpoch(
+                0,
+                1,
+                Watermarks.MAX,
+                MemberRestartTest.createCommit().checkpoints(),
+                List.of(new EmitPosition(1, 0, Simulator.START_TIME_MS)));
+        GroupMember member = fixture.prepareMember(MemberFixture.buildWindowDeployment(base), 0);
+        member.start();
+        fixture.simulator.runFor(Duration.ofSeconds(5));
+
+        NodeMessage.MemberProgress progress = member.readProgress(null);
+        assertThat(progress.stalledMs()).isGreaterThan(4_000);
+        assertThat(progress.waitingFor()).containsExactly("log");
+    }
+
+    private void answerRequest(LogRequest request, Connection connection) {
+        if (request instanceof LogRequest.ResolveOffsets) {
+            var offsets = new LogResponse.Offsets(request.requestId(), new long[] {0}, new long[] {0}, Long.MIN_VALUE);
+            connection.sendFrame(encodeResponse(offsets));
+        } else if (request instanceof LogRequest.FetchInput fetch) {
+            answerFetch(fetch, connection);
+        } else if (request instanceof LogRequest.Append append) {
+            for (LogRequest.Range range : append.ranges()) {
+                if (range.topicId() == OUTPUT_TOPIC_ID) {
+                    rowTime = range.end().time();
+                }
+            }
+            fixture.simulator.scheduleAction(
+                    Duration.ofMillis(100),
+                    () -> connection.sendFrame(
+                            encodeResponse(new LogResponse.Appended(request.requestId(), List.of()))));
+        }
+    }
+
+    private void answerFetch(LogRequest.FetchInput fetch, Connection connection) {
+        long offset = fetch.positions().get(0).offset();
+        if (offset == 0) {
+            MemberFixture.sendInput(fetch, connection);
+        } else if (!gapSent) {
+            gapSent = true;
+            var partition = new LogResponse.InputPartition(0, 0, GAP_END_MS + 2 * SLIDE_MS, offset, List.of());
+            connection.sendFrame(encodeResponse(new LogResponse.Input(fetch.requestId(), List.of(partition))));
+        }
+    }
+}
