@@ -40,6 +40,7 @@ final class AvroEventDecoder implements EventDecoder {
             List<Step> children) {}
 
     private final DecodedEvent event;
+    private final AvroType.Compiler typeCompiler = new AvroType.Compiler();
     private final Step[] steps;
     private final ByteReader input = new ByteReader();
     private final TimeParser timeParser;
@@ -89,7 +90,7 @@ final class AvroEventDecoder implements EventDecoder {
                 (usage != null && usage.isRequired()) || nestedUsages.stream().anyMatch(EventField::isRequired);
         return new Step(
                 path,
-                AvroType.compileSchema(field.schema()),
+                typeCompiler.compileSchema(field.schema()),
                 usage,
                 AvroSchemas.findTimeUnitsPerMs(valueSchema).orElse(1),
                 AvroType.createSymbolKeys(valueSchema),
@@ -110,6 +111,15 @@ final class AvroEventDecoder implements EventDecoder {
 
     @Override
     public DecodedEvent decodeValue(byte[] value, int offset, int length) {
+        try {
+            readFields(value, offset, length);
+        } catch (StackOverflowError e) {
+            LargeStack.runTask(() -> readFields(value, offset, length));
+        }
+        return event;
+    }
+
+    private void readFields(byte[] value, int offset, int length) {
         input.wrapArray(value, offset, length);
         idReadable = false;
         nullField = null;
@@ -147,7 +157,6 @@ final class AvroEventDecoder implements EventDecoder {
                             + steps[steps.length - 1].name
                             + "; expected one raw Avro datum without a container or a registry prefix, and no field that the job's schema lacks");
         }
-        return event;
     }
 
     /** Points {@link #input} at the field's default if the value has ended before the field. */

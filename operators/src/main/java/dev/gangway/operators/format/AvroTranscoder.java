@@ -55,6 +55,7 @@ final class AvroTranscoder {
     private record RecordKey(String writerName, String readerName, List<String> requiredPaths) {}
 
     private final AvroMatcher matcher;
+    private final AvroType.Compiler typeCompiler = new AvroType.Compiler();
     private final ByteReader input = new ByteReader();
     private final Map<RecordKey, RecordConversion> recordsByKey = new HashMap<>();
     private final Conversion root;
@@ -88,6 +89,16 @@ final class AvroTranscoder {
 
     /** After a {@link MalformedDataException}, {@code target} has the part of the datum that precedes the failure. */
     void convertDatum(byte[] value, int offset, int length, ByteWriter target) {
+        int initialLength = target.getLength();
+        try {
+            convertRoot(value, offset, length, target);
+        } catch (StackOverflowError e) {
+            target.truncate(initialLength);
+            LargeStack.runTask(() -> convertRoot(value, offset, length, target));
+        }
+    }
+
+    private void convertRoot(byte[] value, int offset, int length, ByteWriter target) {
         if (output != target) {
             output = target;
         }
@@ -155,7 +166,7 @@ final class AvroTranscoder {
     }
 
     private Conversion compileCopy(Schema writer) {
-        AvroType type = AvroType.compileSchema(writer);
+        AvroType type = typeCompiler.compileSchema(writer);
         return depth -> {
             int start = input.getPosition();
             type.skipDatum(input, depth);
@@ -164,7 +175,7 @@ final class AvroTranscoder {
     }
 
     private Conversion compileFloatingPoint(Schema writer, Schema reader) {
-        AvroType type = AvroType.compileSchema(writer);
+        AvroType type = typeCompiler.compileSchema(writer);
         boolean toDouble = reader.getType() == Schema.Type.DOUBLE;
         return depth -> {
             if (type.getType() == Schema.Type.FLOAT) {
@@ -260,7 +271,7 @@ final class AvroTranscoder {
             readerFields = reader.getFields();
             writerFields = writer.getFields();
             writerTypes = writerFields.stream()
-                    .map(field -> AvroType.compileSchema(field.schema()))
+                    .map(field -> typeCompiler.compileSchema(field.schema()))
                     .toArray(AvroType[]::new);
             writerIndexes = new int[readerFields.size()];
             fields = new Conversion[readerFields.size()];

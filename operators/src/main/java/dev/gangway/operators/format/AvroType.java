@@ -29,37 +29,58 @@ final class AvroType {
         };
     }
 
-    static AvroType compileSchema(Schema schema) {
-        return compileSchema(schema, new HashMap<>());
-    }
+    /** Compiles the types of one schema. They share their records, so the memory is linear in the schema's size. */
+    static final class Compiler {
+        private record CompiledRecord(Schema schema, AvroType type) {}
 
-    private static AvroType compileSchema(Schema schema, Map<String, AvroType> recordsByName) {
-        AvroType compiled = new AvroType(schema);
-        if (compiled.type == Schema.Type.RECORD) {
-            AvroType earlier = recordsByName.putIfAbsent(schema.getFullName(), compiled);
-            if (earlier != null) {
-                return earlier;
+        private final Map<String, CompiledRecord> recordsByName = new HashMap<>();
+
+        /** The aliases of {@link AvroMatcher#FORMER} can give two records one name. Within each type, the first one applies. */
+        private boolean hasNameCollision;
+
+        AvroType compileSchema(Schema schema) {
+            AvroType compiled = compileType(schema);
+            if (!hasNameCollision) {
+                return compiled;
             }
+            recordsByName.clear();
+            return compileType(schema);
         }
-        List<Schema> children =
-                switch (compiled.type) {
-                    case RECORD ->
-                        schema.getFields().stream().map(Schema.Field::schema).toList();
-                    case UNION -> schema.getTypes();
-                    case ARRAY -> List.of(schema.getElementType());
-                    case MAP -> List.of(schema.getValueType());
-                    default -> List.of();
-                };
-        compiled.children = children.stream()
-                .map(child -> compileSchema(child, recordsByName))
-                .toArray(AvroType[]::new);
-        compiled.empty = switch (compiled.type) {
-            case NULL -> true;
-            case FIXED -> compiled.size == 0;
-            case RECORD -> List.of(compiled.children).stream().allMatch(child -> child.empty);
-            default -> false;
-        };
-        return compiled;
+
+        @SuppressWarnings("ReferenceEquality") // All references to one definition are one instance.
+        private AvroType compileType(Schema schema) {
+            AvroType compiled = new AvroType(schema);
+            if (compiled.type == Schema.Type.RECORD) {
+                CompiledRecord earlier =
+                        recordsByName.putIfAbsent(schema.getFullName(), new CompiledRecord(schema, compiled));
+                if (earlier != null) {
+                    hasNameCollision |= earlier.schema != schema;
+                    return earlier.type;
+                }
+            }
+            List<Schema> children =
+                    switch (compiled.type) {
+                        case RECORD ->
+                            schema.getFields().stream()
+                                    .map(Schema.Field::schema)
+                                    .toList();
+                        case UNION -> schema.getTypes();
+                        case ARRAY -> List.of(schema.getElementType());
+                        case MAP -> List.of(schema.getValueType());
+                        default -> List.of();
+                    };
+            compiled.children = new AvroType[children.size()];
+            for (int index = 0; index < children.size(); index++) {
+                compiled.children[index] = compileType(children.get(index));
+            }
+            compiled.empty = switch (compiled.type) {
+                case NULL -> true;
+                case FIXED -> compiled.size == 0;
+                case RECORD -> List.of(compiled.children).stream().allMatch(child -> child.empty);
+                default -> false;
+            };
+            return compiled;
+        }
     }
 
     /** The key of each symbol of an enum, in order; empty for any other type. */

@@ -55,6 +55,17 @@ class AvroFormatTest {
     }
 
     @Test
+    void skipsRecursiveRecordsInsideNestedArrays() {
+        String nestedType =
+                "{'type':'record','name':'N','fields':[{'name':'a','type':'long'},{'name':'children','type':"
+                        + "{'type':'array','items':".repeat(450) + "'N'" + "}".repeat(451) + "]}";
+        EventDecoder decoder = createDecoder(createSchema(nestedType, "'long'", "'long'"));
+        String nestedHex = HexFormat.of().formatHex(AvroTranscoderTest.encodeNestedDatum(199, 450));
+
+        assertThat(decodeHex(decoder, nestedHex + "02 04 06").getEventTimeMs()).isEqualTo(3);
+    }
+
+    @Test
     void agreesWithTheAvroLibraryOnEveryType() throws IOException {
         Schema schema = new Schema.Parser().parse(createSchema(ALL_TYPES, "'string'", "'long'"));
         EventDecoder decoder = createDecoder(schema.toString());

@@ -9,8 +9,11 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.avro.AvroTypeException;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericData;
@@ -47,6 +50,56 @@ class AvroTranscoderTest {
         new AvroTranscoder(writer, reader, List.of(requiredFields), AvroMatcher.CURRENT)
                 .convertDatum(datum, 0, datum.length, output);
         return output.toByteArray();
+    }
+
+    @Test
+    void memoryIsLinearInTheSizeOfARecursiveSchema() {
+        Schema schema = parseRecord(IntStream.range(0, 2_000)
+                .mapToObj(index -> "{'name':'f" + index + "','type':['null','R']}")
+                .collect(Collectors.joining(",")));
+        var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long initialBytes = threads.getCurrentThreadAllocatedBytes();
+
+        assertThat(convertDatum(schema, schema, new byte[2_000])).hasSize(2_000);
+        assertThat(threads.getCurrentThreadAllocatedBytes() - initialBytes).isLessThan(64 << 20);
+    }
+
+    @Test
+    void readsTheDeepestDatumWithinTheLimits() {
+        Schema writer = parseRecord("{'name':'a','type':'long'},{'name':'children','type':"
+                + "{'type':'array','items':".repeat(450) + "'R'" + "}".repeat(451));
+        Schema projection = parseRecord("{'name':'a','type':'long'}");
+        byte[] datum = encodeNestedDatum(199, 450);
+
+        assertThat(convertDatum(writer, writer, datum)).isEqualTo(datum);
+        assertThat(convertDatum(writer, projection, datum)).containsExactly(2);
+        assertThatThrownBy(() -> convertDatum(writer, projection, encodeNestedDatum(200, 450)))
+                .isInstanceOf(MalformedDataException.class)
+                .hasMessage("field children: records are nested more than 200 deep");
+    }
+
+    /** Each record has a long, and the next record inside {@code arrayDepth} arrays. */
+    static byte[] encodeNestedDatum(int recordDepth, int arrayDepth) {
+        int prefixLength = (1 + arrayDepth) * recordDepth + 1;
+        byte[] datum = new byte[prefixLength + arrayDepth * recordDepth + 1];
+        Arrays.fill(datum, 0, prefixLength, (byte) 2);
+        return datum;
+    }
+
+    @Test
+    void formerRulesDistinguishFieldsWhoseRecordsHaveOneNameByAlias() {
+        Schema writer = parseRecord("""
+                {'name':'x','type':{'type':'record','name':'X','fields':[{'name':'v','type':'float'}]}},
+                {'name':'y','type':{'type':'record','name':'Y','fields':[{'name':'v','type':'long'}]}},
+                {'name':'z','type':'Y'}""");
+        Schema reader = parseRecord(
+                "{'name':'z','type':{'type':'record','name':'Y','aliases':['X'],'fields':[{'name':'v','type':'long'}]}}");
+        ByteWriter output = new ByteWriter(0);
+
+        new AvroTranscoder(Schema.applyAliases(writer, reader), reader, List.of(), AvroMatcher.FORMER)
+                .convertDatum(new byte[] {0, 0, 0, 0, 2, 4}, 0, 6, output);
+
+        assertThat(output.toByteArray()).containsExactly(4);
     }
 
     @Test
