@@ -229,6 +229,23 @@ class SchemaRegistryTest {
     }
 
     @Test
+    void backlogOfDistinctMissingIdsNeedsNoCommitForEachBatch() {
+        submitJob();
+        Runnable releaseAnswers = registry.delayAnswers();
+        int idCount = 6_000;
+        for (int index = 0; index < idCount; index++) {
+            fixture.appendValue(0, SchemaPrefix.addPrefix(1_000 + index, new byte[0]));
+            base.simulator.runFor(Duration.ofMillis(1));
+        }
+        sendEvent(VERSION_1);
+        releaseAnswers.run();
+        base.runForSeconds(4);
+
+        assertThat(readField("job-unique", "id")).isEqualTo(sentIds);
+        assertThat(fixture.readRows("job-exceptions")).hasSize(idCount).allMatch(row -> row.contains("does not exist"));
+    }
+
+    @Test
     void idThatAppearsWithinASecondIsNotMissing() {
         submitJob();
         int id = registry.addSchema(VERSION_1) + 1;

@@ -21,12 +21,15 @@ import dev.gangway.protocol.registry.SchemaRegistry;
 import dev.gangway.protocol.registry.SchemaRegistryService;
 import dev.gangway.protocol.registry.WriterSchema;
 import dev.gangway.runtime.EventLoop;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -46,8 +49,28 @@ public final class SchemaSupervisor {
     /** Above this count of missing ids, those that the job has passed are removed. */
     private static final int MAX_MISSING_ID_COUNT = 1024;
 
+    /** Of one job. All jobs share the threads of the registry client. */
+    private static final int MAX_CONCURRENT_FETCHES = 64;
+
+    /** A commit's cost is linear in the job's entries, so denials are collected for 1 ms per this many entries. */
+    private static final int ENTRIES_PER_DELAY_MS = 64;
+
     /** {@code id} is a schema id, or the id of the stage whose rows need one. */
     private record Request(long jobId, boolean output, int id) {}
+
+    /** A denial of the id applies to the append times up to {@code decidedThroughMs}. */
+    private record Fetch(
+            String url,
+            Request request,
+            long appendTimeMs,
+            long decidedThroughMs,
+            @Nullable Execution execution) {}
+
+    /** The fetches of one job. */
+    private static final class FetchQueue {
+        final ArrayDeque<Fetch> unsentFetches = new ArrayDeque<>();
+        int inFlightCount;
+    }
 
     private final LeaderClock clock;
     private final EventLoop loop;
@@ -60,6 +83,10 @@ public final class SchemaSupervisor {
     private final Set<Request> activeRequests = new HashSet<>();
 
     private final Map<Request, String> failures = new LinkedHashMap<>();
+    private final Map<Long, FetchQueue> queuesByJobId = new HashMap<>();
+
+    /** Not yet proposed. */
+    private final Map<Long, List<Fetch>> denialsByJobId = new HashMap<>();
 
     public SchemaSupervisor(
             LeaderClock clock,
@@ -102,12 +129,12 @@ public final class SchemaSupervisor {
                 long propagatedThroughMs = job.spec().source().decoding().readsOutput()
                         ? Long.MIN_VALUE
                         : membership.estimateLogTimeMs().orElse(message.appendTimeMs()) - PROPAGATION_MS;
-                fetchSchema(
+                enqueueFetch(new Fetch(
                         registry.url(),
                         request,
                         message.appendTimeMs(),
                         propagatedThroughMs,
-                        executor.findExecution(job));
+                        executor.findExecution(job)));
             }
         }
         if (!entries.isEmpty()) {
@@ -115,39 +142,104 @@ public final class SchemaSupervisor {
         }
     }
 
-    private void fetchSchema(
-            String url, Request request, long appendTimeMs, long decidedThroughMs, @Nullable Execution execution) {
-        awaitAnswer(request, service.fetchSchema(url, request.id()), (job, schema) -> {
-            if (schema.isEmpty() && appendTimeMs > decidedThroughMs) {
-                long throughMs = Math.max(
-                        appendTimeMs,
-                        store.getProposed()
-                                .findInputTimeMs(
-                                        job, membership.estimateLogTimeMs().orElse(appendTimeMs)));
-                clock.scheduleMs(PROPAGATION_MS, () -> fetchSchema(url, request, appendTimeMs, throughMs, execution));
-                return;
+    private void enqueueFetch(Fetch fetch) {
+        FetchQueue queue = queuesByJobId.computeIfAbsent(fetch.request.jobId(), jobId -> new FetchQueue());
+        if (queue.inFlightCount < MAX_CONCURRENT_FETCHES) {
+            queue.inFlightCount++;
+            sendFetch(queue, fetch);
+        } else {
+            queue.unsentFetches.add(fetch);
+        }
+    }
+
+    private void sendFetch(FetchQueue queue, Fetch fetch) {
+        CompletableFuture<Optional<String>> answer = service.fetchSchema(fetch.url, fetch.request.id());
+        awaitAnswer(fetch.request, answer, (job, schema) -> {
+            if (schema.isPresent()) {
+                commitAnswers(job, List.of(fetch), schema.get());
+            } else {
+                handleDenial(job, fetch);
             }
-            SchemaRegistry registry = requireNonNull(store.getProposed().findRegistry(job));
-            WriterSchema old = registry.findWriterSchema(request.id());
-            long missingThroughMs = old == null ? Long.MIN_VALUE : old.missingThroughMs();
-            WriterSchema entry = new WriterSchema(
-                    request.id(),
-                    schema.isEmpty() ? Math.max(missingThroughMs, decidedThroughMs) : missingThroughMs,
-                    old == null ? Long.MIN_VALUE : old.rejectedThroughMs(),
-                    schema.orElse(null));
-            store.proposeChanges(
-                    List.of(new Change.RecordSchemas(
-                            job.id(), List.of(entry), listRemovableIds(job, registry), Map.of())),
-                    () -> {
-                        activeRequests.remove(request);
-                        if (execution != null) {
-                            AttemptDriver driver = execution.getDriver();
-                            Session.broadcastMessage(
-                                    driver.listSessions(),
-                                    new CoordinatorMessage.Schemas(driver.getAttempt(), List.of(entry)));
-                        }
-                    });
         });
+        runOnCompletion(answer, (schema, error) -> {
+            if (error != null) {
+                // The workers repeat their requests, which limits the rate of requests to a failing registry.
+                queue.unsentFetches.forEach(unsent -> activeRequests.remove(unsent.request));
+                queue.unsentFetches.clear();
+            }
+            if (!queue.unsentFetches.isEmpty()) {
+                sendFetch(queue, queue.unsentFetches.remove());
+            } else if (--queue.inFlightCount == 0) {
+                queuesByJobId.remove(fetch.request.jobId());
+            }
+        });
+    }
+
+    private void handleDenial(Job job, Fetch fetch) {
+        if (fetch.appendTimeMs > fetch.decidedThroughMs) {
+            long logTimeMs = membership.estimateLogTimeMs().orElse(fetch.appendTimeMs);
+            long throughMs = Math.max(fetch.appendTimeMs, store.getProposed().findInputTimeMs(job, logTimeMs));
+            clock.scheduleMs(
+                    PROPAGATION_MS,
+                    () -> enqueueFetch(
+                            new Fetch(fetch.url, fetch.request, fetch.appendTimeMs, throughMs, fetch.execution)));
+            return;
+        }
+        List<Fetch> denials = denialsByJobId.computeIfAbsent(job.id(), jobId -> new ArrayList<>());
+        denials.add(fetch);
+        if (denials.size() == 1) {
+            SchemaRegistry registry = requireNonNull(store.getProposed().findRegistry(job));
+            clock.scheduleMs(registry.writerSchemas().size() / ENTRIES_PER_DELAY_MS, () -> commitDenials(job.id()));
+        }
+    }
+
+    private void commitDenials(long jobId) {
+        List<Fetch> denials = requireNonNull(denialsByJobId.remove(jobId));
+        Job job = store.getProposed().findJob(jobId);
+        if (job == null) {
+            denials.forEach(fetch -> activeRequests.remove(fetch.request));
+        } else {
+            commitAnswers(job, denials, null);
+        }
+    }
+
+    /** {@code schema} is the answer to each of {@code fetches}; null for a denial. */
+    private void commitAnswers(Job job, List<Fetch> fetches, @Nullable String schema) {
+        SchemaRegistry registry = requireNonNull(store.getProposed().findRegistry(job));
+        List<WriterSchema> entries = fetches.stream()
+                .map(fetch -> buildEntry(registry, fetch, schema))
+                .toList();
+        try {
+            store.proposeChanges(
+                    List.of(new Change.RecordSchemas(job.id(), entries, listRemovableIds(job, registry), Map.of())),
+                    () -> {
+                        fetches.forEach(fetch -> activeRequests.remove(fetch.request));
+                        fetches.stream()
+                                .map(Fetch::execution)
+                                .distinct()
+                                .forEach(execution -> broadcastEntries(execution, entries));
+                    });
+        } catch (AdminException e) {
+            fetches.forEach(fetch -> retryRefusedAnswer(fetch.request, e));
+        }
+    }
+
+    private static WriterSchema buildEntry(SchemaRegistry registry, Fetch fetch, @Nullable String schema) {
+        WriterSchema old = registry.findWriterSchema(fetch.request.id());
+        long missingThroughMs = old == null ? Long.MIN_VALUE : old.missingThroughMs();
+        return new WriterSchema(
+                fetch.request.id(),
+                schema == null ? Math.max(missingThroughMs, fetch.decidedThroughMs) : missingThroughMs,
+                old == null ? Long.MIN_VALUE : old.rejectedThroughMs(),
+                schema);
+    }
+
+    private static void broadcastEntries(@Nullable Execution execution, List<WriterSchema> entries) {
+        if (execution != null) {
+            AttemptDriver driver = execution.getDriver();
+            Session.broadcastMessage(
+                    driver.listSessions(), new CoordinatorMessage.Schemas(driver.getAttempt(), entries));
+        }
     }
 
     /** Arbitrary values that begin with a zero byte must not fill the metadata. */
@@ -229,7 +321,7 @@ public final class SchemaSupervisor {
 
     /** Calls {@code handler} on the event loop with the proposed job, if the term and the job still exist. */
     private <T> void awaitAnswer(Request request, CompletableFuture<T> answer, BiConsumer<Job, T> handler) {
-        var unused = answer.whenComplete((value, error) -> loop.executeTask(() -> clock.scheduleNs(0, () -> {
+        runOnCompletion(answer, (value, error) -> {
             Job job = store.getProposed().findJob(request.jobId());
             if (job == null || error != null) {
                 retryRequest(request, error == null ? "" : String.valueOf(error.getMessage()));
@@ -239,11 +331,20 @@ public final class SchemaSupervisor {
             try {
                 handler.accept(job, value);
             } catch (AdminException e) {
-                retryRequest(
-                        request,
-                        "a valid answer of the schema registry for id=" + request.id() + ": " + e.getMessage());
+                retryRefusedAnswer(request, e);
             }
-        })));
+        });
+    }
+
+    /** Calls {@code handler} on the event loop, unless the term has ended. */
+    private <T> void runOnCompletion(CompletableFuture<T> answer, BiConsumer<T, @Nullable Throwable> handler) {
+        var unused = answer.whenComplete((value, error) ->
+                loop.executeTask(() -> clock.scheduleNs(0, () -> handler.accept(value, error))));
+    }
+
+    private void retryRefusedAnswer(Request request, AdminException refusal) {
+        retryRequest(
+                request, "a valid answer of the schema registry for id=" + request.id() + ": " + refusal.getMessage());
     }
 
     private void retryRequest(Request request, String cause) {

@@ -13,13 +13,16 @@ import dev.gangway.protocol.registry.SchemaPrefix;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.LinkedHashSet;
 import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Splits a record batch into values for the classifier. Every offset of the batch yields exactly one result, unless it only has a bridge's progress. */
 final class BatchReader {
-    private static final int MAX_REQUESTED_IDS = 64;
+    private static final int MAX_REQUESTED_IDS = 4096;
+
+    /** Bounds the decompressed records that one search for the unknown ids of later batches reads. */
+    private static final int MAX_LOOKAHEAD_BYTES = 1 << 20;
 
     private final RecordClassifier classifier;
     private final StartCheck startCheck;
@@ -46,28 +49,46 @@ final class BatchReader {
         }
         long appendTimeMs = batches.getLong(index + RecordBatches.MAX_TIMESTAMP_OFFSET);
         schemas.startBatch(appendTimeMs);
+        Set<Integer> unknownIds = new LinkedHashSet<>();
+        int recordBytes = collectUnknownIds(schemas, batches, index, unknownIds);
+        if (!unknownIds.isEmpty()) {
+            // A request for each batch would cost a metadata commit for each.
+            int nextIndex = index + RecordBatches.getSize(batches, index);
+            long scannedBytes = 0;
+            while (recordBytes >= 0
+                    && nextIndex < batches.writerIndex()
+                    && scannedBytes < MAX_LOOKAHEAD_BYTES
+                    && unknownIds.size() < MAX_REQUESTED_IDS) {
+                recordBytes = collectUnknownIds(schemas, batches, nextIndex, unknownIds);
+                scannedBytes += recordBytes;
+                nextIndex += RecordBatches.getSize(batches, nextIndex);
+            }
+            throw new UnknownSchemasException(
+                    unknownIds.stream().mapToInt(Integer::intValue).toArray(), appendTimeMs);
+        }
+        if (recordBytes >= 0) {
+            cursor.wrapRecords(cursor.getArray(), 0, recordBytes);
+            openedBytes = recordBytes;
+        }
+    }
+
+    /** Returns the size of the batch's records, or -1 if it is undecodable, which {@link #readBatch} reports. */
+    private int collectUnknownIds(WriterSchemas knownSchemas, ByteBuf batches, int index, Set<Integer> unknownIds) {
         int recordBytes;
         try {
             int attributes = batches.getShort(index + RecordBatches.ATTRIBUTES_OFFSET);
             recordBytes = openRecords(batches, index, attributes & RecordBatches.COMPRESSION_MASK);
             cursor.validateRecordCount(batches.getInt(index + RecordBatches.LAST_OFFSET_DELTA_OFFSET) + 1L);
         } catch (MalformedDataException e) {
-            // readBatch reports it.
-            return;
+            return -1;
         }
-        Set<Integer> unknownIds = new TreeSet<>();
         while (cursor.hasNextRecord() && unknownIds.size() < MAX_REQUESTED_IDS) {
             int id = readSchemaId();
-            if (id != SchemaPrefix.NO_ID && !schemas.isDecided(id)) {
+            if (id != SchemaPrefix.NO_ID && !knownSchemas.isDecided(id)) {
                 unknownIds.add(id);
             }
         }
-        if (!unknownIds.isEmpty()) {
-            throw new UnknownSchemasException(
-                    unknownIds.stream().mapToInt(Integer::intValue).toArray(), appendTimeMs);
-        }
-        cursor.wrapRecords(cursor.getArray(), 0, recordBytes);
-        openedBytes = recordBytes;
+        return recordBytes;
     }
 
     private int readSchemaId() {

@@ -1,5 +1,7 @@
 package dev.gangway.protocol.registry;
 
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,10 +45,9 @@ public record SchemaRegistry(String url, List<WriterSchema> writerSchemas, Map<I
     }
 
     public @Nullable WriterSchema findWriterSchema(int id) {
-        return writerSchemas.stream()
-                .filter(entry -> entry.id() == id)
-                .findFirst()
-                .orElse(null);
+        int index = Collections.binarySearch(
+                writerSchemas, new WriterSchema(id, 0, 0, null), Comparator.comparingInt(WriterSchema::id));
+        return index < 0 ? null : writerSchemas.get(index);
     }
 
     /** Adds or replaces {@code entries} and {@code outputIds}, and removes {@code removedIds}. */
