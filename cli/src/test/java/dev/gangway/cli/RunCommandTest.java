@@ -191,6 +191,15 @@ class RunCommandTest {
         assertThat(result.stderr()).contains(number + " is ambiguous");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"prior - a > 1", "a > prior - 2", "a(+) = 1", "a(+) IN (1)", "a // 100 > 2"})
+    void refusesSyntaxOfOtherSqlDialects(String condition) throws IOException {
+        CommandResult result = runRule("where: " + condition, "u;20000;");
+
+        assertThat(result.exitCode()).isEqualTo(2);
+        assertThat(result.stderr()).contains("is not supported");
+    }
+
     @Test
     void csvColumnsWithDotsAreNestedFields() throws IOException {
         CommandResult result = runJob(

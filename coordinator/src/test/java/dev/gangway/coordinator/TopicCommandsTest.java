@@ -287,6 +287,22 @@ class TopicCommandsTest {
         cluster.waitUntilRunning("job", job -> job.attempt() == 1, 1);
     }
 
+    @Test
+    void jobSetsNoRetentionOfAnotherTopic() {
+        JobSpec spec = JobSpecs.createSpec("job", 1);
+        JobSpec invalid = setRetention(spec, new OutputRetention(JobSpecs.INPUT_TOPIC, 5_000L, null));
+
+        assertRefused(
+                () -> cluster.callAdmin(admin -> admin.submitJob(new AdminRequest.SubmitJob("refused", invalid))),
+                Kind.INVALID,
+                "output_retentions");
+        cluster.callAdmin(admin -> admin.submitJob(new AdminRequest.SubmitJob("submit", spec)));
+        assertRefused(
+                () -> cluster.callAdmin(admin -> admin.updateJob(new AdminRequest.UpdateJob("update", invalid))),
+                Kind.INVALID,
+                "output_retentions");
+    }
+
     private static JobSpec setRetention(JobSpec spec, OutputRetention retention) {
         return new JobSpec(
                 spec.name(),

@@ -34,6 +34,7 @@ import dev.gangway.protocol.job.AvroSchemas;
 import dev.gangway.protocol.job.InvalidJobException;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.JobSpecValidator;
+import dev.gangway.protocol.job.OutputRetention;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -330,10 +331,20 @@ final class JobOperations {
     }
 
     /** Precedes {@link #submitJob} and {@link #updateJob}. */
-    static void validateSpec(@Nullable JobSpec spec) {
+    static void validateRequestedSpec(@Nullable JobSpec spec) {
         if (spec == null) {
             throw new AdminException(Kind.INVALID, "spec is missing");
         }
+        validateSpec(spec);
+        for (OutputRetention retention : spec.outputRetentions()) {
+            if (retention == null || !listOutputTopics(spec).contains(retention.topic())) {
+                throw new AdminException(
+                        Kind.INVALID, "output_retentions: " + retention + " names no output of job " + spec.name());
+            }
+        }
+    }
+
+    private static void validateSpec(JobSpec spec) {
         try {
             JobSpecValidator.validateSpec(spec);
         } catch (InvalidJobException e) {

@@ -99,7 +99,7 @@ public final class LeaderAdminService implements AdminService {
 
     @Override
     public CompletableFuture<JobStatus> submitJob(AdminRequest.SubmitJob request) {
-        JobOperations.validateSpec(request.spec());
+        JobOperations.validateRequestedSpec(request.spec());
         return requests.executeSubmission(
                 request,
                 (transaction, record) -> jobOperations.submitJob(transaction, request.spec(), record),
@@ -108,7 +108,7 @@ public final class LeaderAdminService implements AdminService {
 
     @Override
     public CompletableFuture<JobStatus> updateJob(AdminRequest.UpdateJob request) {
-        JobOperations.validateSpec(request.spec());
+        JobOperations.validateRequestedSpec(request.spec());
         return requests.executeRequest(
                 AdminEndpoint.UPDATE_JOB,
                 request,
@@ -118,7 +118,7 @@ public final class LeaderAdminService implements AdminService {
 
     @Override
     public CompletableFuture<UpdatePlan> planUpdate(AdminRequest.UpdateJob request) {
-        JobOperations.validateSpec(request.spec());
+        JobOperations.validateRequestedSpec(request.spec());
         dataLossOperations.requireCurrentMetadata();
         Job job = JobOperations.requireJob(store.getProposed(), request.spec().name());
         Transaction trial = requests.buildTrial(transaction -> jobOperations.updateJob(transaction, request));

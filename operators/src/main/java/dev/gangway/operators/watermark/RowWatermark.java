@@ -35,6 +35,10 @@ public final class RowWatermark implements PartitionWatermark {
     }
 
     private void observeTimestamp(long timestampMs) {
+        if (timestampMs == 0 && rules.currentFromMs() <= 0) {
+            // Every row with a negative time has this timestamp, so it is no lower bound.
+            return;
+        }
         long delayedMs = timestampMs >= Watermarks.MAX ? timestampMs : timestampMs - rules.inputDelayMs();
         watermark = Math.max(watermark, Math.max(delayedMs, Math.min(timestampMs, rules.currentFromMs())));
     }

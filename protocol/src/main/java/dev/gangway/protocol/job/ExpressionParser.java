@@ -18,7 +18,9 @@ import net.sf.jsqlparser.expression.operators.conditional.OrExpression;
 import net.sf.jsqlparser.expression.operators.relational.Between;
 import net.sf.jsqlparser.expression.operators.relational.InExpression;
 import net.sf.jsqlparser.expression.operators.relational.IsNullExpression;
+import net.sf.jsqlparser.expression.operators.relational.OldOracleJoinBinaryExpression;
 import net.sf.jsqlparser.expression.operators.relational.ParenthesedExpressionList;
+import net.sf.jsqlparser.expression.operators.relational.SupportsOldOracleJoinSyntax;
 import net.sf.jsqlparser.parser.CCJSqlParser;
 import net.sf.jsqlparser.parser.CCJSqlParserConstants;
 import net.sf.jsqlparser.parser.CCJSqlParserUtil;
@@ -48,12 +50,14 @@ public final class ExpressionParser {
             throw new IllegalArgumentException("the condition is nested too deeply");
         }
         CCJSqlParser parser = new CCJSqlParser(new StringProvider(text));
+        Token firstToken = parser.token;
         try {
             Object root = parser.Expression();
             Token next = parser.getNextToken();
             if (next.kind != CCJSqlParserConstants.EOF) {
                 throw new IllegalArgumentException("unexpected '" + next.image + "'; " + SYNTAX);
             }
+            refuseSlashComments(firstToken);
             return convertCondition(root);
         } catch (ParseException | TokenMgrException e) {
             throw new IllegalArgumentException(
@@ -65,7 +69,23 @@ public final class ExpressionParser {
         }
     }
 
+    /** The lexer drops the rest of a line after {@code //}, which a user may mean as a division. */
+    private static void refuseSlashComments(Token firstToken) {
+        for (Token token = firstToken; token != null; token = token.next) {
+            for (Token comment = token.specialToken; comment != null; comment = comment.specialToken) {
+                if (comment.image.startsWith("//")) {
+                    throw createFailure("//");
+                }
+            }
+        }
+    }
+
     private static Expression convertCondition(Object node) {
+        if (node instanceof OldOracleJoinBinaryExpression comparison
+                && comparison.getOraclePriorPosition() != SupportsOldOracleJoinSyntax.NO_ORACLE_PRIOR) {
+            throw new IllegalArgumentException(
+                    "the operator PRIOR is not supported; a field of that name needs backticks");
+        }
         if (node instanceof ParenthesedExpressionList<?> list && list.size() == 1) {
             return convertCondition(list.get(0));
         } else if (node instanceof AndExpression and) {
@@ -137,7 +157,9 @@ public final class ExpressionParser {
     private static Expression convertValue(Object node) {
         if (node instanceof ParenthesedExpressionList<?> list && list.size() == 1) {
             return convertValue(list.get(0));
-        } else if (node instanceof Column column && column.getArrayConstructor() == null) {
+        } else if (node instanceof Column column
+                && column.getArrayConstructor() == null
+                && column.getOldOracleJoinSyntax() == SupportsOldOracleJoinSyntax.NO_ORACLE_JOIN) {
             return convertField(column.getFullyQualifiedName());
         } else if (node instanceof LongValue || node instanceof DoubleValue) {
             return Expression.createLeaf(Kind.NUMBER, new BigDecimal(node.toString()).toString());

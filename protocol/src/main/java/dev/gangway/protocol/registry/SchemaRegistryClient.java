@@ -72,6 +72,15 @@ public final class SchemaRegistryClient implements SchemaRegistryService {
         InetAddress[] resolveHost(String host) throws UnknownHostException;
     }
 
+    /** The registry's own answer exceeds {@link #MAX_BODY_BYTES}. Unlike a proxy's page, it will not change. */
+    private static final class OversizedAnswerException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        OversizedAnswerException(String message) {
+            super(message);
+        }
+    }
+
     private final HostResolver resolver;
     private final ObjectMapper mapper = new ObjectMapper(JsonFactory.builder()
             .streamReadConstraints(StreamReadConstraints.builder()
@@ -103,8 +112,12 @@ public final class SchemaRegistryClient implements SchemaRegistryService {
     @Override
     public CompletableFuture<Optional<String>> fetchSchema(String url, int id) {
         return submitCall(url, () -> {
-            JsonNode answer = sendRequest(url, "/schemas/ids/" + id, null, SCHEMA_NOT_FOUND);
-            return answer == null ? Optional.empty() : Optional.of(resolveReferences(url, answer));
+            try {
+                JsonNode answer = sendRequest(url, "/schemas/ids/" + id, null, SCHEMA_NOT_FOUND);
+                return answer == null ? Optional.empty() : Optional.of(resolveReferences(url, answer));
+            } catch (OversizedAnswerException e) {
+                return Optional.of(WriterSchema.NOT_AVRO);
+            }
         });
     }
 
@@ -222,10 +235,15 @@ public final class SchemaRegistryClient implements SchemaRegistryService {
                     + CREDENTIALS_VARIABLE + " names");
         }
         HttpResponse<Optional<byte[]>> response = awaitResponse(request.build());
-        JsonNode answer = parseAnswer(response.body()
-                .orElseThrow(
-                        () -> new IOException("the answer for " + path + " exceeds " + MAX_BODY_BYTES + " bytes")));
         int status = response.statusCode();
+        if (response.body().isEmpty()) {
+            String message = "the answer for " + path + " exceeds " + MAX_BODY_BYTES + " bytes";
+            String contentType = response.headers().firstValue("Content-Type").orElse("");
+            throw status == 200 && contentType.startsWith(CONTENT_TYPE)
+                    ? new OversizedAnswerException(message)
+                    : new IOException(message);
+        }
+        JsonNode answer = parseAnswer(response.body().get());
         int errorCode = answer.path("error_code").asInt();
         if (status == 200) {
             return answer;

@@ -102,7 +102,13 @@ class RegistryRequestsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 3000000, 0, true", "0, 3000000, 2, false", "600000, 0, 0, false", "0, 0, 257, false"})
+    @CsvSource({
+        "0, 3000000, 0, true",
+        "0, 3000000, 2, false",
+        "0, 9000000, 0, false",
+        "600000, 0, 0, false",
+        "0, 0, 257, false"
+    })
     void largeSchemaGetsAPermanentAnswer(int arrayCount, int paddingLength, int referenceCount, boolean isAccepted)
             throws Exception {
         ObjectNode answer = JsonNodeFactory.instance.objectNode();
@@ -120,6 +126,7 @@ class RegistryRequestsTest {
         HttpServer server = HttpServer.create(new InetSocketAddress("localhost", 0), 0);
         server.createContext("/", exchange -> {
             byte[] body = exchange.getRequestURI().getPath().startsWith("/schemas") ? schemaBody : referenceBody;
+            exchange.getResponseHeaders().add("Content-Type", "application/vnd.schemaregistry.v1+json");
             // Otherwise each response waits for a delayed acknowledgement.
             exchange.getResponseHeaders().add("Connection", "close");
             exchange.sendResponseHeaders(200, body.length);
