@@ -7,7 +7,9 @@ import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.testsupport.KnownIssue;
+import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -87,8 +89,31 @@ class ContinuedBackfillLossTest {
                 () -> assertThat(exceptions.get(1)).contains("\"late\""));
     }
 
-    /** Returns the exception rows of a copy of the lost event, and of a new event that is 1 ms later. */
+    /** The loss leaves the highest event time unknown, so the time of the continuation bounds the expiry. */
+    @Test
+    void continuationWithoutLogNodesExpiresACopyOfALostEvent() {
+        base.setCoordinatorClockError(-60);
+
+        List<String> exceptions = sendCopyAndLaterEvent(0, false, job -> {
+            for (SimulatedHost host : base.cluster.getLogNodes()) {
+                host.killProcess();
+                base.simulator.scheduleAction(Duration.ofSeconds(5), host::restartProcess);
+            }
+            base.runForSeconds(3);
+            fixture.updateJob(job);
+            base.runForSeconds(6);
+        });
+
+        assertThat(exceptions.get(0)).contains("\"expired\"");
+    }
+
     private List<String> sendCopyAndLaterEvent(int lostPartition, boolean finishesBeforeLoss) {
+        return sendCopyAndLaterEvent(lostPartition, finishesBeforeLoss, fixture::updateJob);
+    }
+
+    /** Returns the exception rows of a copy of the lost event, and of a new event that is 1 ms later. */
+    private List<String> sendCopyAndLaterEvent(
+            int lostPartition, boolean finishesBeforeLoss, Consumer<JobSpec> continuation) {
         JobSpec job = LIVE_JOB.replaceStages("job", null, LIVE_JOB.windows());
         fixture.sendEventToAllPartitions(fixture.getTimeMs());
         base.runForSeconds(1);
@@ -109,7 +134,7 @@ class ContinuedBackfillLossTest {
         base.cluster.getWorkers().forEach(SimulatedHost::restartProcess);
         base.awaitReplication();
         awaitFinishedState();
-        fixture.updateJob(job);
+        continuation.accept(job);
 
         fixture.appendValue(
                 0, lostValue, CountingFixture.encodeEvent(new CountingFixture.Event(-2, NEW_CARD, 0, eventTimeMs + 1)));

@@ -51,7 +51,14 @@ final class JobCoverage {
                             stage.historyStart() == JobDefinition.Stage.NEXT_SWITCH ? watermark : stage.historyStart())
                     + 1;
             String topic = window.outputTopic();
-            if (firstRowMs > Math.max(watermark, job.definition().startMs()) + 1) {
+            if (watermark == Watermarks.MAX && stage.historyStart() == JobDefinition.Stage.NEXT_SWITCH) {
+                limits.add(
+                        new JobStatus.Coverage(
+                                topic,
+                                watermark,
+                                topic
+                                        + " gets no row of its new stage, because the backfill had read all input before the update took effect"));
+            } else if (firstRowMs > Math.max(watermark, job.definition().startMs()) + 1) {
                 limits.add(new JobStatus.Coverage(
                         topic,
                         firstRowMs,

@@ -110,12 +110,14 @@ final class JobOperations {
         JobSpec update = request.spec();
         Metadata metadata = transaction.getMetadata();
         if (LiveContinuation.isRequested(requireJob(metadata, update.name()), update)) {
-            LiveContinuation.reopenJob(
-                    transaction,
-                    requireJob(metadata, update.name()),
-                    request,
-                    membership.estimateLogTimeOrWallClockMs());
+            Job backfill = requireJob(metadata, update.name());
+            boolean needsLogTime =
+                    LiveContinuation.findMaxEventTimeMs(metadata.findNewestCopy(backfill)) == Watermarks.MAX;
+            LiveContinuation.reopenJob(transaction, backfill, request, membership.estimateLogTimeOrWallClockMs());
             resumeJob(transaction, update.name());
+            if (needsLogTime) {
+                requireLogTime("the update of source.mode");
+            }
             return;
         }
         Job job = requireUnendedJob(metadata, update.name());

@@ -116,12 +116,19 @@ final class LiveContinuation {
 
     /** See {@link UpdateHistory#backfillEndMs}. All input of {@code backfill} was appended by {@code timeMs}. */
     private static long findBackfillEndMs(Job backfill, long timeMs) {
-        long maxEventTimeMs = backfill.committed().checkpoints().stream()
-                .mapToLong(SourceCheckpoint::readMaxEventTimeMs)
-                .reduce(0, Math::max);
-        return maxEventTimeMs == Watermarks.MAX || backfill.committed().watermark() != Watermarks.MAX
+        long maxEventTimeMs = findMaxEventTimeMs(backfill);
+        return maxEventTimeMs == Watermarks.MAX
                 ? timeMs
                 : maxEventTimeMs - backfill.spec().source().maxClockSkewMs();
+    }
+
+    /** The highest event time that {@code backfill} has read, or {@link Watermarks#MAX} if it is unknown. */
+    static long findMaxEventTimeMs(Job backfill) {
+        return backfill.committed().watermark() != Watermarks.MAX
+                ? Watermarks.MAX
+                : backfill.committed().checkpoints().stream()
+                        .mapToLong(SourceCheckpoint::readMaxEventTimeMs)
+                        .reduce(0, Math::max);
     }
 
     private static Job replaceSpec(Job job, JobSpec spec) {

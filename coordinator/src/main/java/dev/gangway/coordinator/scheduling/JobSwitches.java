@@ -188,10 +188,11 @@ public final class JobSwitches {
         JobDefinition definition = old.replaceStages(
                 old.spec().replaceDecoding(decoding.completeSwitch(watermark, timeMs)), stage -> stage);
         if (decoding.updates().awaitsLiveStart()) {
-            definition = definition
+            long startMs = Math.max(watermark, old.startMs());
+            definition = resolveFinalSwitch(definition, startMs)
                     .replaceStages(suspendExpiry(definition.spec(), watermark, job.submittedAtMs()), stage -> stage)
                     .restartAt(
-                            Math.max(watermark, old.startMs()),
+                            startMs,
                             old.stages().stream()
                                     .collect(Collectors.toMap(
                                             JobDefinition.Stage::stageId, JobDefinition.Stage::changelogTopicId)));
@@ -205,6 +206,27 @@ public final class JobSwitches {
     }
 
     /**
+     * A backfill that has read all input switches at {@link Watermarks#MAX}, or finishes before its switch. For the live job
+     * that continues it at {@code startMs}, that switch is at {@code startMs}.
+     */
+    private static JobDefinition resolveFinalSwitch(JobDefinition definition, long startMs) {
+        return definition.replaceStageLists(
+                definition.spec(),
+                definition.stages().stream()
+                        .map(stage -> stage.historyStart() == JobDefinition.Stage.NEXT_SWITCH
+                                ? stage.replaceHistory(startMs, false)
+                                : stage)
+                        .toList(),
+                definition.removedStages().stream()
+                        .map(removed -> new JobDefinition.RemovedStage(
+                                removed.window(),
+                                removed.outputTopicId(),
+                                Math.min(
+                                        removed.historyStart(), removed.window().findWindowStart(startMs))))
+                        .toList());
+    }
+
+    /**
      * The rows of a backfill end up to one window after its last event. New events follow the backfill's submission, so
      * nothing expires between it and {@code liveFromMs}. An earlier start would change how the backfill's own input replays.
      */
@@ -214,7 +236,8 @@ public final class JobSwitches {
             return spec;
         }
         Decoding decoding = spec.source().decoding();
-        return spec.replaceDecoding(
-                decoding.replaceUpdates(decoding.updates().suspendExpiry(deduplicate.retentionMs(), submittedAtMs)));
+        return spec.replaceDecoding(decoding.replaceUpdates(decoding.updates()
+                .suspendExpiry(
+                        deduplicate.retentionMs(), submittedAtMs, spec.source().maxClockSkewMs())));
     }
 }

@@ -71,7 +71,7 @@ class IdSetTest {
 
     @Test
     void restoreFindsTheNewestCopyWithinASuspendedRetention() {
-        UpdateHistory updates = new UpdateHistory(List.of(), List.of(), 110L, 100).suspendExpiry(10, 100);
+        UpdateHistory updates = new UpdateHistory(List.of(), List.of(), 110L, 100).suspendExpiry(10, 100, 0);
         IdSet ids = new IdSet(10, memory);
         ids.setRetention(new UpdatedDuration(10, updates.retentions()), updates);
         ids.restoreId(95, id.setLong(7).getBytes(), 0, id.getLength());

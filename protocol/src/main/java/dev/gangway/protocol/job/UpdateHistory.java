@@ -73,15 +73,19 @@ public record UpdateHistory(
 
     /**
      * A continued backfill's watermark starts at {@code liveFromMs}, which may be ahead of its events. This keeps the ids and
-     * the expiry limit of {@code fromMs} until the watermark has passed {@code liveFromMs}.
+     * the expiry limit of {@code fromMs} until the watermark has passed {@code liveFromMs}. A retention that starts after
+     * both {@code fromMs} and the backfill's last event has applied to no record, so it starts after the suspension.
      */
-    public UpdateHistory suspendExpiry(long retentionMs, long fromMs) {
-        long startMs = retentions.stream().mapToLong(FormerValue::untilMs).reduce(fromMs, Math::max);
-        if (liveFromMs == null || startMs >= liveFromMs) {
+    public UpdateHistory suspendExpiry(long retentionMs, long fromMs, long maxClockSkewMs) {
+        if (liveFromMs == null || fromMs >= liveFromMs) {
             return this;
         }
+        long maxStartMs = Math.min(Math.max(fromMs, backfillEndMs + maxClockSkewMs), liveFromMs - 1);
         List<FormerValue> values = new ArrayList<>(retentions);
-        FormerValue suspended = new FormerValue(retentionMs, startMs);
+        values.removeIf(value -> value.untilMs() > maxStartMs);
+        long startMs = values.stream().mapToLong(FormerValue::untilMs).reduce(fromMs, Math::max);
+        FormerValue suspended =
+                new FormerValue(new UpdatedDuration(retentionMs, retentions).findValueAt(startMs), startMs);
         values.add(suspended);
         values.add(createSuspension(suspended, liveFromMs));
         return new UpdateHistory(outOfOrderness, List.copyOf(values), liveFromMs, backfillEndMs);
