@@ -17,12 +17,14 @@ import dev.gangway.protocol.cluster.RetentionPin;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.control.CoordinatorMessage;
+import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.job.JobFileParser;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.WatermarkHold;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -45,6 +47,34 @@ class JobLifecycleTest {
         assertThat(job.reason()).contains("some partitions may have rows beyond committed_watermark");
         cluster.changeJob("job", AdminService::resumeJob);
         assertThat(job.committedWatermark()).isEqualTo(getBase().watermark() - 35);
+    }
+
+    @Test
+    void newOutOfOrdernessWaitsForTheLogTime() {
+        SimulatedCluster.COORDINATOR_IDS.forEach(id -> cluster.getHost(id).setClockOffset(Duration.ofMinutes(-1)));
+        JobSpec spec = JobSpecs.createSpec("job", 2);
+        cluster.submitJob(spec);
+        cluster.runForMs(500);
+        // The log time becomes unknown between the confirmation of the fence and the end of the switch.
+        cluster.behavior.emitLagMs = 35;
+        cluster.runForMs(500);
+        JobSpec update = JobSpecs.createSpec("job", 2, List.of());
+        long updateMs = cluster.simulator.getCurrentTimeMs();
+        var response = cluster.getLeaderService()
+                .updateJob(new AdminRequest.UpdateJob(
+                        cluster.createRequestId(),
+                        update.replaceSource(update.source().replaceTiming(1, JobSpec.Mode.LIVE))));
+        cluster.runForMs(500);
+        cluster.logNodes.values().forEach(node -> node.clockErrorMs = NodeMessage.LogHeartbeat.CLOCK_NOT_READY);
+        cluster.runForMs(500);
+        cluster.behavior.emitLagMs = 0;
+        cluster.runForMs(1_000);
+        cluster.logNodes.values().forEach(node -> node.clockErrorMs = 0);
+        cluster.runForMs(1_000);
+
+        assertThat(response).isCompleted();
+        assertThat(cluster.getJob("job").history().maxOutOfOrderness().get(0).untilMs())
+                .isBetween(updateMs, cluster.simulator.getCurrentTimeMs());
     }
 
     @Test

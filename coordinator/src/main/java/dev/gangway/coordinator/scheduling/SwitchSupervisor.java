@@ -16,6 +16,7 @@ import dev.gangway.coordinator.shard.ShardHealth;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.ShardReport;
+import dev.gangway.protocol.job.UpdateHistory;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.List;
 import java.util.Objects;
@@ -158,8 +159,10 @@ public final class SwitchSupervisor {
         long nowMs = clock.getWallClockMs();
         boolean timedOut = Math.abs(nowMs - pending.timeMs()) >= TIMEOUT_MS;
         Long endWatermark = job.fence().endWatermark();
-        boolean committed =
-                endWatermark != null && job.committed().watermark() >= endWatermark && !hasUnfinishedStage(job);
+        boolean committed = endWatermark != null
+                && job.committed().watermark() >= endWatermark
+                && !hasUnfinishedStage(job)
+                && !awaitsLogTime(job);
         boolean running = store.getProposed().findActiveCopy(job) != null;
         JobState stopState = pending.stopState();
         if (stopState != null) {
@@ -197,6 +200,13 @@ public final class SwitchSupervisor {
     /** A new max_out_of_orderness must not apply to a batch that has been read: that could change the holds after it. */
     private long estimateLogTimeMs() {
         return membership.estimateLogTimeOrWallClockMs();
+    }
+
+    /** Whether the end of the switch would store a time of this coordinator's wall clock, which may be wrong. */
+    private boolean awaitsLogTime(Job job) {
+        return job.spec().source().decoding().updates().outOfOrderness().stream()
+                        .anyMatch(value -> value.untilMs() == UpdateHistory.PENDING)
+                && membership.estimateLogTimeMs().isEmpty();
     }
 
     /** Whether a removed stage still has rows to emit below the committed watermark. */
