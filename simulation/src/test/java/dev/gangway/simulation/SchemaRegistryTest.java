@@ -245,6 +245,27 @@ class SchemaRegistryTest {
         assertThat(fixture.readRows("job-exceptions")).hasSize(idCount).allMatch(row -> row.contains("does not exist"));
     }
 
+    /** Two large schemas leave 128 KiB of the limit of the definitions, so that few ids reach it. */
+    @Test
+    void missingIdsDoNotFillTheDefinitions() throws Exception {
+        submitJob();
+        for (String schema : List.of(VERSION_1, VERSION_2)) {
+            sendEvent(registry.addSchema(schema + " ".repeat((8 << 20) - (64 << 10))), schema);
+        }
+        base.runForSeconds(2);
+        fixture.appendValue(
+                0,
+                IntStream.range(1_000, 5_000)
+                        .mapToObj(id -> SchemaPrefix.addPrefix(id, new byte[0]))
+                        .toArray(byte[][]::new));
+        base.runForSeconds(4);
+
+        KnownIssue.expectFailure(
+                "missing-id-limit",
+                "above the limit of 16 MiB",
+                () -> assertThat(base.getJob("job").reason()).isEmpty());
+    }
+
     @Test
     void idThatAppearsWithinASecondIsNotMissing() {
         submitJob();

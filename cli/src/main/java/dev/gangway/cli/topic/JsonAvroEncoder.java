@@ -43,7 +43,7 @@ public final class JsonAvroEncoder {
 
         final AvroScalarWriter scalarWriter;
 
-        /** Null unless the type is a record that does not contain itself. */
+        /** Null unless the type is a record, and this is its first use or on a required path. */
         final Member @Nullable [] children;
 
         /** Null if the field requires a value. */
@@ -57,7 +57,7 @@ public final class JsonAvroEncoder {
         int end;
         boolean hasEscapes;
 
-        Member(Schema.Field field, String pathPrefix, Set<Schema> enclosingRecords) {
+        Member(Schema.Field field, String pathPrefix) {
             this.field = field;
             path = pathPrefix + field.name();
             name = field.name().getBytes(UTF_8);
@@ -67,13 +67,13 @@ public final class JsonAvroEncoder {
             branchIndex = isOptional ? 1 - type.getIndexNamed("null") : -1;
             type = isOptional ? type.getTypes().get(branchIndex) : type;
             scalarWriter = AvroScalarWriter.createWriter(type);
-            children = type.getType() == Schema.Type.RECORD && !enclosingRecords.contains(type)
-                    ? compileRecord(type, path + ".", enclosingRecords)
+            boolean isRequired = requiredPaths.stream().anyMatch(required -> (required + ".").startsWith(path + "."));
+            children = type.getType() == Schema.Type.RECORD
+                            && (isRequired || !compiledRecordNames.contains(type.getFullName()))
+                    ? compileRecord(type, path + ".")
                     : null;
             byte[] defaultEncoding = encodeIfValid(MissingNode.getInstance(), field);
-            refusesDefault = defaultEncoding != null
-                    && AvroSchemas.getDefaultValue(field) != null
-                    && requiredPaths.stream().anyMatch(required -> (required + ".").startsWith(path + "."));
+            refusesDefault = defaultEncoding != null && AvroSchemas.getDefaultValue(field) != null && isRequired;
             absentEncoding = refusesDefault ? null : defaultEncoding;
             nullEncoding = encodeIfValid(NullNode.getInstance(), field);
         }
@@ -81,6 +81,7 @@ public final class JsonAvroEncoder {
 
     private final ValueCodec codec;
     private final List<String> requiredPaths;
+    private final Set<String> compiledRecordNames = new HashSet<>();
     private final Member[] members;
     private final JsonScanner scanner = new JsonScanner();
     private final ByteWriter output = new ByteWriter(256);
@@ -89,14 +90,13 @@ public final class JsonAvroEncoder {
     public JsonAvroEncoder(String schema, List<String> requiredPaths) {
         this.requiredPaths = requiredPaths;
         codec = new ValueCodec(new TopicSchema(JobSpec.Format.AVRO, schema));
-        members = compileRecord(AvroSchemas.parseSchema(schema), "", Set.of());
+        members = compileRecord(AvroSchemas.parseSchema(schema), "");
     }
 
-    private Member[] compileRecord(Schema record, String pathPrefix, Set<Schema> enclosingRecords) {
-        Set<Schema> records = new HashSet<>(enclosingRecords);
-        records.add(record);
+    private Member[] compileRecord(Schema record, String pathPrefix) {
+        compiledRecordNames.add(record.getFullName());
         return record.getFields().stream()
-                .map(field -> new Member(field, pathPrefix, records))
+                .map(field -> new Member(field, pathPrefix))
                 .toArray(Member[]::new);
     }
 

@@ -9,6 +9,7 @@ import dev.gangway.protocol.admin.TopicSchema;
 import dev.gangway.protocol.job.AvroSchemas;
 import dev.gangway.protocol.job.JobSpec;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,6 +66,29 @@ class DirectAvroConversionTest {
                 assertThat(compareConversions(schema, members)).as(schema).isPositive();
             }
         }
+    }
+
+    @Test
+    void sharedRecordsAreNotCompiledForEachPath() throws IOException {
+        String type = "{'type':'record','name':'T0','fields':[{'name':'a','type':'long','default':3}]}";
+        for (int index = 1; index <= 16; index++) {
+            type =
+                    "{'type':'record','name':'T%d','fields':[{'name':'a','type':['null',%s]},{'name':'b','type':['null','T%d']}]}"
+                            .formatted(index, type, index - 1);
+        }
+        String schema = ("{'type':'record','name':'R','fields':[{'name':'v','type':" + type
+                        + "},{'name':'k','type':'long'},{'name':'w','type':['null','T0']}]}")
+                .replace('\'', '"');
+        var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long initialBytes = threads.getCurrentThreadAllocatedBytes();
+        JsonAvroEncoder encoder = new JsonAvroEncoder(schema, List.of("w.a"));
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - initialBytes).isLessThan(64 << 20);
+        byte[] text = "{\"k\":1,\"v\":{},\"w\":{}}".getBytes(UTF_8);
+        assertThatThrownBy(() -> encoder.encodeValue(text, 0, text.length))
+                .hasMessageContaining("field w.a is missing");
+        assertThat(compareConversions(schema, List.of(",\"v\":{\"a\":{},\"b\":{\"b\":{}}},\"w\":{}")))
+                .isEqualTo(1);
     }
 
     /** Returns the number of valid values. */
