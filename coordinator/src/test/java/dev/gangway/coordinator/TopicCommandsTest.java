@@ -8,6 +8,7 @@ import dev.gangway.coordinator.fixtures.JobSpecs;
 import dev.gangway.coordinator.fixtures.SimulatedCluster;
 import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminError.Kind;
+import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.protocol.admin.NodeStatus;
@@ -85,6 +86,37 @@ class TopicCommandsTest {
         cluster.getLeaderHost().killProcess();
         cluster.runForMs(2_000);
         assertThat(sendRequest("log-1", commit).status()).isEqualTo(Reply.Status.STALE);
+    }
+
+    @Test
+    void uncommittedDeletionCausesNoRefusalOfAKafkaRequest() {
+        long number = fetchChangeNumber();
+        FakeLogNode node = cluster.logNodes.get("log-0");
+        cluster.consensus.setIsolated(cluster.consensus.getLeaderId(), true);
+
+        node.sendMessage(new NodeMessage.DeleteTopic(101, number, ORIGIN, JobSpecs.INPUT_TOPIC));
+        node.sendMessage(new NodeMessage.DeleteTopic(102, number, ORIGIN, JobSpecs.INPUT_TOPIC));
+        cluster.runForMs(5_000);
+
+        assertThat(cluster.callAdmin(AdminService::listTopics)).hasSize(1);
+        assertThat(node.findReply(102)).isNull();
+    }
+
+    @Test
+    void uncommittedDeletionCausesNoRefusalOfACommand() {
+        AdminService leader = cluster.getLeaderService();
+        cluster.consensus.setIsolated(cluster.consensus.getLeaderId(), true);
+
+        var first = leader.deleteTopic(new AdminRequest.DeleteTopic("first", JobSpecs.INPUT_TOPIC));
+        var second = leader.deleteTopic(new AdminRequest.DeleteTopic("second", JobSpecs.INPUT_TOPIC));
+        cluster.runForMs(5_000);
+
+        assertThat(cluster.callAdmin(AdminService::listTopics)).hasSize(1);
+        assertThat(List.of(first, second))
+                .extracting(future -> future.handle((result, failure) ->
+                                ((AdminException) failure).getError().kind())
+                        .getNow(null))
+                .containsExactly(Kind.NOT_LEADER, Kind.NOT_LEADER);
     }
 
     @ParameterizedTest

@@ -3,6 +3,7 @@ package dev.gangway.simulation;
 import static dev.gangway.simulation.RecoveryFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.log.kafka.topology.ClusterView;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Connection;
@@ -82,10 +83,14 @@ class KafkaEndpointFaultTest {
         }
 
         void sendRequest(ApiMessage body) {
+            sendRequest(body, VERSION);
+        }
+
+        void sendRequest(ApiMessage body, short version) {
             response = null;
-            header = new RequestHeader(ApiKeys.forId(body.apiKey()), VERSION, "test", 1);
+            header = new RequestHeader(ApiKeys.forId(body.apiKey()), version, "test", 1);
             connection.sendFrame(Unpooled.wrappedBuffer(
-                    RequestUtils.serialize(header.data(), header.headerVersion(), body, VERSION)));
+                    RequestUtils.serialize(header.data(), header.headerVersion(), body, version)));
         }
 
         <T> T callNode(ApiMessage body, Class<T> responseType) {
@@ -128,6 +133,32 @@ class KafkaEndpointFaultTest {
         fixture.runForSeconds(5);
 
         assertThat(fixture.listTopicNames()).containsExactly(TOPIC);
+    }
+
+    @Test
+    void deletionByIdKeepsANewTopicOfTheSameName() {
+        var topic = new DeleteTopicsRequestData.DeleteTopicState()
+                .setTopicId(ClusterView.createTopicUuid(
+                        cluster.refreshTopology().clusterId(),
+                        cluster.getTopic(TOPIC).id()));
+        Client client = new Client(2);
+        fixture.getLogNode(2).pauseProcess();
+        client.sendRequest(
+                new DeleteTopicsRequestData().setTopics(List.of(topic)), ApiKeys.DELETE_TOPICS.latestVersion());
+        fixture.simulator.runFor(Duration.ofMillis(50));
+        deleteTopicThroughApi(TOPIC);
+        fixture.createTopic(TOPIC);
+
+        fixture.getLogNode(2).resumeProcess();
+        fixture.simulator.runUntil(() -> client.response != null, TIMEOUT);
+
+        assertThat(fixture.listTopicNames()).containsExactly(TOPIC);
+        assertThat(client.response)
+                .isInstanceOfSatisfying(
+                        DeleteTopicsResponseData.class,
+                        response -> assertThat(response.responses().valuesList())
+                                .extracting(result -> Errors.forCode(result.errorCode()))
+                                .containsExactly(Errors.UNKNOWN_TOPIC_ID));
     }
 
     /** The log cannot tell a request that the network has delayed from one that is sent late. */

@@ -37,7 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * The administrative commands during one leader term. A refusal is thrown rather than returned as a failed future.
+ * The administrative commands during one leader term. A refusal is thrown, or returned as a failed future.
  *
  * <p>Thread ownership: the coordinator's event loop. {@link DispatchingAdminService} is the entry for other threads.
  */

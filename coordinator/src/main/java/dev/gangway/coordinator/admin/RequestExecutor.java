@@ -16,7 +16,10 @@ import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminError.Kind;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.AdminRequest;
+import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -36,6 +39,7 @@ final class RequestExecutor {
     private final DataLossOperations dataLossOperations;
     private final TopicLimit topicLimit;
     private final PendingResults pendingResults;
+    private final Queue<CompletableFuture<?>> pendingRefusals = new ArrayDeque<>();
 
     RequestExecutor(
             LeaderClock clock,
@@ -53,6 +57,8 @@ final class RequestExecutor {
 
     void failPendingRequests(AdminException failure) {
         pendingResults.failAll(failure);
+        pendingRefusals.forEach(result -> result.completeExceptionally(failure));
+        pendingRefusals.clear();
     }
 
     /** Proposes the decision unless the request is a retry, and polls {@code result} from its commit on. */
@@ -60,11 +66,29 @@ final class RequestExecutor {
             AdminEndpoint command, AdminRequest request, Consumer<Transaction> decision, Supplier<Optional<T>> result) {
         RequestRecord record = acceptRequest(command, request);
         if (!RequestDigests.checkRetry(store.getProposed(), record)) {
-            proposeRequest(
-                    command == AdminEndpoint.ACCEPT_DATA_LOSS ? buildTransaction(decision) : buildTrial(decision),
-                    record);
+            boolean acceptsLoss = command == AdminEndpoint.ACCEPT_DATA_LOSS;
+            try {
+                proposeRequest(acceptsLoss ? buildTransaction(decision) : buildTrial(decision), record);
+            } catch (AdminException e) {
+                // A refused ACCEPT_DATA_LOSS must not append to metadata that is rolled back.
+                if (acceptsLoss || e.getError().kind() == Kind.UNAVAILABLE) {
+                    throw e;
+                }
+                return deferRefusal(e);
+            }
         }
         return awaitRequest(record, result);
+    }
+
+    /** Fails the result with {@code refusal} once the proposed state, on which it was decided, is committed. */
+    private <T> CompletableFuture<T> deferRefusal(AdminException refusal) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        pendingRefusals.add(result);
+        store.proposeChanges(List.of(), () -> {
+            result.completeExceptionally(refusal);
+            pendingRefusals.removeIf(CompletableFuture::isDone);
+        });
+        return result;
     }
 
     /**

@@ -30,8 +30,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Answers the requests that log nodes forward for Kafka clients: topic changes and consumer groups. Every successful
- * answer, that of a read too, follows a commit, so a deposed leader gives none.
+ * Answers the requests that log nodes forward for Kafka clients: topic changes and consumer groups. Every final
+ * answer, that of a read and a refusal too, follows a commit, so a deposed leader gives none.
  */
 public final class KafkaRequestHandler {
     private static final Logger LOGGER = LoggerFactory.getLogger(KafkaRequestHandler.class);
@@ -152,7 +152,12 @@ public final class KafkaRequestHandler {
                         case UNAVAILABLE, NOT_LEADER -> Reply.Status.UNAVAILABLE;
                         case INVALID, REFUSED_FOR_SLOTS, JOB_FAILED -> Reply.Status.INVALID;
                     };
-            session.sendMessage(new Reply(requestId, status, e.getError().message(), List.of()));
+            Reply refusal = new Reply(requestId, status, e.getError().message(), List.of());
+            if (status == Reply.Status.UNAVAILABLE) {
+                session.sendMessage(refusal);
+            } else {
+                store.proposeChanges(List.of(), () -> session.sendMessage(refusal));
+            }
         }
     }
 
@@ -177,6 +182,12 @@ public final class KafkaRequestHandler {
     }
 
     private List<Change> deleteTopic(LogSession session, NodeMessage.DeleteTopic request) {
+        Integer expectedId = request.expectedTopicId();
+        Topic topic = TopicOperations.requireTopic(store.getProposed(), request.name());
+        if (expectedId != null && expectedId != topic.info().id()) {
+            throw new AdminException(
+                    Kind.NOT_FOUND, "topic " + request.name() + " with topicId=" + expectedId + " does not exist");
+        }
         Transaction transaction = store.beginTransaction();
         try {
             TopicOperations.deleteTopic(transaction, request.name());

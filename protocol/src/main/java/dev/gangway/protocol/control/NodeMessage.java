@@ -269,7 +269,17 @@ public sealed interface NodeMessage {
      */
     record Origin(long connectionId, long openedNumber, int generation) {}
 
-    record DeleteTopic(long requestId, long changeNumber, Origin origin, String name) implements NodeMessage {}
+    /** {@code expectedTopicId} is the id that the topic must have, or null for a deletion by name */
+    record DeleteTopic(
+            long requestId,
+            long changeNumber,
+            Origin origin,
+            String name,
+            @Nullable Integer expectedTopicId) implements NodeMessage {
+        public DeleteTopic(long requestId, long changeNumber, Origin origin, String name) {
+            this(requestId, changeNumber, origin, name, null);
+        }
+    }
 
     /** Without offsets, it only checks {@code changeNumber}. */
     record CommitOffsets(

@@ -106,6 +106,7 @@ public final class TopicAdminHandler {
         for (DeleteTopicState requested : topics) {
             TopicInfo topic = views.getView().findTopic(requested.name(), requested.topicId());
             String name = topic == null ? Objects.requireNonNullElse(requested.name(), "") : topic.name();
+            boolean byId = !requested.topicId().equals(Uuid.ZERO_UUID);
             DeletableTopicResult result =
                     new DeletableTopicResult().setName(name).setTopicId(requested.topicId());
             response.responses().add(result);
@@ -114,18 +115,22 @@ public final class TopicAdminHandler {
                     request,
                     () -> {
                         checkRequest(request, topics.size());
-                        if (topic == null && !requested.topicId().equals(Uuid.ZERO_UUID)) {
+                        if (topic == null && byId) {
                             throw Errors.UNKNOWN_TOPIC_ID.exception();
                         }
                         return (requestId, changeNumber) -> new NodeMessage.DeleteTopic(
                                 requestId,
                                 changeNumber,
                                 request.createOrigin(changeNumber, loop.getNanoTime(), -1),
-                                name);
+                                name,
+                                byId && topic != null ? topic.id() : null);
                     },
-                    () -> views.getView().findTopic(name) == null,
+                    () -> views.getView().findTopic(name, requested.topicId()) == null,
                     error -> {
-                        result.setErrorCode(error.error().code()).setErrorMessage(error.message());
+                        Errors code = byId && error.is(Errors.UNKNOWN_TOPIC_OR_PARTITION)
+                                ? Errors.UNKNOWN_TOPIC_ID
+                                : error.error();
+                        result.setErrorCode(code.code()).setErrorMessage(error.message());
                         countdown.completePart();
                     });
         }
