@@ -24,7 +24,7 @@ A late record is in class 1 if some node had evidence in time. That is a bug. It
 | a batch is refused for a sequence gap or a full table | the refusal | [fixed](bug-unreported-refusals.md) for up to 5 minutes |
 | short-lived producers write beside steady ones during a fault | the fault, and their earlier starts | [fixed](bug-short-lived-producers.md), except for the first such producer |
 | all log processes are killed during a partition that they have detected | the silence in their last report | no bug: `FaultEventsTest` shows the hold |
-| a producer pauses within its first 2 MiB in its only partition of a shard | it falls silent, and continues on no other node | [fixed](bug-fleet-restart.md) for 100 ms, and open beyond. Its leader cannot tell it from a sticky producer that moves on, and [a lower threshold](bug-sticky-producer-stalls.md) stalled jobs. Comparing producer ids between nodes was not tried |
+| a producer pauses within its first 2 MiB in its only partition of a shard | it falls silent, and continues on no other node | [fixed](bug-fleet-restart.md) for 100 ms, and open beyond. Its leader cannot tell it from a sticky producer that moves on, and [a lower threshold](bug-sticky-producer-stalls.md) stalled jobs. Comparing producer ids between nodes [left a fifth of the late records](late-record-attempts.md) |
 
 ## Class 2
 
@@ -36,7 +36,7 @@ A late record is in class 1 if some node had evidence in time. That is a bug. It
 | half of a backlog's event times are current, and the others old | the producer is current, and has resent older events |
 | K5: a client that was idle, or that bootstraps, first uses a dead host so late that it retries after the hold | the client sends nothing |
 | K5: so does a busy client that is not idempotent | it never uses that host. A refusal would move it, but loses the record of a client without retries, which sends the same requests |
-| K4: all log processes are killed, and the network drops their resets, within 300 ms of its failure or only towards clients | a plain kill, with which the producer has ended too. Its rows are due within 60 s, and librdkafka returns [after 61 s](bug-F78-power-loss-stall.md). A Java client returns after 30 s, so for it this is class 1: the fix would stall every kill of all nodes for that long, and was not made |
+| K4: all log processes are killed, and the network drops their resets, within 300 ms of its failure or only towards clients | a plain kill, with which the producer has ended too. Its rows are due within 60 s, and librdkafka returns [after 61 s](bug-F78-power-loss-stall.md). A Java client returns after 30 s, so for it this is class 1: the fix would stall every kill of all nodes for that long, and [its prototype](late-record-attempts.md) was not kept |
 | K2: a shared clock step is reversed | [all machines were suspended](bug-K2-reversed-shared-clock-step.md) |
 | K6: a client that may send is [slow by itself](bug-K6-unexplained-late-records.md) | it has nothing to send |
 
