@@ -38,6 +38,21 @@ class CopySchedulingTest {
     }
 
     @Test
+    void restartCountIncludesARemovedCopy() {
+        JobStatus job = cluster.submitJob(createSpec(1));
+        cluster.getHost(job.copies().get(1).workers().get(0)).killProcess();
+        cluster.runForMs(5_000);
+        assertThat(cluster.getJob("job").restartCount()).isEqualTo(1);
+
+        cluster.updateJob(createSpec(1).replaceReplicas(1));
+        cluster.runForMs(5_000);
+
+        JobStatus updated = cluster.getJob("job");
+        assertThat(updated.copies()).hasSize(1);
+        assertThat(updated.restartCount()).as("the failure and the update").isEqualTo(2);
+    }
+
+    @Test
     void copiesShareOneHostAtMostAndKeepNoStandbys() {
         cluster = SimulatedCluster.createWithHosts(5, 4);
         JobStatus job = cluster.submitJob(createSpec(10));

@@ -59,6 +59,15 @@ class ShardSupervisionTest {
     }
 
     @Test
+    void restartCauseNamesTheRoleOfABlockingLogNode() {
+        SimulatedCluster cluster = startJob(3);
+        cluster.behavior.reportsZeroStall = true;
+        cluster.workers.keySet().forEach(id -> cluster.behavior.unreachableLogNodes.put(id, Set.of("log-0")));
+        cluster.waitUntil(() -> cluster.getJob("job").restartCount() > 0, 20);
+        assertThat(cluster.getJob("job").recentRestarts().get(0).cause()).startsWith("log node log-0 blocked the job");
+    }
+
+    @Test
     void silentLeaderIsReplaced() {
         SimulatedCluster cluster = startJob(3);
         cluster.getHost("log-0").pauseProcess();

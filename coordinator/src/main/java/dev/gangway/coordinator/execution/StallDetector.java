@@ -246,7 +246,12 @@ final class StallDetector {
 
     private AttemptFailure excludeWorker(String workerId, String cause) {
         membership.getExclusions().recordFault(workerId, Exclusions.Fault.BLOCKING, cause, timerStartMs);
-        return new AttemptFailure(workerId, "worker " + workerId + " " + cause, false);
+        // The node that most members wait for may be a log node.
+        String role =
+                driver.getWorkerIds().contains(workerId) || store.getCommitted().findLogNode(workerId) == null
+                        ? "worker "
+                        : "log node ";
+        return new AttemptFailure(workerId, role + workerId + " " + cause, false);
     }
 
     private String getWorkerId(MemberProgress member) {

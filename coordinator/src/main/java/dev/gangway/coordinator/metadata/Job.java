@@ -417,6 +417,12 @@ public record Job(
         return new Job(id, firstCopyId, submittedAtMs, definition, attempt, progress, newHistory, fence);
     }
 
+    Job addRestartCount(long count) {
+        History newHistory =
+                new History(history.groupCount(), history.restartCount() + count, history.recentRestarts());
+        return new Job(id, firstCopyId, submittedAtMs, definition, attempt, progress, newHistory, fence);
+    }
+
     Job publishWatermark(long watermark) {
         return replaceVisibleWatermark(Math.max(watermark, progress.visibleWatermark()));
     }

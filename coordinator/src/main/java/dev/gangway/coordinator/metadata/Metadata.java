@@ -484,6 +484,13 @@ public final class Metadata {
     }
 
     void deleteJob(long jobId) {
+        Job deleted = jobs.get(jobId);
+        if (deleted != null && deleted.findCopyIndex() > 0) {
+            // The sum over the copies is a metrics counter, which must not decrease.
+            jobs.computeIfPresent(
+                    deleted.firstCopyId(),
+                    (id, first) -> first.addRestartCount(deleted.history().restartCount()));
+        }
         jobs.values().removeIf(job -> job.id() == jobId || job.firstCopyId() == jobId);
         requests.handleJobDeletion(jobId);
         topologyVersion++;
