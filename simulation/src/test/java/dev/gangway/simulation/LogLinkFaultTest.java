@@ -43,6 +43,57 @@ class LogLinkFaultTest {
     }
 
     @Test
+    void followerWithAHungDiskReceivesABoundedTotal() {
+        IntStream.range(0, 11).forEach(index -> fixture.createTopic("topic-" + index));
+        fixture.awaitReplication();
+        List<TopicInfo> topics = listLedTopics("log-0");
+        assertThat(topics).hasSizeGreaterThanOrEqualTo(3);
+        SimulatedHost follower = fixture.getLogNode(2);
+        follower.getDisk().setHung(true);
+        int batchCount = 17 * topics.size();
+        List<PartitionService.ProduceResult> results = appendLargeBatches(topics, batchCount);
+        fixture.simulator.runUntil(() -> results.size() == batchCount, Duration.ofSeconds(5));
+        assertThat(results).hasSize(batchCount);
+
+        // Without its leader, the follower writes only the entries that it held in memory.
+        cutLink(0, 2);
+        follower.getDisk().setHung(false);
+        fixture.runForSeconds(2);
+        assertThat(follower.getDisk().getUsedBytes()).isBetween(30L << 20, 40L << 20);
+
+        fixture.simulator.getNetwork().healAllLinks();
+        fixture.runForSeconds(3);
+        fixture.awaitReplication();
+        assertThat(follower.getDisk().getUsedBytes()).isGreaterThan(batchCount * 1_000_000L);
+    }
+
+    private List<TopicInfo> listLedTopics(String nodeId) {
+        return fixture.cluster.refreshTopology().topics().stream()
+                .filter(topic -> fixture.cluster.getShard(topic, 0).leader().equals(nodeId))
+                .toList();
+    }
+
+    /** Sends batches of 1 MB to log-0. The list receives each result when it arrives. */
+    private List<PartitionService.ProduceResult> appendLargeBatches(List<TopicInfo> topics, int batchCount) {
+        ByteBuffer batch = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(0, new byte[1_000_000]))
+                .buffer();
+        List<PartitionService.ProduceResult> results = new ArrayList<>();
+
+        for (int index = 0; index < batchCount; index++) {
+            int topicId = topics.get(index % topics.size()).id();
+            var produced = new PartitionService.ProducedBatch(0, Unpooled.copiedBuffer(batch), results::add);
+            fixture.cluster
+                    .getLogEndpoint("log-0")
+                    .sendRequest(
+                            1_000,
+                            (service, reply) -> service.appendBatches(1, topicId, List.of(produced)),
+                            response -> {});
+            fixture.simulator.runFor(Duration.ofMillis(1));
+        }
+        return results;
+    }
+
+    @Test
     void restartedNodeThatIsFarBehindLeadsIfItAloneReachesBothOthers() {
         LogWorkload log = new LogWorkload(3, 1, 128 << 20, Duration.ofDays(1));
         List<String> followerIds = log.listFollowers();
@@ -65,28 +116,13 @@ class LogLinkFaultTest {
     void leaderOfSeveralShardsWithoutFollowersBoundsTheirTotal() {
         IntStream.range(0, 11).forEach(index -> fixture.createTopic("topic-" + index));
         fixture.awaitReplication();
-        List<TopicInfo> topics = fixture.cluster.refreshTopology().topics().stream()
-                .filter(topic -> fixture.cluster.getShard(topic, 0).leader().equals("log-0"))
-                .toList();
+        List<TopicInfo> topics = listLedTopics("log-0");
         assertThat(topics).hasSizeGreaterThanOrEqualTo(3);
         fixture.getLogNode(1).pauseProcess();
         fixture.getLogNode(2).pauseProcess();
-        ByteBuffer batch = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(0, new byte[1_000_000]))
-                .buffer();
         int batchCount = 60;
-        List<PartitionService.ProduceResult> refusals = new ArrayList<>();
 
-        for (int index = 0; index < batchCount * topics.size(); index++) {
-            int topicId = topics.get(index % topics.size()).id();
-            var produced = new PartitionService.ProducedBatch(0, Unpooled.copiedBuffer(batch), refusals::add);
-            fixture.cluster
-                    .getLogEndpoint("log-0")
-                    .sendRequest(
-                            1_000,
-                            (service, reply) -> service.appendBatches(1, topicId, List.of(produced)),
-                            response -> {});
-            fixture.simulator.runFor(Duration.ofMillis(1));
-        }
+        List<PartitionService.ProduceResult> refusals = appendLargeBatches(topics, batchCount * topics.size());
 
         assertThat(batchCount * topics.size() - refusals.size()).isBetween(128, 140);
     }

@@ -23,6 +23,9 @@ final class FollowerLink implements PeerConnection.Listener {
      */
     private static final long MAX_UNSYNCED_BACKLOG_BYTES = CHUNK_BYTES;
 
+    /** Above this total for one peer, each shard of this node waits at {@link #CHUNK_BYTES} unsynced. */
+    private static final long MAX_PEER_UNSYNCED_BYTES = 2 * MAX_UNSYNCED_BYTES;
+
     private static final long KEEP_ALIVE_INTERVAL_MS = 250;
 
     private final LocalNode node;
@@ -47,7 +50,11 @@ final class FollowerLink implements PeerConnection.Listener {
 
         boolean isWindowFull() {
             long limitBytes = nextPosition < joinPosition ? MAX_UNSYNCED_BACKLOG_BYTES : MAX_UNSYNCED_BYTES;
-            return nextPosition - Math.max(startPosition, syncedPosition) >= limitBytes;
+            return getUnsyncedBytes() >= limitBytes;
+        }
+
+        long getUnsyncedBytes() {
+            return Math.max(0, nextPosition - Math.max(startPosition, syncedPosition));
         }
     }
 
@@ -127,7 +134,8 @@ final class FollowerLink implements PeerConnection.Listener {
         if (current == null
                 || current.reading
                 || current.nextPosition >= log.getFlushedPosition()
-                || current.isWindowFull()) {
+                || current.isWindowFull()
+                || isPeerWindowFull()) {
             return;
         }
         if (!log.containsPosition(current.nextPosition)
@@ -148,6 +156,19 @@ final class FollowerLink implements PeerConnection.Listener {
             sendEntries(current, entries);
             streamEntries();
         });
+    }
+
+    /** A link that waits has unsynced entries, so its own next acknowledgement resumes it. */
+    private boolean isPeerWindowFull() {
+        return getUnsyncedBytes() >= CHUNK_BYTES
+                && node.getLeaders().stream()
+                                .mapToLong(other -> other.countUnsyncedBytes(peerId))
+                                .sum()
+                        >= MAX_PEER_UNSYNCED_BYTES;
+    }
+
+    long getUnsyncedBytes() {
+        return stream == null ? 0 : stream.getUnsyncedBytes();
     }
 
     private void sendEntries(Progress current, ByteBuf entries) {
