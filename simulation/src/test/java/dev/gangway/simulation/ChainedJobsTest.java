@@ -8,6 +8,7 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.protocol.job.WindowRules;
 import dev.gangway.simulatedruntime.SimulatedHost;
+import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -61,6 +62,24 @@ class ChainedJobsTest {
 
         fixture.assertRows("chained", "merchant", EARLIEST);
         assertThat(fixture.readRows("reader-exceptions")).isEmpty();
+    }
+
+    @Test
+    void readerWithAnotherEventTimeAllowsItsOwnOutOfOrderness() throws Exception {
+        JobSpec writer = createWriter(JobSpec.Mode.LIVE);
+        fixture.submitJob(writer.replaceSource(
+                new SourceBuilder(writer.source()).setEventTimeField(null).buildSource()));
+        JobSpec reader = createReader("writer-unique", "time", "merchant");
+        fixture.submitJob(reader.replaceSource(
+                new SourceBuilder(reader.source()).setMaxOutOfOrdernessMs(300).buildSource()));
+        fixture.startSending(() -> fixture.sendEvent(1, fixture.getTimeMs() - 20));
+        base.runForSeconds(1);
+        fixture.stopSending("reader");
+
+        KnownIssue.expectFailure(
+                "reader-event-time",
+                "time is 20 ms late",
+                () -> assertThat(fixture.readRows("reader-exceptions")).isEmpty());
     }
 
     @Test
