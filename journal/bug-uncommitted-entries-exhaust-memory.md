@@ -6,6 +6,6 @@
 
 **Fix.** Above 128 MiB in all, a shard accepts appends only below an equal share of 64 MiB. So the total is at most 192 MiB and one request for each shard, and a shard that commits is not refused for the others' stall. The same run no longer halts the node.
 
-**Not tried.** A follower with a hung disk holds up to 16 MiB for each shard, and has no total either.
+**Followers.** A follower with a hung disk held up to 16 MiB for each shard: 68 MB for four shards in the simulator. Now, once a peer has 32 MiB of one node's entries unsynced, each shard waits at 1 MiB. So it holds at most 32 MiB for each leading node, and two chunks for each shard. A new session still starts with an empty window. `LogLinkFaultTest.followerWithAHungDiskReceivesABoundedTotal` shows the bound. Neither real processes nor throughput were measured.
 
 **Test.** `LogLinkFaultTest.leaderOfSeveralShardsWithoutFollowersBoundsTheirTotal`.
