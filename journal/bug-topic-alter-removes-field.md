@@ -4,7 +4,9 @@
 
 **Cause.** The check accepted an extension in either direction, because a job may read more fields than its topic declares. A restore kept any schema that passed it.
 
-**Fix.** The removal is refused while a job reads the topic, as the manual says. After a restore, the topic gets the appended fields of its readers.
+**Fix.** The removal is refused while a job reads the topic, as the manual says. After a restore, the topic gets the appended fields that all its readers have.
+
+**A regression, found by another model tester.** At first it got those of any reader. A job without such a field then reported every record of `topic produce` as `malformed` (`rollbackAppendsNoFieldThatOnlySomeReadersHave`).
 
 **Rejected.** Comparing with the job's schema would refuse the topic's unchanged schema if a submission had appended a field.
 

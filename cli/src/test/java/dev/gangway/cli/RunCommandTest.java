@@ -2,6 +2,7 @@ package dev.gangway.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.protocol.job.ExpressionParser;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -192,12 +193,29 @@ class RunCommandTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"prior - a > 1", "a > prior - 2", "a(+) = 1", "a(+) IN (1)", "a // 100 > 2"})
+    @ValueSource(
+            strings = {
+                "prior - a > 1",
+                "a > prior - 2",
+                "(prior - a) > 1",
+                "prior - a IN (1)",
+                "prior - a IS NULL",
+                "a = a(+)",
+                "a(+) = 1",
+                "a(+) IN (1)",
+                "a // 100 > 2"
+            })
     void refusesSyntaxOfOtherSqlDialects(String condition) throws IOException {
         CommandResult result = runRule("where: " + condition, "u;20000;");
 
         assertThat(result.exitCode()).isEqualTo(2);
         assertThat(result.stderr()).contains("is not supported");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"`prior` IS NULL", "card.`prior` IS NULL", "user <> '//prior(+)'"})
+    void acceptsPriorInQuotes(String condition) {
+        assertThat(ExpressionParser.parseCondition(condition).toString()).contains("prior");
     }
 
     @Test

@@ -271,6 +271,18 @@ class SchemaChangeTest {
     }
 
     @Test
+    void rollbackAppendsNoFieldThatOnlySomeReadersHave() {
+        declareSchema(SCHEMA);
+        fixture.submitJob(createJob(SCHEMA));
+        ConsensusGroup.Backup backup = base.cluster.getConsensus().takeBackup();
+        fixture.submitJob(createOtherJob("other", EXTENDED));
+
+        restoreBackup(backup);
+
+        assertThat(readSchema()).isEqualTo(SCHEMA);
+    }
+
+    @Test
     void refusesTheRemovalOfAFieldWhileAJobReadsTheTopic() {
         fixture.submitJob(createJob(SCHEMA));
         declareSchema(EXTENDED);

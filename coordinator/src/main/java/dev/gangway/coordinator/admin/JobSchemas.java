@@ -19,6 +19,7 @@ import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.registry.SchemaRegistry;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -259,6 +260,26 @@ final class JobSchemas {
                 Kind.INVALID,
                 restriction + " while job " + reader.spec().name() + " reads topic "
                         + reader.spec().source().topic());
+    }
+
+    /**
+     * {@code schema} with the optional fields that all readers of its topic have. An extension of the topic reaches all of
+     * them, unlike a field that one submission has appended.
+     */
+    static TopicSchema appendCommonFields(Metadata metadata, int topicId, TopicSchema schema) {
+        return metadata.getJobs().stream()
+                .filter(job -> job.definition().inputTopicId() == topicId
+                        && !job.state().hasEnded()
+                        && !hasFixedInput(job))
+                .map(Job::spec)
+                .min(Comparator.comparingInt(JobSchemas::countRawFields))
+                .map(reader -> appendReaderFields(schema, reader))
+                .orElse(schema);
+    }
+
+    private static int countRawFields(JobSpec spec) {
+        Schema schema = parseRawSchema(spec);
+        return schema == null ? 0 : schema.getFields().size();
     }
 
     /** {@code schema} with the optional fields that only {@code reader} has. The topic keeps its own defaults. */

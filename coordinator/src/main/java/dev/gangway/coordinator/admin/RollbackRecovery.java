@@ -319,12 +319,8 @@ final class RollbackRecovery {
         TopicSchema schema =
                 info.kind() == TopicKind.OUTPUT ? findOutputSchema(info.id(), jobId) : findReaderSchema(topic);
         Topic adopted = schema == null ? topic : topic.replaceSchema(schema);
-        for (Job reader : JobOperations.listReaders(metadata, info.name())) {
-            if (info.kind() == TopicKind.INPUT
-                    && reader.definition().inputTopicId() == info.id()
-                    && adopted.schema() != null) {
-                adopted = adopted.replaceSchema(JobSchemas.appendReaderFields(adopted.schema(), reader.spec()));
-            }
+        if (info.kind() == TopicKind.INPUT && adopted.schema() != null) {
+            adopted = adopted.replaceSchema(JobSchemas.appendCommonFields(metadata, info.id(), adopted.schema()));
         }
         // The change contains the schema, and all schemas together may be a large part of the heap.
         if (!adopted.equals(known)) {

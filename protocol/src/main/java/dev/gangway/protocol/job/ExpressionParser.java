@@ -18,9 +18,7 @@ import net.sf.jsqlparser.expression.operators.conditional.OrExpression;
 import net.sf.jsqlparser.expression.operators.relational.Between;
 import net.sf.jsqlparser.expression.operators.relational.InExpression;
 import net.sf.jsqlparser.expression.operators.relational.IsNullExpression;
-import net.sf.jsqlparser.expression.operators.relational.OldOracleJoinBinaryExpression;
 import net.sf.jsqlparser.expression.operators.relational.ParenthesedExpressionList;
-import net.sf.jsqlparser.expression.operators.relational.SupportsOldOracleJoinSyntax;
 import net.sf.jsqlparser.parser.CCJSqlParser;
 import net.sf.jsqlparser.parser.CCJSqlParserConstants;
 import net.sf.jsqlparser.parser.CCJSqlParserUtil;
@@ -57,7 +55,7 @@ public final class ExpressionParser {
             if (next.kind != CCJSqlParserConstants.EOF) {
                 throw new IllegalArgumentException("unexpected '" + next.image + "'; " + SYNTAX);
             }
-            refuseSlashComments(firstToken);
+            refuseDroppedTokens(firstToken);
             return convertCondition(root);
         } catch (ParseException | TokenMgrException e) {
             throw new IllegalArgumentException(
@@ -69,9 +67,18 @@ public final class ExpressionParser {
         }
     }
 
-    /** The lexer drops the rest of a line after {@code //}, which a user may mean as a division. */
-    private static void refuseSlashComments(Token firstToken) {
-        for (Token token = firstToken; token != null; token = token.next) {
+    /** The parser drops Oracle's {@code PRIOR} and {@code (+)}, and the rest of a line after {@code //}. */
+    private static void refuseDroppedTokens(Token firstToken) {
+        for (Token previous = firstToken; previous.next != null; previous = previous.next) {
+            Token token = previous.next;
+            String nextText = token.next == null ? "" : token.next.image;
+            if (token.kind == CCJSqlParserConstants.K_PRIOR) {
+                throw new IllegalArgumentException(
+                        "the operator PRIOR is not supported; a field of that name needs backticks");
+            }
+            if ((previous.image + token.image + nextText).equals("(+)")) {
+                throw createFailure("(+)");
+            }
             for (Token comment = token.specialToken; comment != null; comment = comment.specialToken) {
                 if (comment.image.startsWith("//")) {
                     throw createFailure("//");
@@ -81,11 +88,6 @@ public final class ExpressionParser {
     }
 
     private static Expression convertCondition(Object node) {
-        if (node instanceof OldOracleJoinBinaryExpression comparison
-                && comparison.getOraclePriorPosition() != SupportsOldOracleJoinSyntax.NO_ORACLE_PRIOR) {
-            throw new IllegalArgumentException(
-                    "the operator PRIOR is not supported; a field of that name needs backticks");
-        }
         if (node instanceof ParenthesedExpressionList<?> list && list.size() == 1) {
             return convertCondition(list.get(0));
         } else if (node instanceof AndExpression and) {
@@ -157,9 +159,7 @@ public final class ExpressionParser {
     private static Expression convertValue(Object node) {
         if (node instanceof ParenthesedExpressionList<?> list && list.size() == 1) {
             return convertValue(list.get(0));
-        } else if (node instanceof Column column
-                && column.getArrayConstructor() == null
-                && column.getOldOracleJoinSyntax() == SupportsOldOracleJoinSyntax.NO_ORACLE_JOIN) {
+        } else if (node instanceof Column column && column.getArrayConstructor() == null) {
             return convertField(column.getFullyQualifiedName());
         } else if (node instanceof LongValue || node instanceof DoubleValue) {
             return Expression.createLeaf(Kind.NUMBER, new BigDecimal(node.toString()).toString());
