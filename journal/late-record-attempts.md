@@ -38,3 +38,21 @@ The load was `java-keyless --rate 1000 --producers 2`, and its process was stopp
 
 **Not kept.** A fifth of the late records remained, and results stalled for longer than any pause. Neither was traced, and the latency without pauses was not measured.
 A likely cause of the remainder is a backlog that moves to a shard which did not wait for that producer.
+
+## F70: refusals for 300 s of a silence
+
+**Attempt.** `MAX_REFRESH_SILENCE_MS` was 300 s instead of 70 s.
+
+The run was `java-keyed partition-permanent --rate 3 --producers 60 --partitions 6 --after 40`, with the default `max_out_of_orderness`. The two runs had different seeds.
+
+| log | late records | their event times, s into the silence | their delays, s |
+|---|---|---|---|
+| unchanged | 4 of 622 | 85 to 105 | 8 to 15 |
+| prototype | 3 of 627 | 73 to 92 | 8 to 9 |
+
+**Not kept.** Late records remained, and the sample is too small to show a gain. A refusal cannot reach a producer whose first request goes to the silent host.
+By the reader's rules, each refusal after the hold would also stall results for `retry_timeout`.
+
+## Not attempted
+
+No prototype ran for [the first new producer](bug-short-lived-producers.md) or for [a starved producer](bug-starved-producer.md).

@@ -11,7 +11,7 @@ A late record is in class 1 if some node had evidence in time. That is a bug. It
 | a leader is cut off and keeps its clients | no peer answers it | [fixed](bug-F67-isolated-leader.md) |
 | all log nodes lose their TCP state without a reboot | a new network namespace | [fixed](bug-F68-lost-tcp-state.md) from Linux 5.14 |
 | a Kafka follower crashes during an import | the import's own state | [fixed](bug-F69-kafka-follower-crash.md) |
-| a busy idempotent producer first uses a dead host after the hold | the silence | [fixed](bug-F70-stale-metadata-after-hold.md) if it writes to a live node in the first 70 s. Later refusals would stall results after the hold, and were not tried |
+| a busy idempotent producer first uses a dead host after the hold | the silence | [fixed](bug-F70-stale-metadata-after-hold.md) if it writes to a live node in the first 70 s. Later refusals would stall results after the hold, and [showed no gain](late-record-attempts.md) |
 | a paused producer's event times are mostly in the future | those times | [fixed](bug-F71-steady-producer-behind.md) |
 | a continuous producer slows down | its batches in other partitions | [open](bug-F71-steady-producer-behind.md): the attempt broke the latency promise |
 | a continuous producer pauses often | it falls silent | [fixed](bug-K7-frequent-producer-pauses.md) above 250 batches per second in a shard |
