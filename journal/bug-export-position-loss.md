@@ -1,6 +1,6 @@
 # export-position-loss: a restarted export ignored a lost position (fixed in part)
 
-- **Found by** tester a19, with three Kafka brokers.
+- **Found by** a model tester, with three Kafka brokers.
 - **Symptom:** the only replica of the position topic lost its disk. The export exited with 1, and a plain restart repeated 1,030 rows. With `--from latest` it skipped 9,113.
 - **Cause:** only the process's memory showed that a position had been committed, and nothing showed a rollback. A position topic of 0.4.0 keeps Kafka's default of one replica.
 - **Fix:** `ExportCheckpoints` keeps a lower bound of the position in a consumer group of Gangway. It is committed before a first run copies a row, then up to once a second, and before an exit for a loss. The tester's restart now exits with 1 and repeats nothing.

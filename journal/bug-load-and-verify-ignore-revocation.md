@@ -1,6 +1,6 @@
 # `load` and `verify` exchanged records with a revoked log node
 
-**Found by** tester a16, who read it from the code. On a real coordinator and log node, `load` had all 100 records acknowledged by the revoked node.
+**Found by** a model tester, who read it from the code. On a real coordinator and log node, `load` had all 100 records acknowledged by the revoked node.
 
 **Cause.** Both commands take Kafka client properties, and Kafka's PEM trust store reads only certificates.
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import dev.gangway.protocol.job.AvroSchemas;
 import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.runtime.memory.LargeStack;
 import java.util.List;
 import java.util.Objects;
 import org.apache.avro.Schema;

@@ -1,6 +1,7 @@
 package dev.gangway.operators.format;
 
 import dev.gangway.protocol.job.AvroSchemas;
+import dev.gangway.runtime.memory.LargeStack;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
