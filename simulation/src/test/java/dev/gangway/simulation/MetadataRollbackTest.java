@@ -739,6 +739,60 @@ class MetadataRollbackTest {
         fixture.verifyRecords();
     }
 
+    @ParameterizedTest(name = "backupHasNewTopic={0}")
+    @CsvSource({"true", "false"})
+    void metadataRestoreAdoptsNothingFromARefusedLogNode(boolean backupHasNewTopic) {
+        SimulatedHost abandonedNode = restoreColdCopy(false, false, () -> {});
+        ConsensusGroup.Backup backup = cluster.getConsensus().takeBackup();
+        fixture.createTopic(NEW_TOPIC);
+        fixture.produceRecords(NEW_TOPIC, 1);
+        if (backupHasNewTopic) {
+            backup = cluster.getConsensus().takeBackup();
+        }
+        fixture.createTopic("after-backup");
+        List<String> expectedNames = fixture.listTopicNames();
+        abandonedNode.restartProcess();
+        fixture.runForSeconds(3);
+
+        restoreCoordinators(backup);
+        awaitRollback();
+        fixture.runForSeconds(6);
+        fixture.acceptDataLoss();
+        fixture.runForSeconds(8);
+
+        assertThat(fixture.listTopicNames()).isEqualTo(expectedNames);
+        assertThat(fixture.awaitReplication().warnings())
+                .filteredOn(warning -> warning.contains("cold copy"))
+                .singleElement()
+                .asString()
+                .contains("node log-4");
+        fixture.verifyRecords();
+    }
+
+    @Test
+    void consentNeverCausesTheRefusalOfAShardMajority() {
+        fixture.produceRecords(TOPIC, 1);
+        SimulatedHost abandonedNode = restoreColdCopy(true, false, () -> {});
+        ConsensusGroup.Backup backup = cluster.getConsensus().takeBackup();
+        fixture.createTopic(NEW_TOPIC);
+        fixture.runForSeconds(3);
+
+        restoreCoordinators(backup);
+        abandonedNode.restartProcess();
+        awaitRollback();
+        fixture.runForSeconds(6);
+        fixture.acceptDataLoss();
+        fixture.runForSeconds(8);
+
+        assertThat(fixture.getStatus().nodes())
+                .filteredOn(node -> node.id().matches("log-[0-3]"))
+                .hasSize(4)
+                .allMatch(NodeStatus::alive);
+        // The restored nodes lack the shards of the adopted topics.
+        fixture.acceptDataLoss();
+        fixture.verifyRecords();
+    }
+
     @Test
     void missingLogNodeOfAnAbandonedHistoryIsRefusedWhenItReturns() {
         SimulatedHost abandonedNode = forkHistory(false, false, false);

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,10 +60,13 @@ public final class LogWitnesses {
     private final Set<String> confirmingNodeIds = new TreeSet<>();
 
     /** The nodes whose copy is outside the history, and that are unknown, or lack the creation of a known topic. */
-    private final Set<String> divergentNodeIds = new TreeSet<>();
+    private final Map<String, MetadataPosition> divergentPositionsByNodeId = new TreeMap<>();
 
     /** The nodes whose copy precedes the recorded terms and differs from the metadata, until they are admitted. */
     private final Set<String> unverifiedNodeIds = new TreeSet<>();
+
+    /** The nodes that have presented a copy within the history with a topic id conflict, and were not refused. */
+    private final Set<String> conflictingNodeIds = new TreeSet<>();
 
     /** The terms in the copies of each term, by its first position. A waiting node presents its copy repeatedly. */
     private final Map<MetadataPosition, List<MetadataPosition>> decodedTerms = new HashMap<>();
@@ -125,13 +129,15 @@ public final class LogWitnesses {
 
     /**
      * Whether the node's copy diverges from metadata that a majority of every shard's replicas confirms, as after the
-     * restore of a cold copy. Versions and term numbers cannot order two such histories.
+     * restore of a cold copy. Versions and term numbers cannot order two such histories. A replica that is newer than
+     * restored metadata counts as confirming if its copy and the node's have forked.
      */
     public boolean hasAbandonedHistory(String nodeId) {
         Collection<ShardInfo> shards = store.getCommitted().getShards();
-        return divergentNodeIds.contains(nodeId)
+        MetadataPosition position = divergentPositionsByNodeId.get(nodeId);
+        return position != null
                 && !shards.isEmpty()
-                && shards.stream().allMatch(this::hasConfirmingMajority);
+                && shards.stream().allMatch(shard -> hasMajorityAgainst(shard, position));
     }
 
     /** A node with an empty directory registers without a copy. */
@@ -172,7 +178,7 @@ public final class LogWitnesses {
         Metadata metadata = store.getCommitted();
         MetadataHistory history = metadata.getLossRecords().getHistory();
         confirmingNodeIds.remove(nodeId);
-        divergentNodeIds.remove(nodeId);
+        divergentPositionsByNodeId.remove(nodeId);
         unverifiedNodeIds.remove(nodeId);
         boolean inHistory = history.containsPosition(copy.position());
         if (inHistory && !history.recordsPosition(copy.position()) && changesStoredData(metadata, nodeId, copy)) {
@@ -188,7 +194,14 @@ public final class LogWitnesses {
         }
         // A consent accepts whole terms, even those of a history that it does not adopt.
         if (inHistory && findRollback() == null && hasTopicIdConflict(metadata, copy)) {
-            return CheckResult.ABANDONED_HISTORY;
+            CheckResult result = checkConflictingNode(metadata, nodeId);
+            if (result != CheckResult.RECORDED) {
+                return result;
+            }
+        }
+        if (!inHistory) {
+            decodedTerms.computeIfAbsent(
+                    getTermStart(copy.position()), termStart -> JobBackup.readTerms(copy.encodedJobs()));
         }
         boolean contained = inHistory
                 && copy.topology().version() <= metadata.getTopologyVersion()
@@ -199,7 +212,7 @@ public final class LogWitnesses {
                 && (metadata.findLogNode(nodeId) == null
                         || hasTopicIdConflict(metadata, copy)
                         || lacksTopicCreation(metadata, copy))) {
-            divergentNodeIds.add(nodeId);
+            divergentPositionsByNodeId.put(nodeId, copy.position());
             if (findRollback() == null && !metadata.getShards().isEmpty()) {
                 if (hasAbandonedHistory(nodeId)) {
                     return CheckResult.ABANDONED_HISTORY;
@@ -229,6 +242,23 @@ public final class LogWitnesses {
         return CheckResult.RECORDED;
     }
 
+    /** Refuses the node only if every shard has a confirming majority, and admits it if some shard cannot have one. */
+    private CheckResult checkConflictingNode(Metadata metadata, String nodeId) {
+        conflictingNodeIds.add(nodeId);
+        if (metadata.getShards().stream().anyMatch(this::requiresConflictingNode)) {
+            return CheckResult.RECORDED;
+        }
+        if (metadata.getShards().stream().allMatch(shard -> hasMajority(shard, id -> isConfirming(id, shard)))) {
+            conflictingNodeIds.remove(nodeId);
+            return CheckResult.ABANDONED_HISTORY;
+        }
+        return CheckResult.DEFERRED;
+    }
+
+    private boolean requiresConflictingNode(ShardInfo shard) {
+        return !hasMajority(shard, nodeId -> !conflictingNodeIds.contains(nodeId));
+    }
+
     private static boolean hasTopicIdConflict(Metadata metadata, MetadataCopy copy) {
         return copy.topology().topics().stream().anyMatch(topic -> {
             Topic known = metadata.findTopic(topic.id());
@@ -239,14 +269,17 @@ public final class LogWitnesses {
     /** Whether the metadata's newest topic was created outside the history of {@code copy}. */
     private boolean lacksTopicCreation(Metadata metadata, MetadataCopy copy) {
         MetadataPosition creation = metadata.getLossRecords().getTopicCreationPosition();
-        if (creation == null) {
-            return false;
-        }
-        MetadataPosition position = copy.position();
-        List<MetadataPosition> terms = decodedTerms.computeIfAbsent(
-                new MetadataPosition(position.termNumber(), position.termId(), 0),
-                termStart -> JobBackup.readTerms(copy.encodedJobs()));
-        return !terms.isEmpty() && !new MetadataHistory(terms, position).containsPosition(creation);
+        return creation != null && lacksPosition(copy.position(), creation);
+    }
+
+    /** Whether the decoded terms of the copy at {@code copyPosition} exclude {@code other}. False without terms. */
+    private boolean lacksPosition(MetadataPosition copyPosition, MetadataPosition other) {
+        List<MetadataPosition> terms = decodedTerms.getOrDefault(getTermStart(copyPosition), List.of());
+        return !terms.isEmpty() && !new MetadataHistory(terms, copyPosition).containsPosition(other);
+    }
+
+    private static MetadataPosition getTermStart(MetadataPosition position) {
+        return new MetadataPosition(position.termNumber(), position.termId(), 0);
     }
 
     /** Whether the metadata has deleted or altered a topic of {@code copy}, or has retired a replica of the node. */
@@ -267,11 +300,26 @@ public final class LogWitnesses {
                 .count();
     }
 
-    private boolean hasConfirmingMajority(ShardInfo shard) {
-        return shard.replicas().stream()
-                        .filter(nodeId -> confirmingNodeIds.contains(nodeId) || hasHealthyReplica(nodeId, shard.id()))
-                        .count()
-                >= shard.countMajority();
+    private boolean hasMajorityAgainst(ShardInfo shard, MetadataPosition position) {
+        return hasMajority(shard, nodeId -> isConfirming(nodeId, shard) || hasForkedFrom(nodeId, position));
+    }
+
+    private static boolean hasMajority(ShardInfo shard, Predicate<String> nodeFilter) {
+        return shard.replicas().stream().filter(nodeFilter).count() >= shard.countMajority();
+    }
+
+    private boolean isConfirming(String nodeId, ShardInfo shard) {
+        return confirmingNodeIds.contains(nodeId) || hasHealthyReplica(nodeId, shard.id());
+    }
+
+    /** Whether the node has served, is not divergent, and neither its copy nor that at {@code position} contains the other. */
+    private boolean hasForkedFrom(String nodeId, MetadataPosition position) {
+        MetadataCopy summary = summariesByNodeId.get(nodeId);
+        return summary != null
+                && summary.servedVersion() > 0
+                && !divergentPositionsByNodeId.containsKey(nodeId)
+                && lacksPosition(summary.position(), position)
+                && lacksPosition(position, summary.position());
     }
 
     /** Covers a directory that began to serve only after its registration. */
