@@ -6,5 +6,5 @@
 - **Fix:** `ExportCheckpoints` keeps a lower bound of the position in a consumer group of Gangway. It is committed before a first run copies a row, then up to once a second, and before an exit for a loss. The tester's restart now exits with 1 and repeats nothing.
   The bound includes the offset in the position topic, since source offsets decrease after a restore of Gangway. The group is named after the position topic's id, since 0.4.0 documents that topic's deletion as the way to start again.
 - **Rejected without a trial:** reading the target's last records needs `Read` on it, and it may have other writers. Adding replicas needs `Alter` on Kafka's cluster. A group commit in step with each transaction would stop copying without a coordinator.
-- **Open:** the loss of a position that the group lacks, and a rollback while the group cannot be read. The two clusters share no transaction. A bound that is written before Kafka's commit would report a false loss after a plain kill.
+- **Open:** the loss of a position that the group lacks. The two clusters share no transaction. A bound that is written before Kafka's commit would report a false loss after a plain kill.
 - **Tests:** `BridgeNodeLossTest.exportThatStartsAfterPositionLossRepeatsNoRecord` truncates a real broker's position topic. `exportReportsTheLossOfAPositionWithoutCheckpoint` is the expected failure.
