@@ -25,6 +25,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bridges and the permanent loss of a node on either side. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -111,23 +113,33 @@ class BridgeNodeLossTest {
     }
 
     /** The group has no checkpoint of the lost position, as for an export that was killed before its offset commit. */
-    @Test
-    void exportReportsTheLossOfAPositionWithoutCheckpoint(@TempDir Path directory) throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void exportReportsTheLossOfAPositionWithoutCheckpoint(boolean isTotalLoss, @TempDir Path directory)
+            throws Exception {
+        String topic = isTotalLoss ? "total-loss" : "recent";
+        String positionTopic = "gangway-export." + topic + "." + topic;
         try (KafkaBroker broker = new KafkaBroker(directory, TestPorts.getBasePort() + 990);
                 Admin admin = CLUSTER.getClients().createAdmin()) {
-            CLUSTER.getClients().createTopic("recent", 1);
-            long initialBytes = exportRecord("recent", broker);
-            admin.deleteConsumerGroups(List.of(fetchGroupId(broker, "gangway-export.recent.recent")))
+            CLUSTER.getClients().createTopic(topic, 1);
+            long initialBytes = exportRecord(topic, broker);
+            admin.deleteConsumerGroups(List.of(fetchGroupId(broker, positionTopic)))
                     .all()
                     .get();
-            truncateTopic(broker, "gangway-export.recent.recent", initialBytes);
+            truncateTopic(broker, positionTopic, isTotalLoss ? 0 : initialBytes);
 
-            try (Command export = startBridge("export", "recent", broker)) {
+            try (Command export = startBridge("export", topic, broker)) {
                 String stderr = waitForSessionStart(export);
                 KnownIssue.expectFailure(
                         "export-position-loss",
                         "copying",
                         () -> assertThat(stderr).contains("has lost the export's position"));
+                int recordCount = Waiting.waitUntil(
+                        () -> countRecords(broker, topic), count -> count > 1 || !stderr.contains("copying"));
+                KnownIssue.expectFailure(
+                        "export-position-loss",
+                        "but was: 2",
+                        () -> assertThat(recordCount).isEqualTo(1));
             }
         }
     }

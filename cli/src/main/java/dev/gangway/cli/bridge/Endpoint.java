@@ -64,8 +64,8 @@ final class Endpoint implements AutoCloseable {
         return topic;
     }
 
-    /** Applies to the admin client and to later clients. No other thread may use this endpoint. */
-    void replaceBootstrapServers(Object servers) {
+    /** Applies to the admin client and to later clients. Another thread may call only {@link #commitGroupOffsets}. */
+    synchronized void replaceBootstrapServers(Object servers) {
         Map<String, Object> newConfig = copyConfig();
         if (!servers.equals(newConfig.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, servers))) {
             Admin newAdmin = Admin.create(newConfig);
@@ -174,13 +174,14 @@ final class Endpoint implements AutoCloseable {
         return offsets;
     }
 
-    KafkaFuture<Void> commitGroupOffsets(String groupId, Map<Integer, OffsetAndMetadata> offsetsByPartition) {
+    synchronized KafkaFuture<Void> commitGroupOffsets(
+            String groupId, Map<Integer, OffsetAndMetadata> offsetsByPartition) {
         Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
         offsetsByPartition.forEach((partition, offset) -> offsets.put(new TopicPartition(topic, partition), offset));
         return getGroupAdmin().alterConsumerGroupOffsets(groupId, offsets).all();
     }
 
-    private Admin getGroupAdmin() {
+    private synchronized Admin getGroupAdmin() {
         if (groupAdmin == null) {
             groupAdmin = Admin.create(config);
         }
@@ -225,7 +226,7 @@ final class Endpoint implements AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
         admin.close(Duration.ZERO);
         if (groupAdmin != null) {
             groupAdmin.close(Duration.ZERO);

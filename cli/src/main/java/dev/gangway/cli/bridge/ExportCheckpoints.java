@@ -2,6 +2,9 @@ package dev.gangway.cli.bridge;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
@@ -15,9 +18,10 @@ import org.jspecify.annotations.Nullable;
  * Kafka has lost or rolled back the position. The group is named after the position topic's id, so deleting that topic
  * still starts a new export.
  */
-final class ExportCheckpoints {
+final class ExportCheckpoints implements AutoCloseable {
     private static final String GROUP_PREFIX = "gangway-export.";
     private static final long COMMIT_INTERVAL_MS = 1_000;
+    private static final long POLL_INTERVAL_MS = 50;
 
     /** @param recordOffset the offset of the position's record in the position topic */
     record Checkpoint(long recordOffset, Map<Integer, OffsetAndMetadata> nextOffsets) {
@@ -35,12 +39,14 @@ final class ExportCheckpoints {
     }
 
     private final Endpoint source;
+
+    /** Commits to the group, also while the session's thread waits for Kafka. */
+    private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
+
     private Uuid positionTopicId = Uuid.ZERO_UUID;
 
     /** What the group had at the session's start. */
     private @Nullable Checkpoint fetchedCheckpoint;
-
-    private @Nullable KafkaException fetchError;
 
     /** The last position that this process committed, to the topic with {@link #localTopicId}. */
     private @Nullable Checkpoint localCheckpoint;
@@ -53,13 +59,18 @@ final class ExportCheckpoints {
 
     ExportCheckpoints(Endpoint source) {
         this.source = source;
+        var unused = executor.scheduleWithFixedDelay(
+                this::commitDueCheckpoint, POLL_INTERVAL_MS, POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
 
-    /** Must precede the read of the position, since another process may advance both. Kafka before 2.8 has no topic ids. */
-    void fetchCheckpoint(Uuid topicId) {
+    /**
+     * Must precede the read of the position, since another process may advance both. Kafka before 2.8 has no topic ids.
+     *
+     * @throws KafkaException if the group is unavailable, but not if the certificate lacks the permission for it
+     */
+    synchronized void fetchCheckpoint(Uuid topicId) {
         positionTopicId = topicId;
         fetchedCheckpoint = null;
-        fetchError = null;
         if (topicId.equals(Uuid.ZERO_UUID)) {
             return;
         }
@@ -72,13 +83,17 @@ final class ExportCheckpoints {
                     .map(recordOffset -> new Checkpoint(recordOffset, offsets))
                     .orElse(null);
         } catch (KafkaException error) {
+            if (!Sessions.hasCause(error, AuthorizationException.class)) {
+                throw new KafkaException(
+                        "cannot read group=" + GROUP_PREFIX + topicId + " to verify the position", error);
+            }
             reportError(error);
-            fetchError = Sessions.hasCause(error, AuthorizationException.class) ? null : error;
         }
     }
 
-    /** @param record the last one with a position. If there is one, copying needs no coordinator */
-    void checkPosition(@Nullable ConsumerRecord<?, ?> record, String positionTopic, BridgeOptions options) {
+    /** @param record the last one with a position */
+    synchronized void checkPosition(
+            @Nullable ConsumerRecord<?, ?> record, String positionTopic, BridgeOptions options) {
         boolean isBehindGroup = fetchedCheckpoint != null && !fetchedCheckpoint.isCoveredBy(record);
         if (isBehindGroup || (localCheckpoint != null && !localCheckpoint.isCoveredBy(record))) {
             if (!isBehindGroup && !options.acceptDataLoss) {
@@ -92,28 +107,26 @@ final class ExportCheckpoints {
                                     ? ", so starting again at --from could repeat or skip records"
                                     : ", so continuing at the earlier one at offset=" + record.offset()
                                             + " could repeat records"));
-        } else if (record == null && fetchError != null) {
-            throw fetchError;
         }
     }
 
     /** Records the first position of a session. One of a first run or an accepted loss is in the group before any row is copied. */
-    void recordInitialPosition(long recordOffset, SourcePosition position, BridgeOptions options) {
+    synchronized void recordInitialPosition(long recordOffset, SourcePosition position, BridgeOptions options) {
         recordPosition(recordOffset, position);
-        if (fetchError == null && (fetchedCheckpoint == null || options.acceptDataLoss)) {
+        if (fetchedCheckpoint == null || options.acceptDataLoss) {
             flushCheckpoint();
         }
     }
 
     /** Kafka must have committed {@code position}. */
-    void recordPosition(long recordOffset, SourcePosition position) {
+    synchronized void recordPosition(long recordOffset, SourcePosition position) {
         localCheckpoint = new Checkpoint(recordOffset, Map.copyOf(position.nextOffsets()));
         localTopicId = positionTopicId;
         hasUnsentCheckpoint = true;
     }
 
     /** Never blocks. A failed commit is repeated. */
-    void commitDueCheckpoint() {
+    private synchronized void commitDueCheckpoint() {
         if (pendingCommit != null && pendingCommit.isDone()) {
             awaitCommit();
         }
@@ -134,7 +147,13 @@ final class ExportCheckpoints {
             String metadata = Long.toString(localCheckpoint.recordOffset());
             Map<Integer, OffsetAndMetadata> offsets = new HashMap<>(localCheckpoint.nextOffsets());
             offsets.replaceAll((partition, next) -> new OffsetAndMetadata(next.offset(), metadata));
-            pendingCommit = source.commitGroupOffsets(GROUP_PREFIX + localTopicId, offsets);
+            try {
+                pendingCommit = source.commitGroupOffsets(GROUP_PREFIX + localTopicId, offsets);
+            } catch (KafkaException error) {
+                // The creation of the admin client fails without DNS. An exception would cancel the periodic task.
+                hasUnsentCheckpoint = true;
+                reportError(error);
+            }
             nextCommitMs = SourceMonitor.getMonotonicTimeMs() + COMMIT_INTERVAL_MS;
         }
     }
@@ -158,5 +177,10 @@ final class ExportCheckpoints {
             Sessions.printStatus("cannot use group=" + GROUP_PREFIX + positionTopicId
                     + " to verify the position after a restart: " + Sessions.describeError(error));
         }
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow();
     }
 }

@@ -107,7 +107,6 @@ final class Exporter {
                             commitRecords(producer, batchBytes, records, targetTopic, exportId, reader.getPosition());
                     checkpoints.recordPosition(recordOffset, reader.getPosition());
                 }
-                checkpoints.commitDueCheckpoint();
             }
         } catch (KafkaException error) {
             if (Sessions.hasCause(error, InvalidTimestampException.class)) {

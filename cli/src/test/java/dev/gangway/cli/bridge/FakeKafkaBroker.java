@@ -13,6 +13,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -22,6 +23,9 @@ import org.apache.kafka.common.message.DescribeClusterResponseData.DescribeClust
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData.Coordinator;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
@@ -30,6 +34,10 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
@@ -42,6 +50,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.MemoryRecords;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.utils.Utils;
@@ -57,6 +66,9 @@ public final class FakeKafkaBroker implements AutoCloseable {
             ApiKeys.METADATA,
             ApiKeys.LIST_OFFSETS,
             ApiKeys.OFFSET_FOR_LEADER_EPOCH,
+            ApiKeys.FIND_COORDINATOR,
+            ApiKeys.OFFSET_FETCH,
+            ApiKeys.OFFSET_COMMIT,
             ApiKeys.FETCH);
 
     /** The first broker of {@code isr} is the leader. {@code epochEnds} has the end offset of each leader epoch so far. */
@@ -81,6 +93,10 @@ public final class FakeKafkaBroker implements AutoCloseable {
     private volatile @Nullable CountDownLatch fencedQueries;
 
     private volatile boolean ignoresNewConnections;
+
+    private volatile Errors groupError = Errors.NONE;
+
+    private volatile LongConsumer commitListener = offset -> {};
 
     public FakeKafkaBroker() throws IOException {
         var unused = executor.submit(this::acceptConnections);
@@ -128,6 +144,16 @@ public final class FakeKafkaBroker implements AutoCloseable {
         ignoresNewConnections = true;
     }
 
+    /** The result of every offset fetch and commit. A fetch returns no offsets. */
+    void setGroupError(Errors error) {
+        groupError = error;
+    }
+
+    /** {@code listener} gets the offset of each commit. The connection answers no request until it returns. */
+    void setCommitListener(LongConsumer listener) {
+        commitListener = listener;
+    }
+
     private Void acceptConnections() throws IOException {
         while (true) {
             Socket socket = server.accept();
@@ -169,6 +195,9 @@ public final class FakeKafkaBroker implements AutoCloseable {
             case METADATA -> describeTopic();
             case LIST_OFFSETS -> listOffsets((ListOffsetsRequestData) request);
             case OFFSET_FOR_LEADER_EPOCH -> findEpochEnd((OffsetForLeaderEpochRequestData) request);
+            case FIND_COORDINATOR -> findCoordinator((FindCoordinatorRequestData) request);
+            case OFFSET_FETCH -> fetchGroupOffsets((OffsetFetchRequestData) request);
+            case OFFSET_COMMIT -> commitGroupOffset((OffsetCommitRequestData) request);
             default ->
                 new FetchResponseData()
                         .setResponses(List.of(new FetchableTopicResponse()
@@ -177,6 +206,28 @@ public final class FakeKafkaBroker implements AutoCloseable {
                                         .setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code())
                                         .setRecords(MemoryRecords.EMPTY)))));
         };
+    }
+
+    private ApiMessage findCoordinator(FindCoordinatorRequestData request) {
+        return new FindCoordinatorResponseData()
+                .setCoordinators(List.of(new Coordinator()
+                        .setKey(request.coordinatorKeys().get(0))
+                        .setNodeId(id)
+                        .setHost(host)
+                        .setPort(id)));
+    }
+
+    private ApiMessage fetchGroupOffsets(OffsetFetchRequestData request) {
+        return new OffsetFetchResponseData()
+                .setGroups(List.of(new OffsetFetchResponseGroup()
+                        .setGroupId(request.groups().get(0).groupId())
+                        .setErrorCode(groupError.code())));
+    }
+
+    private ApiMessage commitGroupOffset(OffsetCommitRequestData request) {
+        Errors error = groupError;
+        commitListener.accept(request.topics().get(0).partitions().get(0).committedOffset());
+        return OffsetCommitRequest.getErrorResponse(request, error);
     }
 
     private static ApiMessage describeVersions() {
