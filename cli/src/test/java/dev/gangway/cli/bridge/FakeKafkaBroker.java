@@ -98,6 +98,8 @@ public final class FakeKafkaBroker implements AutoCloseable {
 
     private volatile LongConsumer commitListener = offset -> {};
 
+    private volatile long handshakeDelayMs;
+
     public FakeKafkaBroker() throws IOException {
         var unused = executor.submit(this::acceptConnections);
     }
@@ -127,6 +129,10 @@ public final class FakeKafkaBroker implements AutoCloseable {
         latch.await();
     }
 
+    int getConnectionCount() {
+        return sockets.size();
+    }
+
     int getEpochQueryCount() {
         return epochQueryCount.get();
     }
@@ -154,6 +160,11 @@ public final class FakeKafkaBroker implements AutoCloseable {
         commitListener = listener;
     }
 
+    /** Delays the first response of each new connection. */
+    void setHandshakeDelayMs(long delayMs) {
+        handshakeDelayMs = delayMs;
+    }
+
     private Void acceptConnections() throws IOException {
         while (true) {
             Socket socket = server.accept();
@@ -162,11 +173,12 @@ public final class FakeKafkaBroker implements AutoCloseable {
         }
     }
 
-    private Void serveRequests(Socket socket) throws IOException {
+    private Void serveRequests(Socket socket) throws IOException, InterruptedException {
         try (socket) {
             socket.setTcpNoDelay(true);
             DataInputStream input = new DataInputStream(socket.getInputStream());
             DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+            Thread.sleep(handshakeDelayMs);
             if (ignoresNewConnections) {
                 var unused = input.readAllBytes();
             }

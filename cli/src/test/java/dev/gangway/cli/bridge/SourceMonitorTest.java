@@ -4,6 +4,7 @@ import static dev.gangway.cli.bridge.SourceMonitor.getMonotonicTimeMs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.cli.bridge.SourceMonitor.Probe;
+import dev.gangway.testsupport.KnownIssue;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -116,6 +117,24 @@ class SourceMonitorTest {
         restartAfterElection();
 
         assertThat(waitForProbe(probe -> true).endOffsets()).isEqualTo(Map.of(0, 200L));
+    }
+
+    @Test
+    void progressStartsAfterHandshakesThatExceedTheProbeTimeout() throws Exception {
+        monitor.close();
+        second.setView(List.of(second), 100L);
+        second.setHandshakeDelayMs(6_000);
+        // A probe needs three connections: for the bootstrap, the admin client and the epoch query.
+        int maxConnectionCount = second.getConnectionCount() + 3;
+        monitor = new SourceMonitor(source, Duration.ofMillis(10), Duration.ZERO);
+
+        while (monitor.getLatestProbe() == null && second.getConnectionCount() <= maxConnectionCount) {
+            Thread.sleep(2);
+        }
+        KnownIssue.expectFailure(
+                "import-slow-handshake",
+                "not to be null",
+                () -> assertThat(monitor.getLatestProbe()).isNotNull());
     }
 
     private void restartAfterElection() {

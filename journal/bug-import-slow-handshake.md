@@ -1,0 +1,8 @@
+# import-slow-handshake: an import gives no progress if Kafka's handshake exceeds 5 s (open)
+
+- **Found** by reading 3652979d, and reproduced with a fake broker that delays each connection's first response.
+- **Symptom:** no probe succeeded within 60 s.
+- **Cause:** the probes' timeout of 5 s includes the handshake, and its expiry closes the connection. Both the admin client and `BrokerClient` have it. 0.4.0 had no such limit.
+- **Tried:** a timeout of 30 s. The first probe then succeeds after about 18 s, but `progressContinuesAfterALeaderHasEnded` gets no progress within 60 s of a leader's crash.
+- **Left to try:** keeping a connection whose handshake is pending across failed probes.
+- **Test:** `SourceMonitorTest.progressStartsAfterHandshakesThatExceedTheProbeTimeout`, an expected failure.
