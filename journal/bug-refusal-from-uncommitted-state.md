@@ -5,6 +5,9 @@
 **Cause.** The leader decides on the proposed state. Only successes and refused job submissions waited for a commit.
 
 **Fix.** A final refusal of a Kafka request or an HTTP command follows the commit of an empty command. If the term ends first, the client gets a retriable error.
-The refusals of `accept-data-loss` and of the first step of `abandon-replicas`, and the plan of an update, are still sent at once.
+So does the plan of an update.
 
-**Tests.** `TopicCommandsTest.uncommittedDeletionCausesNoRefusalOfAKafkaRequest` and `uncommittedDeletionCausesNoRefusalOfACommand`.
+**Open: refusal-during-rollback.** A refused command must not append to metadata that is rolled back. Until the loss is accepted, refusals are therefore sent at once,
+also by a leader that has lost its majority. They change nothing. `MetadataRollbackTest.isolatedLeaderGivesNoFinalRefusalDuringARollback` is the expected failure.
+
+**Tests.** `UncommittedStateTest`, `TopicCommandsTest.uncommittedDeletionCausesNoRefusalOfAKafkaRequest` and `uncommittedDeletionCausesNoRefusalOfACommand`.

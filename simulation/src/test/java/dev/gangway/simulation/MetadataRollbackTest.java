@@ -6,6 +6,8 @@ import static dev.gangway.simulation.RecoveryFixture.createWindow;
 import static dev.gangway.simulation.RecoveryFixture.hasShardFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.protocol.admin.AdminError;
+import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.DataLossReport;
 import dev.gangway.protocol.admin.JobState;
@@ -363,6 +365,31 @@ class MetadataRollbackTest {
         fixture.awaitJobProgress();
         fixture.verifyRecords();
         new OutputCheck(RecoveryFixture.createSpec(JOB, List.of()), fixture.history).checkRecount();
+    }
+
+    @Test
+    void isolatedLeaderGivesNoFinalRefusalDuringARollback() throws Exception {
+        ConsensusGroup.Backup backup = cluster.getConsensus().takeBackup();
+        fixture.createTopic(NEW_TOPIC);
+        fixture.produceRecords(NEW_TOPIC, 2);
+        restoreCoordinators(backup);
+        awaitRollback();
+        SimulatedHost leader = cluster.getConsensus().listLeadingHosts().get(0);
+        cluster.getCoordinators().stream()
+                .filter(peer -> !peer.equals(leader))
+                .forEach(peer -> fixture.simulator.getNetwork().cutLink(leader, peer));
+
+        var answer = cluster.chooseAdminEndpoint()
+                .service()
+                .deleteTopic(new AdminRequest.DeleteTopic("delete", NEW_TOPIC))
+                .handle((result, failure) ->
+                        ((AdminException) failure).getError().kind());
+        fixture.runForSeconds(5);
+
+        KnownIssue.expectFailure(
+                "refusal-during-rollback",
+                "but was: CONFLICT",
+                () -> assertThat(answer).isCompletedWithValue(AdminError.Kind.NOT_LEADER));
     }
 
     @Test

@@ -10,6 +10,7 @@ import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.simulation.scenario.Experiments;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +44,20 @@ class UpdatedBackfillTest {
         assertThat(backfillCoverage)
                 .singleElement()
                 .matches(limit -> limit.detail().contains("had read all input"));
+    }
+
+    /** Without {@code rowsAfterMs}, the verifier expects a stage's rows for all input of the backfill. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void historyListsAStageThatStartsAtTheContinuation(boolean isResized) {
+        JobSpec job = isResized ? createJob(LAGGING, createWindow("card", 1, "cards")) : createJob(LAGGING);
+        finishUpdatedBackfill(job, job);
+        fixture.updateJob(job);
+
+        runLiveJob(createJob(LAGGING, CARDS));
+
+        var history = base.getJob("job").history();
+        assertThat(history.rowsAfterMs()).isEqualTo(Map.of("cards", requireNonNull(history.liveFromMs())));
     }
 
     @Test

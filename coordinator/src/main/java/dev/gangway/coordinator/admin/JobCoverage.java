@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Says which rows of a job are incomplete, missing or still being computed. */
 final class JobCoverage {
@@ -99,11 +100,14 @@ final class JobCoverage {
         Decoding decoding = job.spec().source().decoding();
         UpdateHistory updates = decoding.updates();
         Map<String, Long> rowsAfterMs = new TreeMap<>();
+        long submittedWindowCount = countSubmittedWindows(job.definition());
         for (JobSpec.Window window : job.spec().windows()) {
             long historyStart =
                     requireNonNull(job.definition().findStage(window.stageId())).historyStart();
             long rowTime = window.findRowTime(historyStart);
-            if (rowTime > requireNonNullElse(updates.liveFromMs(), Watermarks.MIN)) {
+            // A continuation raises every start to liveFromMs, but a submitted stage has the backfill's rows too.
+            Long continuedAtMs = window.stageId() <= submittedWindowCount ? updates.liveFromMs() : null;
+            if (rowTime > requireNonNullElse(continuedAtMs, Watermarks.MIN)) {
                 rowsAfterMs.put(window.outputTopic(), rowTime);
             }
         }
@@ -114,6 +118,17 @@ final class JobCoverage {
                 decoding.readsOutput(),
                 rowsAfterMs,
                 job.spec().source().schema());
+    }
+
+    /** Every stage that an update has added or resized has a higher id. A topic that was deleted since may be left out. */
+    private static long countSubmittedWindows(JobDefinition definition) {
+        return Stream.concat(
+                        definition.stages().stream()
+                                .filter(stage -> stage.stageId() != JobSpec.DEDUPLICATE_STAGE_ID)
+                                .map(JobDefinition.Stage::outputTopicId),
+                        definition.removedStages().stream().map(JobDefinition.RemovedStage::outputTopicId))
+                .filter(definition::isSubmittedTopic)
+                .count();
     }
 
     private static String formatTime(long timeMs) {

@@ -119,11 +119,13 @@ public final class LeaderAdminService implements AdminService {
     @Override
     public CompletableFuture<UpdatePlan> planUpdate(AdminRequest.UpdateJob request) {
         JobOperations.validateRequestedSpec(request.spec());
-        dataLossOperations.requireCurrentMetadata();
-        Job job = JobOperations.requireJob(store.getProposed(), request.spec().name());
-        Transaction trial = requests.buildTrial(transaction -> jobOperations.updateJob(transaction, request));
-        return CompletableFuture.completedFuture(new UpdatePlan(
-                job.spec().name(), UpdateChanges.listChanges(store.getProposed(), trial.getMetadata(), job.id())));
+        return requests.executeQuery(() -> {
+            Job job =
+                    JobOperations.requireJob(store.getProposed(), request.spec().name());
+            Transaction trial = requests.buildTrial(transaction -> jobOperations.updateJob(transaction, request));
+            return new UpdatePlan(
+                    job.spec().name(), UpdateChanges.listChanges(store.getProposed(), trial.getMetadata(), job.id()));
+        });
     }
 
     @Override
@@ -269,17 +271,17 @@ public final class LeaderAdminService implements AdminService {
     @Override
     public CompletableFuture<NodeStatus> abandonReplicas(AdminRequest.ChangeNode request) {
         requireNodeId(request);
-        requests.proposeFirstStep(
+        return requests.proposeFirstStep(
                 AdminEndpoint.ABANDON_REPLICAS,
                 request,
                 transaction -> dataLossOperations.abandonUnloadedShards(
-                        transaction, nodeOperations.planAbandonment(transaction.getMetadata(), request.nodeId())));
-        return changeNode(AdminEndpoint.ABANDON_REPLICAS, request, transaction -> {
-            nodeOperations
-                    .planAbandonment(transaction.getMetadata(), request.nodeId())
-                    .forEach(shard -> transaction.addChange(new Change.PutShard(shard)));
-            dataLossOperations.acceptAbandonedReplicas(transaction, request.nodeId());
-        });
+                        transaction, nodeOperations.planAbandonment(transaction.getMetadata(), request.nodeId())),
+                () -> changeNode(AdminEndpoint.ABANDON_REPLICAS, request, transaction -> {
+                    nodeOperations
+                            .planAbandonment(transaction.getMetadata(), request.nodeId())
+                            .forEach(shard -> transaction.addChange(new Change.PutShard(shard)));
+                    dataLossOperations.acceptAbandonedReplicas(transaction, request.nodeId());
+                }));
     }
 
     @Override

@@ -39,7 +39,7 @@ final class RequestExecutor {
     private final DataLossOperations dataLossOperations;
     private final TopicLimit topicLimit;
     private final PendingResults pendingResults;
-    private final Queue<CompletableFuture<?>> pendingRefusals = new ArrayDeque<>();
+    private final Queue<CompletableFuture<?>> pendingAnswers = new ArrayDeque<>();
 
     RequestExecutor(
             LeaderClock clock,
@@ -57,8 +57,8 @@ final class RequestExecutor {
 
     void failPendingRequests(AdminException failure) {
         pendingResults.failAll(failure);
-        pendingRefusals.forEach(result -> result.completeExceptionally(failure));
-        pendingRefusals.clear();
+        pendingAnswers.forEach(result -> result.completeExceptionally(failure));
+        pendingAnswers.clear();
     }
 
     /** Proposes the decision unless the request is a retry, and polls {@code result} from its commit on. */
@@ -70,35 +70,62 @@ final class RequestExecutor {
             try {
                 proposeRequest(acceptsLoss ? buildTransaction(decision) : buildTrial(decision), record);
             } catch (AdminException e) {
-                // A refused ACCEPT_DATA_LOSS must not append to metadata that is rolled back.
-                if (acceptsLoss || e.getError().kind() == Kind.UNAVAILABLE) {
-                    throw e;
-                }
                 return deferRefusal(e);
             }
         }
         return awaitRequest(record, result);
     }
 
-    /** Fails the result with {@code refusal} once the proposed state, on which it was decided, is committed. */
+    /** Returns the result of {@code query} once the proposed state, which it reads, is committed. */
+    <T> CompletableFuture<T> executeQuery(Supplier<T> query) {
+        dataLossOperations.requireCurrentMetadata();
+        requireCapacity();
+        T answer;
+        try {
+            answer = query.get();
+        } catch (AdminException e) {
+            return deferRefusal(e);
+        }
+        return deferAnswer(result -> result.complete(answer));
+    }
+
+    /** Throws {@code refusal} at once if it is retriable, or if a commit would append to metadata that is rolled back. */
     private <T> CompletableFuture<T> deferRefusal(AdminException refusal) {
+        if (refusal.getError().kind() == Kind.UNAVAILABLE
+                || store.getProposed().getLossRecords().getRollback() != null) {
+            throw refusal;
+        }
+        return deferAnswer(result -> result.completeExceptionally(refusal));
+    }
+
+    /** Applies {@code completion} to the result once the proposed state, on which it was decided, is committed. */
+    private <T> CompletableFuture<T> deferAnswer(Consumer<CompletableFuture<T>> completion) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        pendingRefusals.add(result);
+        pendingAnswers.add(result);
         store.proposeChanges(List.of(), () -> {
-            result.completeExceptionally(refusal);
-            pendingRefusals.removeIf(CompletableFuture::isDone);
+            completion.accept(result);
+            pendingAnswers.removeIf(CompletableFuture::isDone);
         });
         return result;
     }
 
     /**
-     * Proposes changes without which {@code request} cannot be decided. It stays unrecorded, so the client repeats it
-     * while {@link #executeRequest} answers {@code UNAVAILABLE}.
+     * Proposes changes without which {@code request} cannot be decided, and then runs {@code secondStep}. The request stays
+     * unrecorded, so the client repeats it while {@link #executeRequest} answers {@code UNAVAILABLE}.
      */
-    void proposeFirstStep(AdminEndpoint command, AdminRequest request, Consumer<Transaction> decision) {
+    <T> CompletableFuture<T> proposeFirstStep(
+            AdminEndpoint command,
+            AdminRequest request,
+            Consumer<Transaction> decision,
+            Supplier<CompletableFuture<T>> secondStep) {
         if (!RequestDigests.checkRetry(store.getProposed(), acceptRequest(command, request))) {
-            store.proposeChanges(buildTrial(decision).getChanges());
+            try {
+                store.proposeChanges(buildTrial(decision).getChanges());
+            } catch (AdminException e) {
+                return deferRefusal(e);
+            }
         }
+        return secondStep.get();
     }
 
     /** As {@link #executeRequest}, but an admission waits until it is known which idle workers are alive. */
@@ -158,10 +185,14 @@ final class RequestExecutor {
         if (command != AdminEndpoint.ACCEPT_DATA_LOSS) {
             dataLossOperations.requireCurrentMetadata();
         }
+        requireCapacity();
+        return record;
+    }
+
+    private void requireCapacity() {
         if (store.isBacklogged() || pendingResults.isFull()) {
             throw new AdminException(Kind.UNAVAILABLE, "too many commands are pending");
         }
-        return record;
     }
 
     private void proposeRequest(Transaction transaction, RequestRecord record) {

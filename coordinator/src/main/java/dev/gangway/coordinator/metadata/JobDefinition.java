@@ -103,6 +103,11 @@ public record JobDefinition(
         return spec.replaceStages(spec.name(), spec.deduplicate(), windows.toList());
     }
 
+    /** Topic ids ascend, and every release creates the exceptions topic as the last one of a submission. */
+    public boolean isSubmittedTopic(int outputTopicId) {
+        return outputTopicId < exceptionsTopicId;
+    }
+
     public List<Stage> listFillingStages() {
         return stages.stream().filter(Stage::filling).toList();
     }

@@ -94,24 +94,19 @@ final class DecodingUpgrade {
         boolean isDirectUpgrade = job.committed().checkpoints().stream().allMatch(SourceCheckpoint::hasLegacyVersion);
         List<DecodingRules.LegacyStage> stages = new ArrayList<>();
         for (JobDefinition.Stage stage : definition.stages()) {
-            long startMs = isSubmittedTopic(definition, stage.outputTopicId()) ? Watermarks.MIN : stage.historyStart();
-            boolean isLegacy = isSubmittedTopic(definition, stage.outputTopicId())
+            long startMs = definition.isSubmittedTopic(stage.outputTopicId()) ? Watermarks.MIN : stage.historyStart();
+            boolean isLegacy = definition.isSubmittedTopic(stage.outputTopicId())
                     || (!stage.filling() && (isDirectUpgrade || startMs == Watermarks.MIN));
             if (isLegacy && stage.stageId() != JobSpec.DEDUPLICATE_STAGE_ID) {
                 stages.add(new DecodingRules.LegacyStage(definition.findWindow(stage.stageId()), startMs));
             }
         }
         for (JobDefinition.RemovedStage stage : definition.removedStages()) {
-            if (isSubmittedTopic(definition, stage.outputTopicId())) {
+            if (definition.isSubmittedTopic(stage.outputTopicId())) {
                 stages.add(new DecodingRules.LegacyStage(stage.window(), Watermarks.MIN));
             }
         }
         return stages.stream().filter(stage -> !stage.window().hasRules()).toList();
-    }
-
-    /** Topic ids ascend, and every release creates the exceptions topic as the last one of a submission. */
-    private static boolean isSubmittedTopic(JobDefinition definition, int outputTopicId) {
-        return outputTopicId < definition.exceptionsTopicId();
     }
 
     private static void upgradeJob(Transaction transaction, Job job, long timeMs) {
