@@ -1,9 +1,11 @@
-# A reader with an earlier event time than its writer finds every event late (open)
+# A reader with an earlier event time than its writer finds every event late (fixed in part)
 
 **Found by** a model tester, from reading. In the simulator, 43 of 43 events were 20 ms late in a reader with `max_out_of_orderness: 300ms`, whose writer had no `event_time`.
 
-**Cause.** The reader's watermark is each row's timestamp, and `max_out_of_orderness` has no effect, as docs/semantics.md says.
+**Cause.** The reader's watermark was each row's timestamp, and `max_out_of_orderness` had no effect.
 
-**No fix was tried.** `RowTimes.findInputDelayMs` could add the reader's `max_out_of_orderness`. That changes a documented rule, and a writer without `event_time` still passes on no fault holds. A refusal would also reject a later time field, which works.
+**Fix.** `RowTimes.adoptRowTimes` adds `max_out_of_orderness` to a new reader's `inputDelayMs` if its `event_time` is neither the writer's nor `window_end`. `allowed_lag_ms` includes `inputDelayMs`. Stored readers keep their rules. `verify` needs no change by reading, since the timestamp remains an upper bound; it was not run.
 
-**Test.** `ChainedJobsTest.readerWithAnotherEventTimeAllowsItsOwnOutOfOrderness`, an expected failure.
+**Open.** An update does not change the delay. `UpdateHistory` switches by the log's clock, and the rows of a backfill may be ahead of that, so a replay could differ; this was not attempted. A writer without `event_time` passes on no fault holds.
+
+**Test.** `ChainedJobsTest.readerWithAnotherEventTimeAllowsItsOwnOutOfOrderness`. `readerWithAnotherEventTimeAllowsAnUpdatedOutOfOrderness` is the expected failure.

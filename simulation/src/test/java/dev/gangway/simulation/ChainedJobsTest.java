@@ -65,21 +65,44 @@ class ChainedJobsTest {
     }
 
     @Test
-    void readerWithAnotherEventTimeAllowsItsOwnOutOfOrderness() throws Exception {
-        JobSpec writer = createWriter(JobSpec.Mode.LIVE);
-        fixture.submitJob(writer.replaceSource(
-                new SourceBuilder(writer.source()).setEventTimeField(null).buildSource()));
-        JobSpec reader = createReader("writer-unique", "time", "merchant");
-        fixture.submitJob(reader.replaceSource(
-                new SourceBuilder(reader.source()).setMaxOutOfOrdernessMs(300).buildSource()));
-        fixture.startSending(() -> fixture.sendEvent(1, fixture.getTimeMs() - 20));
-        base.runForSeconds(1);
-        fixture.stopSending("reader");
+    void readerWithAnotherEventTimeAllowsItsOwnOutOfOrderness() {
+        submitJobsWithDifferentEventTimes(300);
+        sendDelayedEvents();
+
+        assertThat(fixture.readRows("reader-exceptions")).isEmpty();
+        fixture.assertRows("chained", "merchant", EARLIEST);
+    }
+
+    @Test
+    void readerWithAnotherEventTimeAllowsAnUpdatedOutOfOrderness() throws Exception {
+        JobSpec reader = submitJobsWithDifferentEventTimes(0);
+        JobSpec update = reader.replaceSource(reader.source().replaceTiming(300, JobSpec.Mode.LIVE));
+        base.callAdmin((service, requestId) -> service.updateJob(new AdminRequest.UpdateJob(requestId, update)));
+        base.runForSeconds(2);
+        sendDelayedEvents();
 
         KnownIssue.expectFailure(
                 "reader-event-time",
                 "time is 20 ms late",
                 () -> assertThat(fixture.readRows("reader-exceptions")).isEmpty());
+    }
+
+    /** Returns the reader. Its writer has no {@code event_time}. */
+    private JobSpec submitJobsWithDifferentEventTimes(long maxOutOfOrdernessMs) {
+        JobSpec writer = createWriter(JobSpec.Mode.LIVE);
+        fixture.submitJob(writer.replaceSource(
+                new SourceBuilder(writer.source()).setEventTimeField(null).buildSource()));
+        JobSpec template = createReader("writer-unique", "time", "merchant");
+        JobSpec reader =
+                template.replaceSource(template.source().replaceTiming(maxOutOfOrdernessMs, JobSpec.Mode.LIVE));
+        fixture.submitJob(reader);
+        return reader;
+    }
+
+    private void sendDelayedEvents() {
+        fixture.startSending(() -> fixture.sendEvent(1, fixture.getTimeMs() - 20));
+        base.runForSeconds(1);
+        fixture.stopSending("reader");
     }
 
     @Test

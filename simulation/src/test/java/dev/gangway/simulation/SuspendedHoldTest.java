@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.simulatedruntime.SimulatedDisk;
-import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -20,13 +19,8 @@ class SuspendedHoldTest {
     }
 
     @Test
-    void holdEndsIfRetentionHasDeletedTheEndOfItsFault() throws Exception {
-        long resumeMs = resumeAfterFullDisk(160_000);
-        KnownIssue.expectFailure("suspended-hold", "committed_watermark", () -> assertWatermarkAbove(resumeMs));
-
-        fixture.sendEventToAllPartitions(fixture.getTimeMs());
-        base.runForSeconds(20);
-        assertWatermarkAbove(resumeMs);
+    void holdEndsIfRetentionHasDeletedTheEndOfItsFault() {
+        assertWatermarkAbove(resumeAfterFullDisk(160_000));
     }
 
     private void assertWatermarkAbove(long timeMs) {

@@ -122,6 +122,7 @@ final class TimelinessReader {
         WatermarkHold hold = findHold(metrics);
         boolean coldStart = hold != null && hold.cause().equalsIgnoreCase(Fault.COLD_START.name());
         return (writer == null ? source.maxOutOfOrdernessMs() : computeWriterLagMs(writer))
+                + source.decoding().rules().inputDelayMs()
                 + MAX_PROCESSING_LAG_MS
                 + (coldStart ? 2 * source.producerTimeoutMs() : 0)
                 + (metrics == null ? 0 : metrics.getIdleLagMs());

@@ -27,8 +27,17 @@ public final class RowTimes {
                         Watermarks.MIN,
                         Watermarks.MIN,
                         spec.source().eventTimeField() == null ? Watermarks.MIN : findBatchTimesUntilMs(writer),
-                        findInputDelayMs(metadata, input, spec),
+                        findInputDelayMs(metadata, input, spec) + findOutOfOrdernessMs(writer, spec),
                         List.of())));
+    }
+
+    /** The timestamps of the rows bound only the {@code event_time} of {@code writer}, and {@code window_end}. */
+    private static long findOutOfOrdernessMs(Job writer, JobSpec reader) {
+        String timeField = reader.source().eventTimeField();
+        boolean followsTimestamps = timeField == null
+                || timeField.equals(RowLayout.WINDOW_END)
+                || timeField.equals(writer.spec().source().eventTimeField());
+        return followsTimestamps ? 0 : reader.source().maxOutOfOrdernessMs();
     }
 
     /** See {@link DecodingRules#outputBatchTimesUntilMs}. The job has no commit of this release before its upgrade. */

@@ -43,6 +43,7 @@ final class InputWriter {
     private final ReadClock readClock;
     private final ClientQueueMonitor clientQueues;
     private final FaultReporter faults;
+    private final ReportRepeater repeater;
     private final ProducerMonitor producers;
 
     private final List<Long> closedProducerIds = new ArrayList<>();
@@ -56,6 +57,7 @@ final class InputWriter {
         sequenceGaps = new SequenceGaps(node::getNanoTime);
         clock = services.clock();
         this.leader = leader;
+        repeater = new ReportRepeater(leader.getStore());
         state = leader.getStore().getState();
         topicId = topic.id();
         producers = new ProducerMonitor(topic, shardId);
@@ -226,7 +228,7 @@ final class InputWriter {
         if (timeMs <= previousMs || !clock.isStorable()) {
             return previousMs;
         }
-        FaultReport report = faults.pollReport();
+        FaultReport report = repeater.selectReport(faults.pollReport(), timeMs);
         ProducerMonitor.Transitions transitions = producers.advanceClock(timeMs);
         if (report != null || !closedProducerIds.isEmpty() || !transitions.isEmpty()) {
             ByteBuf entry = leader.allocateEntry(EntryType.EVENTS, 64);
@@ -246,9 +248,11 @@ final class InputWriter {
     }
 
     /** With {@code writesEvents}, writes the events that no batch or clock entry has carried, so that the log has them without a reader too. */
-    void handleTick(boolean writesEvents) {
+    void handleTick(boolean writesEvents, boolean usedByJob) {
         faults.extendIrregularPeriod(producers.pollIrregularForMs());
-        if (writesEvents && (faults.isReportDue() || !closedProducerIds.isEmpty()) && leader.isResponsive()) {
+        if (writesEvents
+                && (faults.isReportDue() || (usedByJob && repeater.detectDeletion()) || !closedProducerIds.isEmpty())
+                && leader.isResponsive()) {
             advanceClock();
         }
         producers.removeIdleProducers(state.getClockMs());

@@ -137,7 +137,7 @@ final class Shard {
         }
         waitingRequests.expireRequests();
         if (inputWriter != null) {
-            inputWriter.handleTick(writesEvents);
+            inputWriter.handleTick(writesEvents, usedByJob);
         }
         if (recentAppends != null) {
             recentAppends.handleTick(services.node().getNanoTime());
