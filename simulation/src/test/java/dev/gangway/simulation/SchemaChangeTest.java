@@ -270,11 +270,13 @@ class SchemaChangeTest {
         assertThat(readSchema()).isEqualTo(EXTENDED);
     }
 
-    @Test
-    void rollbackAppendsNoFieldThatOnlySomeReadersHave() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rollbackAppendsNoFieldThatOnlySomeReadersHave(boolean backupHasSchema) {
+        ConsensusGroup.Backup backup = base.cluster.getConsensus().takeBackup();
         declareSchema(SCHEMA);
         fixture.submitJob(createJob(SCHEMA));
-        ConsensusGroup.Backup backup = base.cluster.getConsensus().takeBackup();
+        backup = backupHasSchema ? base.cluster.getConsensus().takeBackup() : backup;
         fixture.submitJob(createOtherJob("other", EXTENDED));
 
         restoreBackup(backup);

@@ -23,6 +23,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
@@ -263,18 +264,17 @@ final class JobSchemas {
     }
 
     /**
-     * {@code schema} with the optional fields that all readers of its topic have. An extension of the topic reaches all of
-     * them, unlike a field that one submission has appended.
+     * The running raw Avro reader with the fewest fields. An extension of the topic reaches all such readers, unlike a field
+     * that one submission has appended.
      */
-    static TopicSchema appendCommonFields(Metadata metadata, int topicId, TopicSchema schema) {
+    static Optional<Job> findShortestReader(Metadata metadata, int topicId) {
         return metadata.getJobs().stream()
                 .filter(job -> job.definition().inputTopicId() == topicId
                         && !job.state().hasEnded()
-                        && !hasFixedInput(job))
-                .map(Job::spec)
-                .min(Comparator.comparingInt(JobSchemas::countRawFields))
-                .map(reader -> appendReaderFields(schema, reader))
-                .orElse(schema);
+                        && !hasFixedInput(job)
+                        && countRawFields(job.spec()) > 0)
+                .min(Comparator.comparingInt((Job job) -> countRawFields(job.spec()))
+                        .thenComparingLong(job -> -job.id()));
     }
 
     private static int countRawFields(JobSpec spec) {

@@ -319,8 +319,9 @@ final class RollbackRecovery {
         TopicSchema schema =
                 info.kind() == TopicKind.OUTPUT ? findOutputSchema(info.id(), jobId) : findReaderSchema(topic);
         Topic adopted = schema == null ? topic : topic.replaceSchema(schema);
-        if (info.kind() == TopicKind.INPUT && adopted.schema() != null) {
-            adopted = adopted.replaceSchema(JobSchemas.appendCommonFields(metadata, info.id(), adopted.schema()));
+        Job reader = JobSchemas.findShortestReader(metadata, info.id()).orElse(null);
+        if (info.kind() == TopicKind.INPUT && adopted.schema() != null && reader != null) {
+            adopted = adopted.replaceSchema(JobSchemas.appendReaderFields(adopted.schema(), reader.spec()));
         }
         // The change contains the schema, and all schemas together may be a large part of the heap.
         if (!adopted.equals(known)) {
@@ -353,14 +354,18 @@ final class RollbackRecovery {
     }
 
     /**
-     * The schema of the topic's newest reader, preferably of one that has not ended: it passed the checks against the
+     * The schema of the topic's shortest raw Avro reader.
+     * Otherwise that of its newest reader, preferably of one that has not ended: it passed the checks against the
      * lost schema last. Null if the topic keeps its schema, which only a reader that has not ended can contradict.
      */
     private @Nullable TopicSchema findReaderSchema(Topic topic) {
         TopicSchema known = topic.schema();
-        return metadata.getJobs().stream()
-                .filter(job -> job.definition().inputTopicId() == topic.info().id())
-                .max(Comparator.comparing((Job job) -> !job.state().hasEnded()).thenComparingLong(Job::id))
+        return JobSchemas.findShortestReader(metadata, topic.info().id())
+                .or(() -> metadata.getJobs().stream()
+                        .filter(job ->
+                                job.definition().inputTopicId() == topic.info().id())
+                        .max(Comparator.comparing((Job job) -> !job.state().hasEnded())
+                                .thenComparingLong(Job::id)))
                 .filter(job ->
                         known == null || !(job.state().hasEnded() || JobSchemas.canReadSchema(job.spec(), known)))
                 .map(job -> OutputSchemas.getInputSchema(job.spec()))
