@@ -2,6 +2,7 @@ package dev.gangway.worker.task;
 
 import dev.gangway.operators.stage.KeyGroupProcessor;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /**
  * The passes over the key groups of a round. Barriers that arrive during a pass share the next one, so a busy member
@@ -18,6 +19,7 @@ final class BarrierPass {
     private static final int FIRST_PASS_DIVISOR = 16;
 
     private final List<KeyGroupProcessor> processors;
+    private final LongUnaryOperator watermarkLimiter;
     private final long maxKeyGroupBytes;
     private long keyGroupBytes;
     private long watermark;
@@ -26,7 +28,8 @@ final class BarrierPass {
     private int nextIndex;
     private long runningNs;
 
-    BarrierPass(List<KeyGroupProcessor> processors, long watermark, long maxBytes) {
+    BarrierPass(List<KeyGroupProcessor> processors, long watermark, long maxBytes, LongUnaryOperator watermarkLimiter) {
+        this.watermarkLimiter = watermarkLimiter;
         this.processors = processors;
         this.watermark = watermark;
         maxKeyGroupBytes = Math.min(MAX_SLICE_BYTES, maxBytes / Math.max(1, processors.size()));
@@ -76,6 +79,7 @@ final class BarrierPass {
         for (KeyGroupProcessor processor : processors) {
             targetWatermark = processor.limitWatermark(targetWatermark, keyGroupBytes);
         }
+        targetWatermark = watermarkLimiter.applyAsLong(targetWatermark);
         keyGroupBytes = Math.min(maxKeyGroupBytes, 2 * keyGroupBytes);
         runningNs = 0;
     }

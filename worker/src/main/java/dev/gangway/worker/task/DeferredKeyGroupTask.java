@@ -5,6 +5,7 @@ import dev.gangway.operators.stage.KeyGroupProcessor;
 import dev.gangway.operators.stage.Stage;
 import dev.gangway.operators.state.ChangelogBatches;
 import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.worker.log.OutputAppender;
 import dev.gangway.worker.log.PartitionWriter;
@@ -14,6 +15,7 @@ import dev.gangway.worker.state.KeyGroupReplica;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -55,6 +57,8 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
     private final PartitionWriter rows;
     private final long maxBufferedBytes;
     private final long workPerMs;
+    private final int maxGrantMs;
+    private final boolean isBackfill;
 
     /** Every entry from {@code queueStart}, which begins a step, up to {@code inputWatermark}. */
     private final ArrayDeque<byte[]> queue = new ArrayDeque<>();
@@ -68,6 +72,16 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
 
     /** What remains of the last barrier's work. */
     private long grantedWork;
+
+    /** Whether a pass has exceeded {@code maxGrantMs} since the rows last kept up. */
+    private boolean hasTruncatedGrant;
+
+    /** Whether the last call of {@link #emitRows} could do nothing. */
+    private boolean isEmissionIdle;
+
+    private long passTimeNs;
+    /** The wall time between the last two passes. */
+    private long passIntervalMs;
 
     /** The state has no row to write up to this watermark. */
     private long finishedWatermark = Watermarks.MIN;
@@ -98,6 +112,9 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
         long keyGroupCount = (long) placement.keyGroupOwners().length
                 * context.getDeployment().listRunningWindows().size();
         workPerMs = 1 + MEMBER_WORK_PER_MS * context.getDeployment().members().size() / keyGroupCount;
+        maxGrantMs = Math.max(MAX_GRANT_MS, context.getDeployment().barrierIntervalMs());
+        isBackfill = context.getDeployment().spec().source().mode() == JobSpec.Mode.BACKFILL;
+        passTimeNs = services.loop().getNanoTime();
         Deployment.CommittedEpoch base = context.getDeployment().base();
         committedWatermark = base.watermark();
         committedPosition = state.getEmittedThrough();
@@ -119,11 +136,29 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
         return state;
     }
 
+    /**
+     * Shortens the pass to {@code watermark} while rows remain from a truncated grant. A sparse backlog would otherwise be
+     * copied into the changelog, which is released only behind the rows. The watermark still advances, so epochs commit
+     * the rows' positions. In a live job it advances at least twice as fast as wall time, so other stages catch up.
+     */
+    long limitWatermark(long watermark) {
+        boolean canEmitRows = !isEmissionIdle && finishedWatermark < replica.getAppliedThrough();
+        if (!hasTruncatedGrant || !canEmitRows || watermark == Watermarks.MAX) {
+            return watermark;
+        }
+        long durationMs = isBackfill ? 1 : Math.max(maxGrantMs, 2 * passIntervalMs);
+        return Math.min(watermark, Watermarks.roundUpToStep(inputWatermark + durationMs));
+    }
+
     @Override
     public void advanceWatermark(long watermark) {
         boolean lagging = state.getEmittedThrough() < inputWatermark;
-        int maxGrantMs = Math.max(MAX_GRANT_MS, context.getDeployment().barrierIntervalMs());
-        grantedWork = Math.min(watermark - inputWatermark, maxGrantMs) * workPerMs;
+        long nowNs = context.getServices().loop().getNanoTime();
+        passIntervalMs = TimeUnit.NANOSECONDS.toMillis(nowNs - passTimeNs);
+        passTimeNs = nowNs;
+        long durationMs = watermark - inputWatermark;
+        hasTruncatedGrant = durationMs > maxGrantMs || (hasTruncatedGrant && lagging);
+        grantedWork = (isBackfill && hasTruncatedGrant ? maxGrantMs : Math.min(durationMs, maxGrantMs)) * workPerMs;
         processor.advanceWatermark(watermark, this::queueBatch, rows);
         changelogWriter.sealRange(watermark);
         inputWatermark = watermark;
@@ -167,7 +202,8 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
 
     private boolean emitRows(int maxWork) {
         int work = hasWork() ? workLimiter.applyAsInt(maxWork) : 0;
-        if (work == 0) {
+        isEmissionIdle = work == 0;
+        if (isEmissionIdle) {
             return false;
         }
         applyBatches();

@@ -99,10 +99,24 @@ final class PlanTasks {
         return new Round(
                 operators,
                 tasks,
-                new BarrierPass(processors, context.getDeployment().base().watermark(), budget.computePassBytes()),
+                new BarrierPass(
+                        processors,
+                        context.getDeployment().base().watermark(),
+                        budget.computePassBytes(),
+                        watermark -> limitWatermark(tasks, watermark)),
                 directReplicas.size() > earlierReplicaCount || hasNextRound(rounds.size())
                         ? EpochStep.DEDUPLICATE
                         : EpochStep.WINDOWS);
+    }
+
+    private static long limitWatermark(List<KeyGroupTask> tasks, long watermark) {
+        long limit = watermark;
+        for (KeyGroupTask task : tasks) {
+            if (task instanceof DeferredKeyGroupTask deferredTask) {
+                limit = deferredTask.limitWatermark(limit);
+            }
+        }
+        return limit;
     }
 
     /** Records for {@code stages}, the sender's own round, stay on this member. */

@@ -15,6 +15,7 @@ import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.runtime.Connection;
 import dev.gangway.simulatedruntime.Simulator;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -30,23 +31,43 @@ final class LongBarrierTest {
     @Test
     void barrierBecomesDurableBeforeMostOfItsRows() {
         fixture.startLog(this::answerRequest);
-        JobSpec.Window window = new JobSpec.Window(
-                1, "key", List.of(3_600_000L), List.of("count"), SLIDE_MS, JobSpec.Emit.EVERY_WINDOW, "rows");
-        GroupMember member =
-                fixture.prepareMember(MemberFixture.buildWindowDeployment(window, MemberFixture.NO_COMMIT), 0);
-        member.start();
+        GroupMember member = startMember();
         long rowTimeAtBarrier = rowTime;
         for (int epoch = 1; rowTime < GAP_END_MS; epoch++) {
             assertThat(epoch).as("rowTime=%d", rowTime).isLessThan(1_000);
-            long watermark = member.readProgress(null).durableWatermark();
-            rowTimeAtBarrier = watermark < GAP_END_MS ? rowTime : rowTimeAtBarrier;
-            member.prepareEpoch(new CoordinatorMessage.PrepareEpoch(1, epoch + 1, watermark, epoch, watermark, false));
-            fixture.simulator.runFor(Duration.ofMillis(100));
+            long previousRowTime = rowTime;
+            rowTimeAtBarrier = runEpoch(member, epoch) < GAP_END_MS ? previousRowTime : rowTimeAtBarrier;
         }
 
         assertThat((rowTimeAtBarrier - Simulator.START_TIME_MS) / SLIDE_MS)
                 .as("window ends of 20,000 keys that the durable watermark waits for")
                 .isLessThan(75);
+    }
+
+    @Test
+    void sparseBacklogWaitsForLaggingRows() {
+        long backlogEndMs = GAP_END_MS + 3_000 * SLIDE_MS;
+        ArrayDeque<Runnable> delayedResponses = new ArrayDeque<>();
+        fixture.startLog((request, connection) -> {
+            if (gapSent && request instanceof LogRequest.FetchInput fetch) {
+                delayedResponses.add(() -> sendGap(fetch, connection, backlogEndMs));
+            } else {
+                answerRequest(request, connection);
+            }
+        });
+        GroupMember member = startMember();
+        boolean backlogSent = false;
+        long watermark = Watermarks.MIN;
+        for (int epoch = 1; watermark < backlogEndMs; epoch++) {
+            assertThat(epoch).as("watermark=%d", watermark).isLessThan(1_000);
+            watermark = runEpoch(member, epoch);
+            if (!backlogSent && watermark >= GAP_END_MS) {
+                backlogSent = true;
+                delayedResponses.removeLast().run();
+            }
+        }
+
+        assertThat(rowTime).as("row time when the backlog is durable").isGreaterThanOrEqualTo(GAP_END_MS);
     }
 
     @Test
@@ -65,6 +86,23 @@ final class LongBarrierTest {
         NodeMessage.MemberProgress progress = member.readProgress(null);
         assertThat(progress.stalledMs()).isGreaterThan(4_000);
         assertThat(progress.waitingFor()).containsExactly("log");
+    }
+
+    private GroupMember startMember() {
+        JobSpec.Window window = new JobSpec.Window(
+                1, "key", List.of(3_600_000L), List.of("count"), SLIDE_MS, JobSpec.Emit.EVERY_WINDOW, "rows");
+        GroupMember member =
+                fixture.prepareMember(MemberFixture.buildWindowDeployment(window, MemberFixture.NO_COMMIT), 0);
+        member.start();
+        return member;
+    }
+
+    /** Returns the durable watermark at the start of the epoch. */
+    private long runEpoch(GroupMember member, int epoch) {
+        long watermark = member.readProgress(null).durableWatermark();
+        member.prepareEpoch(new CoordinatorMessage.PrepareEpoch(1, epoch + 1, watermark, epoch, watermark, false));
+        fixture.simulator.runFor(Duration.ofMillis(100));
+        return watermark;
     }
 
     private void answerRequest(LogRequest request, Connection connection) {
@@ -92,8 +130,13 @@ final class LongBarrierTest {
             MemberFixture.sendInput(fetch, connection);
         } else if (!gapSent) {
             gapSent = true;
-            var partition = new LogResponse.InputPartition(0, 0, GAP_END_MS + 2 * SLIDE_MS, offset, List.of());
-            connection.sendFrame(encodeResponse(new LogResponse.Input(fetch.requestId(), List.of(partition))));
+            sendGap(fetch, connection, GAP_END_MS);
         }
+    }
+
+    private static void sendGap(LogRequest.FetchInput fetch, Connection connection, long endMs) {
+        long offset = fetch.positions().get(0).offset();
+        var partition = new LogResponse.InputPartition(0, 0, endMs + 2 * SLIDE_MS, offset, List.of());
+        connection.sendFrame(encodeResponse(new LogResponse.Input(fetch.requestId(), List.of(partition))));
     }
 }
