@@ -14,6 +14,7 @@ import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.runtime.Connection;
 import dev.gangway.simulatedruntime.Simulator;
+import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -31,7 +32,7 @@ final class LongBarrierTest {
     @Test
     void barrierBecomesDurableBeforeMostOfItsRows() {
         fixture.startLog(this::answerRequest);
-        GroupMember member = startMember();
+        GroupMember member = startMember(SLIDE_MS);
         long rowTimeAtBarrier = rowTime;
         for (int epoch = 1; rowTime < GAP_END_MS; epoch++) {
             assertThat(epoch).as("rowTime=%d", rowTime).isLessThan(1_000);
@@ -55,7 +56,7 @@ final class LongBarrierTest {
                 answerRequest(request, connection);
             }
         });
-        GroupMember member = startMember();
+        GroupMember member = startMember(SLIDE_MS);
         boolean backlogSent = false;
         long watermark = Watermarks.MIN;
         for (int epoch = 1; watermark < backlogEndMs; epoch++) {
@@ -68,6 +69,33 @@ final class LongBarrierTest {
         }
 
         assertThat(rowTime).as("row time when the backlog is durable").isGreaterThanOrEqualTo(GAP_END_MS);
+    }
+
+    /** The log retains the changelog from the rows' position, so their lag determines its size. */
+    @Test
+    void liveJobWaitsForRowsThatAreSlowerThanWallTime() throws Exception {
+        fixture.startLog((request, connection) -> {
+            if (request instanceof LogRequest.FetchInput fetch
+                    && fetch.positions().get(0).offset() > 0) {
+                fixture.simulator.scheduleAction(
+                        Duration.ofMillis(100), () -> sendGap(fetch, connection, fixture.simulator.getCurrentTimeMs()));
+            } else {
+                answerRequest(request, connection);
+            }
+        });
+        GroupMember member = startMember(1);
+        long[] rowLagsMs = new long[41];
+        for (int epoch = 1; epoch < rowLagsMs.length; epoch++) {
+            rowLagsMs[epoch] = runEpoch(member, epoch) - rowTime;
+        }
+
+        assertThat(rowTime).isGreaterThan(Simulator.START_TIME_MS);
+        KnownIssue.expectFailure(
+                "lagging-rows-changelog",
+                "growth of the row lag",
+                () -> assertThat(rowLagsMs[40] - rowLagsMs[20])
+                        .as("growth of the row lag in ms during 2 s")
+                        .isLessThan(500));
     }
 
     @Test
@@ -88,9 +116,9 @@ final class LongBarrierTest {
         assertThat(progress.waitingFor()).containsExactly("log");
     }
 
-    private GroupMember startMember() {
+    private GroupMember startMember(int slideMs) {
         JobSpec.Window window = new JobSpec.Window(
-                1, "key", List.of(3_600_000L), List.of("count"), SLIDE_MS, JobSpec.Emit.EVERY_WINDOW, "rows");
+                1, "key", List.of(3_600_000L), List.of("count"), slideMs, JobSpec.Emit.EVERY_WINDOW, "rows");
         GroupMember member =
                 fixture.prepareMember(MemberFixture.buildWindowDeployment(window, MemberFixture.NO_COMMIT), 0);
         member.start();

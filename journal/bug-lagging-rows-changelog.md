@@ -1,0 +1,10 @@
+# A live job's lagging rows fill the log's disk (lagging-rows-changelog, open)
+
+**Found by** reading the fix for [backfills](bug-backfill-changelog-fills-disk.md), then shown on real processes: 30,000 new keys of 200 bytes per second,
+a 5 s window with a 1 ms slide, and `disk_limit: 160m`. The producer was refused after about 23 s, and the disk reached 150 MiB. With a 1 s slide it stayed at 75 MiB.
+
+**Cause.** In a live job, `DeferredKeyGroupTask.limitWatermark` never slows the watermark below wall time, and the changelog is released only behind the rows.
+
+**Not fixed.** No fix was attempted. Backpressure on the source would also delay the job's other keys and stages.
+
+**Test.** `LongBarrierTest.liveJobWaitsForRowsThatAreSlowerThanWallTime`, an expected failure.
