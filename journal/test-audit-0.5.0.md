@@ -54,3 +54,8 @@ A model that had written none of these changes read each one, and asked: is the 
 
 Of 23, fixes of the code had ended five: a fill that exceeds memory, a fill's deleted input, window keys in exceptions, a failed job's switch, and the downgrade.
 The others were promises without their documented exceptions, or outdated sentences. Each promise now names its exception; those that break the user's requirements stay known issues (F78, K39, K41, F11, K28, K29 and the late records).
+
+## A trigger that depends on a race
+
+`WorkerFaultTest.uncommittedOutputIsDiscardedAndSurvivorsUndoItsIds` failed once on a busy host. The job had restarted, but neither survivor logged state ahead of the last commit, so the log's pause presumably fell between two epochs.
+The test ended before it checked the rows. It now always checks them, and repeats the fault with a new job, up to three times in all, until a survivor has had state to undo.

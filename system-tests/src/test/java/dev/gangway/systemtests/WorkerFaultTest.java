@@ -43,13 +43,23 @@ class WorkerFaultTest {
 
     /**
      * The log's pause leaves the last epochs in every worker's state, and their output on its way. The killed worker
-     * never reports them as prepared, so they cannot commit.
+     * never reports them as prepared, so they cannot commit. A pause between two epochs leaves nothing to undo, so another
+     * job follows it. The output of every job is checked.
      */
     @Test
     void uncommittedOutputIsDiscardedAndSurvivorsUndoItsIds() throws Exception {
+        for (int round = 1; !verifyKillDuringLogPause("uncommitted-" + round); round++) {
+            assertThat(round).as("rounds without uncommitted state").isLessThan(3);
+            cluster.runSuccessfully("job cancel", "uncommitted-" + round);
+            cluster.startNode("worker-1");
+            waitForAllSlots();
+        }
+    }
+
+    /** Returns whether a surviving worker had state to undo. */
+    private boolean verifyKillDuringLogPause(String jobName) throws Exception {
         int idCount = 10_000;
-        TestJob job =
-                cluster.createJob("uncommitted", 3).setField("/parallelism", 3).submitJob();
+        TestJob job = cluster.createJob(jobName, 3).setField("/parallelism", 3).submitJob();
         long startMs = Event.getUpcomingTimeMs();
         Event[] events = LongStream.range(0, idCount)
                 .mapToObj(id -> new Event(id, id % 100, startMs + id / 4))
@@ -67,13 +77,14 @@ class WorkerFaultTest {
                         .path("attempt")
                         .asInt())
                 .isGreaterThan(1);
-        assertThat(cluster.readLogs().values())
-                .anyMatch(log -> log.contains("Undoing uncommitted state of job=uncommitted"));
+        boolean hasUndoneState = cluster.readLogs().values().stream()
+                .anyMatch(log -> log.contains("Undoing uncommitted state of job=" + jobName));
         job.verifyOutput();
         for (String isolationLevel : List.of("read_uncommitted", "read_committed")) {
             assertThat(cluster.getClients().readTopics(List.of(job.getTopic(UNIQUE)), isolationLevel))
                     .hasSize(idCount);
         }
+        return hasUndoneState;
     }
 
     @Test
