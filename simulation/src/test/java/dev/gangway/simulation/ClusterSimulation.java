@@ -142,6 +142,9 @@ final class ClusterSimulation {
         // A backfill ends with an infinite watermark, which its continuation takes back.
         if (job.committedWatermark() < Watermarks.MAX || !scenario.hasFeature(Feature.CONTINUED_BACKFILL)) {
             visibility.observeStatus(job);
+            if (mayDeleteInput()) {
+                visibility.observeCoverage(job);
+            }
         }
     }
 
@@ -315,9 +318,11 @@ final class ClusterSimulation {
 
     /** A stage that is added again lacks the rows whose input is deleted, or whose fill is impossible. */
     private boolean mayHaveGaps(JobSpec job) {
-        return operator.hasRemovedWindow(job)
-                && (job.source().mode() == JobSpec.Mode.BACKFILL
-                        || scenario.inputRetentionMs() < TimeUnit.DAYS.toMillis(1));
+        return operator.hasRemovedWindow(job) && (job.source().mode() == JobSpec.Mode.BACKFILL || mayDeleteInput());
+    }
+
+    private boolean mayDeleteInput() {
+        return scenario.inputRetentionMs() < TimeUnit.DAYS.toMillis(1);
     }
 
     private void awaitRunningJobs() {

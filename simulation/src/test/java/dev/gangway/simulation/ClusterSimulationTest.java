@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.simulatedruntime.Simulator;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +30,12 @@ class ClusterSimulationTest {
     @ValueSource(longs = {81, 82, 83})
     void repeatsTheRunOfASeed(long seed) {
         assertThat(runSeed(seed)).isEqualTo(runSeed(seed));
+    }
+
+    /** A fault delays the fill, which then finds its input deleted. */
+    @Test
+    void startsAnAddedStageAtTheAnnouncedWindow() {
+        assertThat(runSeed(1_001_275).faultCount()).isPositive();
     }
 
     private static ClusterSimulation.Summary runSeed(long seed) {

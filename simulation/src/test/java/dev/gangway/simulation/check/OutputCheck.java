@@ -69,9 +69,10 @@ public final class OutputCheck {
                 .anyMatch(stage -> JobShapes.getAddedTopic(spec).equals(stage.outputTopic()))) {
             checkAddedWindow(
                     gapEndMs != null ? gapEndMs : visibility.getStageStartMs(JobShapes.getAddedTopic(spec)),
+                    visibility.getAnnouncedFirstRowMs(JobShapes.getAddedTopic(spec)),
                     gapEndMs != null);
         } else if (!job.windows().isEmpty()) {
-            checkAddedWindow(Long.MAX_VALUE, true);
+            checkAddedWindow(Long.MAX_VALUE, Long.MIN_VALUE, true);
         }
         job.listRowTopics().forEach(topic -> checkTimestamps(topic, visibility));
     }
@@ -182,9 +183,10 @@ public final class OutputCheck {
      * from some window on, if it still runs.
      *
      * @param stageStartMs every window that begins after it is due, so a stage that emits nothing fails
+     * @param announcedFirstRowMs no earlier row is due, because the status has reported its input as deleted
      * @param mayHaveGaps whether earlier rows may be missing after its first row
      */
-    private void checkAddedWindow(long stageStartMs, boolean mayHaveGaps) {
+    private void checkAddedWindow(long stageStartMs, long announcedFirstRowMs, boolean mayHaveGaps) {
         String originalTopic = job.windows().get(0).outputTopic();
         RecordDecoder decoder = job.createTimeDecoder(originalTopic);
         List<LogRecord> addedRows = history.listRecords(JobShapes.getAddedTopic(spec)).stream()
@@ -199,7 +201,7 @@ public final class OutputCheck {
         long firstWindowEnd = addedRows.stream()
                 .filter(row -> !mayHaveGaps)
                 .mapToLong(LogRecord::timestampMs)
-                .reduce(lastAllowedStartMs, Math::min);
+                .reduce(Math.max(lastAllowedStartMs, announcedFirstRowMs), Math::min);
         Set<ByteBuffer> addedValues = new HashSet<>(sortValues(addedRows));
         List<LogRecord> expectedRows = history.listRecords(originalTopic).stream()
                 .filter(row ->

@@ -11,6 +11,7 @@ import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.simulation.client.History;
 import dev.gangway.simulation.cluster.Endpoint;
 import dev.gangway.simulation.cluster.SimulatedCluster;
+import dev.gangway.simulation.scenario.JobShapes;
 import dev.gangway.verifier.recount.LogRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,6 +31,7 @@ public final class VisibilityCheck {
     private final List<Observation> observations = new ArrayList<>();
 
     private final Map<String, Long> stageStartsMs = new TreeMap<>();
+    private final Map<String, Long> announcedFirstRowsMs = new TreeMap<>();
 
     private record Observation(String topic, int partition, long endOffset, long watermark, boolean stopped) {}
 
@@ -50,6 +52,26 @@ public final class VisibilityCheck {
             }
         }
         observeTopics(job, false);
+    }
+
+    /** Returns the last {@code window_end} that {@link #observeCoverage} accepted for {@code topic}, or {@code Long.MIN_VALUE}. */
+    long getAnnouncedFirstRowMs(String topic) {
+        return announcedFirstRowsMs.getOrDefault(topic, Long.MIN_VALUE);
+    }
+
+    /**
+     * Records the first {@code window_end} of each stage that lacks input. It ignores one that is more than a window and a
+     * slide ahead, which even a stage that starts empty does not need.
+     */
+    public void observeCoverage(JobStatus job) {
+        long maxFirstRowMs = cluster.getSimulator().getCurrentTimeMs() + 2 * JobShapes.MAX_WINDOW_MS;
+        for (JobStatus.Coverage coverage : job.coverage()) {
+            if (coverage.outputTopic() != null
+                    && coverage.detail().contains("gets its first row")
+                    && coverage.untilMs() <= maxFirstRowMs) {
+                announcedFirstRowsMs.put(coverage.outputTopic(), coverage.untilMs());
+            }
+        }
     }
 
     /** {@code job} is suspended, and stays so during this call. */
