@@ -1,6 +1,6 @@
 # The simulation expected rows of an added stage whose input was deleted
 
-Seed 1001275 failed in the lead's run of random seeds: the added stage had 27 of 43 rows. It lacked the four windows that end from 6.0 to 6.75 s,
+Seed 1001275 failed in a run of random seeds: the added stage had 27 of 43 rows. It lacked the four windows that end from 6.0 to 6.75 s,
 and had every row from 7.0 s on.
 
 **Cause.** The check was wrong. Retention had deleted the input up to 2.894 s before the update at 4.931 s, so the fill could not rebuild the ids
