@@ -146,6 +146,26 @@ class ClockStepTest {
         assertThat(cluster.readValues(INPUT_TOPIC, 0)).hasSize(100);
     }
 
+    @ParameterizedTest
+    @CsvSource({"220, 0", "60, 160"})
+    void delayedFirstReportLeavesNoErrorInTheClockOfARestartedNode(long peerPauseMs, long localPauseMs) {
+        LogCluster cluster = createCluster(3);
+        cluster.getHost("log2").pauseProcess();
+        cluster.getHost("log1").pauseProcess();
+        cluster.getHost("log0").killProcess();
+        cluster.getHost("log0").setClockOffset(STEP);
+        cluster.getHost("log0").restartProcess();
+        cluster.runForMs(peerPauseMs);
+        cluster.getHost("log0").pauseProcess();
+        cluster.getHost("log1").resumeProcess();
+        cluster.runForMs(localPauseMs);
+        cluster.getHost("log0").resumeProcess();
+        cluster.runForMs(1_000);
+
+        assertThat(cluster.getCoordinator().getHeartbeat("log0").clockErrorMs() - STEP.toMillis())
+                .isBetween(-30L, 30L);
+    }
+
     @Test
     void minorityThatHasDriftedChangesNothingWhileTheOthersAreSilent() {
         LogCluster cluster = createCluster(5);

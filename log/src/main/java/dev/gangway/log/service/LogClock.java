@@ -52,6 +52,7 @@ final class LogClock {
     private boolean majorityAgreed;
     private boolean minorityReported;
     private boolean aligned;
+    private long alignmentRoundTripMs;
     private long pendingStepMs;
     private long pendingSinceNs;
     private @Nullable Long sharedNs;
@@ -128,11 +129,14 @@ final class LogClock {
             if (SteadyClock.isStep(2 * roundTripMs)) {
                 return;
             }
-            alignSteadyClock(logClockMs + roundTripMs / 2);
+            alignSteadyClock(logClockMs);
+            alignmentRoundTripMs = roundTripMs;
             medianClock.adoptClock(pingSentNs, logClockMs);
         } else if (medianClock.isFinal() && logClockMs == null) {
             // The peer has just started, and is about to take over this clock.
             return;
+        } else if (logClockMs != null && roundTripMs < alignmentRoundTripMs) {
+            refineAlignment(logClockMs, roundTripMs);
         }
         if (!SteadyClock.isStep(2 * roundTripMs)) {
             peerClocks.put(peerId, new PeerClock(report, node.getNanoTime()));
@@ -152,7 +156,7 @@ final class LogClock {
     }
 
     /**
-     * From now on, the error that the wall clock had at the start counts as a step. The estimate may be off by half of a
+     * From now on, the error that the wall clock had at the start counts as a step. The estimate may be behind by a
      * round trip, so it replaces only a steady clock that is a step away.
      */
     private void alignSteadyClock(long estimateMs) {
@@ -160,6 +164,15 @@ final class LogClock {
         if (SteadyClock.isStep(steadyClock.getTimeMs(node.getNanoTime()) - estimateMs)) {
             steadyClock.setIgnoredMs(node.getLoop().getCurrentTimeMs() - estimateMs);
         }
+    }
+
+    /** Advances an aligned steady clock to {@code lowerBoundMs}, if the previous round trip explains the lag. */
+    private void refineAlignment(long lowerBoundMs, long roundTripMs) {
+        long lagMs = lowerBoundMs - steadyClock.getTimeMs(node.getNanoTime());
+        if (steadyClock.getIgnoredMs() != 0 && lagMs > 0 && lagMs <= alignmentRoundTripMs) {
+            steadyClock.setIgnoredMs(steadyClock.getIgnoredMs() - lagMs);
+        }
+        alignmentRoundTripMs = roundTripMs;
     }
 
     /** If the earliest clock was wrong, its correction must not age what was appended under it. */
