@@ -11,6 +11,8 @@ The two copies and the second switch were suspected, and lost nothing.
 **Fix.** In a scenario with short input retention, rows are due from the `window_end` that `Coverage` announces, if that is at most 1 s after the
 announcement. A gap, a repeat or a wrong count still fails, and so does any late start with long retention.
 
+A model tester's review found that a stage that never starts would then pass, since its announcement follows the watermark. So announcements count only for 2 s after the first. The check does not verify that the input was deleted.
+
 **Test.** `ClusterSimulationTest.startsAnAddedStageAtTheAnnouncedWindow`.
 
 **Not changed.** `Coverage` does not round its `window_end` up to the slide: it named 6.9 s. Until the fill's first commit, it announced rows from 4.701 s on.

@@ -27,10 +27,14 @@ import java.util.function.Function;
  * also checks that no row before them was due later, so that all partitions end at that watermark.
  */
 public final class VisibilityCheck {
+    /** Covers the detection of one silent worker. */
+    private static final long MAX_START_DELAY_MS = 2_000;
+
     private final SimulatedCluster cluster;
     private final List<Observation> observations = new ArrayList<>();
 
     private final Map<String, Long> stageStartsMs = new TreeMap<>();
+    private final Map<String, Long> firstAnnouncementsMs = new TreeMap<>();
     private final Map<String, Long> announcedFirstRowsMs = new TreeMap<>();
 
     private record Observation(String topic, int partition, long endOffset, long watermark, boolean stopped) {}
@@ -61,14 +65,18 @@ public final class VisibilityCheck {
 
     /**
      * Records the first {@code window_end} of each stage that lacks input. It ignores one that is more than a window and a
-     * slide ahead, which even a stage that starts empty does not need.
+     * slide ahead, which even a stage that starts empty does not need. Later ones count only within
+     * {@code MAX_START_DELAY_MS} of the first, so a stage that never starts still fails.
      */
     public void observeCoverage(JobStatus job) {
-        long maxFirstRowMs = cluster.getSimulator().getCurrentTimeMs() + 2 * JobShapes.MAX_WINDOW_MS;
+        long nowMs = cluster.getSimulator().getCurrentTimeMs();
+        long maxFirstRowMs = nowMs + 2 * JobShapes.MAX_WINDOW_MS;
         for (JobStatus.Coverage coverage : job.coverage()) {
             if (coverage.outputTopic() != null
                     && coverage.detail().contains("gets its first row")
-                    && coverage.untilMs() <= maxFirstRowMs) {
+                    && coverage.untilMs() <= maxFirstRowMs
+                    && nowMs - firstAnnouncementsMs.computeIfAbsent(coverage.outputTopic(), topic -> nowMs)
+                            <= MAX_START_DELAY_MS) {
                 announcedFirstRowsMs.put(coverage.outputTopic(), coverage.untilMs());
             }
         }
