@@ -17,7 +17,7 @@ import io.netty.buffer.ByteBuf;
  * A {@code HELLO} frame has only version, type and the sender's address as UTF-8.
  */
 final class FrameHeader {
-    static final int VERSION = 5;
+    static final int VERSION = 6;
 
     static final int HELLO = 0;
     static final int DATA = 1;

@@ -22,10 +22,10 @@ import java.util.zip.CheckedOutputStream;
  */
 final class ChecksummedFile {
     /**
-     * The version of the whole data directory, Ratis's segments included. It may hold metadata up to the same version.
-     * Version 3 added the cluster identity and the commit record. Version 4 changed only the metadata.
+     * The version of the whole data directory, Ratis's segments included.
+     * Version 3 added the cluster identity and the commit record. Versions 4 and 5 changed only the metadata.
      */
-    static final int FORMAT_VERSION = 4;
+    static final int FORMAT_VERSION = 5;
 
     private static final int OLDEST_FORMAT_VERSION = 1;
 

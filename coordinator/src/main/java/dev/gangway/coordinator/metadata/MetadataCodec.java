@@ -28,7 +28,7 @@ import java.util.zip.CheckedOutputStream;
  */
 final class MetadataCodec {
     /** {@link MetadataUpgrade} lists what each version added. */
-    private static final byte VERSION = 8;
+    private static final byte VERSION = 9;
 
     private static final byte OLDEST_VERSION = 1;
     private static final int HEADER_BYTES = 5;

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A directory that a release wrote has only some types of changes, and some of their fields. This covers all. */
 final class MetadataUpgradeTest {
     @ParameterizedTest
-    @CsvSource({"1, 1", "2, 2", "3, 2", "4, 3", "5, 3"})
+    @CsvSource({"1, 1", "2, 2", "3, 2", "4, 3", "5, 3", "6, 8"})
     void upgradeGivesEveryStoredRecordTheCurrentFields(int formatVersion, int metadataVersion) throws Exception {
         JsonNode stored = new ObjectMapper()
                 .readTree(getClass()

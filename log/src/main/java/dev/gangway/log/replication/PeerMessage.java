@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface PeerMessage {
     /** Above every version of the workers' protocol, which shares the port. */
-    int VERSION = 132;
+    int VERSION = 133;
 
     MessageCodec<PeerMessage> CODEC = new MessageCodec<>(
             VERSION,

@@ -7,8 +7,13 @@ import java.util.zip.CRC32C;
 public final class Envelope {
     public static final int HEADER_BYTES = 9;
 
-    /** Version 2 added the evicted producers to a snapshot, and several batches to an input entry. Version 3 added paused and resumed producers to the events. Version 4 replaced their outage by a fault report, and the epochs of a job shard by positions. Version 5 groups the sequence windows of a snapshot by producer. */
-    public static final int FORMAT_VERSION = 5;
+    /**
+     * Version 2 added the evicted producers to a snapshot, and several batches to an input entry. Version 3 added
+     * paused and resumed producers to the events. Version 4 replaced their outage by a fault report, and the epochs of
+     * a job shard by positions. Version 5 groups the sequence windows of a snapshot by producer. Release 0.6.0 writes
+     * version 6.
+     */
+    public static final int FORMAT_VERSION = 6;
 
     private static final int OLDEST_FORMAT_VERSION = 1;
 

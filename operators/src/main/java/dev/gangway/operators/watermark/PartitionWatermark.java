@@ -17,7 +17,7 @@ public interface PartitionWatermark {
     /**
      * The version that {@link #writeState} writes. A change of the rules needs a new one, like a change of the layout.
      */
-    int STATE_VERSION = 6;
+    int STATE_VERSION = 7;
 
     long getWatermark();
 

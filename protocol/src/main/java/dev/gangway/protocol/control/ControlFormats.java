@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  * {@link #VERSION}.
  */
 final class ControlFormats {
-    static final int VERSION = 6;
+    static final int VERSION = 7;
 
     private static final BinaryFormat<SourceCheckpoint> CHECKPOINT = new BinaryFormat<>(
             SourceCheckpoint.class,

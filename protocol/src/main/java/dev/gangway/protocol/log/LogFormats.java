@@ -13,7 +13,7 @@ import dev.gangway.protocol.wire.BinaryFormat;
 /** The formats of the frequent requests and responses. A change needs a new {@link #VERSION}. */
 final class LogFormats {
     /** Log nodes share their port with replication, whose frames begin with a version of at least 128. */
-    static final int VERSION = 6;
+    static final int VERSION = 7;
 
     private static final BinaryFormat<InputPosition> INPUT_POSITION = new BinaryFormat<>(
             InputPosition.class,
