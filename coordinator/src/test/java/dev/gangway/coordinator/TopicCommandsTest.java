@@ -346,7 +346,8 @@ class TopicCommandsTest {
                 spec.windows(),
                 spec.exceptionsTopic(),
                 List.of(retention),
-                1);
+                1,
+                spec.corrections());
     }
 
     private TopicStatus describeTopic(String name) {

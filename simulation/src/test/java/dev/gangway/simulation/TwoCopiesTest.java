@@ -44,22 +44,27 @@ class TwoCopiesTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(5);
     private static final JobSpec JOB = new JobSpec(
-            "job",
-            4,
-            2,
-            8,
-            new SourceBuilder(Scenario.LIVE_TOPIC, JobSpec.Format.JSON)
-                    .setEventTimeField("event_time")
-                    .setMaxOutOfOrdernessMs(JobShapes.MAX_OUT_OF_ORDERNESS_MS)
-                    .setMaxClockSkewMs(JobShapes.MAX_CLOCK_SKEW_MS)
-                    .setFailoverTimeoutMs(45_000)
-                    .buildSource(),
-            new JobSpec.Deduplicate("event_id", 2_000, "job-unique"),
-            List.of(new JobSpec.Window(
-                    1, "card_id", List.of(500L), List.of("count_500ms"), 10, JobSpec.Emit.ON_EVENT, "job-counts")),
-            "job-exceptions",
-            List.of(),
-            2);
+                    "job",
+                    4,
+                    2,
+                    8,
+                    new SourceBuilder(Scenario.LIVE_TOPIC, JobSpec.Format.JSON)
+                            .setEventTimeField("event_time")
+                            .setMaxOutOfOrdernessMs(JobShapes.MAX_OUT_OF_ORDERNESS_MS)
+                            .setMaxClockSkewMs(JobShapes.MAX_CLOCK_SKEW_MS)
+                            .setFailoverTimeoutMs(45_000)
+                            .buildSource(),
+                    new JobSpec.Deduplicate("event_id", 2_000, "job-unique"),
+                    List.of(new JobSpec.Window(
+                            1,
+                            "card_id",
+                            List.of(500L),
+                            List.of("count_500ms"),
+                            10,
+                            JobSpec.Emit.ON_EVENT,
+                            "job-counts")),
+                    "job-exceptions")
+            .replaceReplicas(2);
 
     private final Simulator simulator = new Simulator(Long.getLong("copies.seed", 1));
     private final History history = new History();

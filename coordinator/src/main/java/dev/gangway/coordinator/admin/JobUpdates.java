@@ -52,7 +52,8 @@ final class JobUpdates {
                 mergeWindows(job, update.windows()),
                 old.exceptionsTopic(),
                 old.outputRetentions(),
-                update.replicas());
+                update.replicas(),
+                old.corrections());
     }
 
     /** A job of release 0.2.0 keeps that release's default, although its unchanged file now yields another. */

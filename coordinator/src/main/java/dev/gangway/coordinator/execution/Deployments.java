@@ -51,6 +51,7 @@ final class Deployments {
                 members,
                 definition.inputTopicId(),
                 definition.exceptionsTopicId(),
+                Deployment.NO_TOPIC,
                 toArray(requireNonNull(group.findStage(TaskGroup.SOURCE_STAGE_ID))
                         .owners()),
                 toArray(findFirstKeyedStage(group).owners()),

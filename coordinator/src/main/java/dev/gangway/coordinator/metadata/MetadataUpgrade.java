@@ -96,6 +96,9 @@ final class MetadataUpgrade {
         if (version < 5) {
             record.findParents("lossAcceptedEpoch").forEach(position -> ((ObjectNode) position).put("offsetFloor", 0));
         }
+        if (version < 9) {
+            record.findParents("exceptionsTopic").forEach(spec -> ((ObjectNode) spec).putNull("corrections"));
+        }
         if (version < 6) {
             record.findParents("currentFromMs").stream()
                     .filter(rules -> !rules.has("legacyStages"))

@@ -13,6 +13,7 @@ import java.util.Map;
  * members. Owner arrays hold indexes into {@code members}.
  *
  * @param members ordered by host, so that a host's members share a shuffle cell
+ * @param correctionsTopicId or {@link #NO_TOPIC}
  * @param partitionOwners the reader of each input partition
  * @param exceptionOwners the writer of each partition of the exceptions topic; with deduplication, its owners
  * @param stages the keyed stages: deduplication first, then the windows in the order of {@code spec}. A window that
@@ -29,6 +30,7 @@ public record Deployment(
         List<Member> members,
         int inputTopicId,
         int exceptionsTopicId,
+        int correctionsTopicId,
         int[] partitionOwners,
         int[] exceptionOwners,
         List<Stage> stages,

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.yaml.snakeyaml.LoaderOptions;
 import org.yaml.snakeyaml.Yaml;
 import org.yaml.snakeyaml.error.MarkedYAMLException;
@@ -112,13 +113,14 @@ public final class JobFileParser {
                 "source",
                 "deduplicate",
                 "windows",
-                "exceptions");
+                "exceptions",
+                "corrections");
         String name = job.requireField("name").readText();
         int parallelism =
                 job.findField("parallelism").map(YamlField::readInteger).orElse(1);
         int defaultMaxParallelism = JobSpec.computeDefaultMaxParallelism(parallelism);
         List<OutputRetention> retentions = new ArrayList<>();
-        return new JobSpec(
+        JobSpec spec = new JobSpec(
                 name,
                 parallelism,
                 job.findField("min_parallelism").map(YamlField::readInteger).orElse((parallelism + 1) / 2),
@@ -135,7 +137,32 @@ public final class JobFileParser {
                                 field.readSection("output", OUTPUT_RETENTION, OUTPUT_RETENTION_BYTES), retentions))
                         .orElse(name + "-exceptions"),
                 List.copyOf(retentions),
-                job.findField("replicas").map(YamlField::readInteger).orElse(1));
+                job.findField("replicas").map(YamlField::readInteger).orElse(1),
+                null);
+        return spec.replaceCorrections(job.findField("corrections")
+                .map(field -> readCorrections(field, spec))
+                .orElse(spec.windows().isEmpty() ? null : Corrections.createDefault(name, spec.deduplicate())));
+    }
+
+    private static Corrections readCorrections(YamlField field, JobSpec job) {
+        Section section = field.readSection("output", "max_lateness");
+        if (job.windows().isEmpty()) {
+            throw field.createFailure("only a job with windows has corrections");
+        }
+        Corrections defaults = Corrections.createDefault(job.name(), job.deduplicate());
+        Optional<YamlField> output = section.findField("output");
+        long maxLatenessMs = section.readDurationMs("max_lateness", defaults.maxLatenessMs());
+        JobSpec.Deduplicate deduplicate = job.deduplicate();
+        if (deduplicate != null && maxLatenessMs > deduplicate.retentionMs()) {
+            throw section.requireField("max_lateness")
+                    .createFailure("expected at most deduplicate.retention=" + deduplicate.retentionMs()
+                            + "ms, since a later record is expired and never counted; found " + maxLatenessMs + "ms");
+        }
+        return new Corrections(
+                output.map(YamlField::readText).orElse(defaults.outputTopic()),
+                output.isPresent(),
+                maxLatenessMs,
+                List.of());
     }
 
     private static JobSpec.Source readSource(YamlField field, Path file) {

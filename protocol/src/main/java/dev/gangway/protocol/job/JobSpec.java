@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param maxParallelism the number of key groups, and of partitions of each output topic
  * @param replicas the number of copies of the task group
+ * @param corrections null if the job has never had a window, or until a job of an earlier release is upgraded
  */
 public record JobSpec(
         String name,
@@ -26,7 +27,8 @@ public record JobSpec(
         List<Window> windows,
         String exceptionsTopic,
         List<OutputRetention> outputRetentions,
-        Integer replicas) {
+        Integer replicas,
+        @Nullable Corrections corrections) {
     public static final int DEDUPLICATE_STAGE_ID = 0;
     public static final int MAX_REPLICAS = 2;
     public static final int MAX_STAGE_ID = 254;
@@ -44,7 +46,7 @@ public record JobSpec(
         replicas = Objects.requireNonNullElse(replicas, 1);
     }
 
-    /** Leaves the retention of the output topics at its default, and has one copy. */
+    /** Has one copy, and the defaults of the corrections and of the output topics' retention. */
     public JobSpec(
             String name,
             int parallelism,
@@ -64,7 +66,8 @@ public record JobSpec(
                 windows,
                 exceptionsTopic,
                 List.of(),
-                1);
+                1,
+                windows.isEmpty() ? null : Corrections.createDefault(name, deduplicate));
     }
 
     /** The number of key groups of a job whose file names none. */
@@ -115,6 +118,13 @@ public record JobSpec(
                 source.decoding().updates().retentions());
     }
 
+    /** A late record is corrected if its event time is at least {@code subtractFrom} of its effective time. */
+    public UpdatedDuration buildMaxLateness() {
+        return corrections == null
+                ? UpdatedDuration.createConstant(0)
+                : new UpdatedDuration(corrections.maxLatenessMs(), corrections.formerMaxLateness());
+    }
+
     public JobSpec replaceDecoding(Decoding decoding) {
         return replaceSource(source.replaceSchema(source.schema(), decoding));
     }
@@ -130,7 +140,8 @@ public record JobSpec(
                 newWindows,
                 exceptionsTopic,
                 List.of(),
-                replicas);
+                replicas,
+                corrections);
     }
 
     public JobSpec replaceReplicas(int newReplicas) {
@@ -144,7 +155,8 @@ public record JobSpec(
                 windows,
                 exceptionsTopic,
                 outputRetentions,
-                newReplicas);
+                newReplicas,
+                corrections);
     }
 
     public JobSpec replaceSource(Source newSource) {
@@ -158,7 +170,23 @@ public record JobSpec(
                 windows,
                 exceptionsTopic,
                 outputRetentions,
-                replicas);
+                replicas,
+                corrections);
+    }
+
+    public JobSpec replaceCorrections(@Nullable Corrections newCorrections) {
+        return new JobSpec(
+                name,
+                parallelism,
+                minParallelism,
+                maxParallelism,
+                source,
+                deduplicate,
+                windows,
+                exceptionsTopic,
+                outputRetentions,
+                replicas,
+                newCorrections);
     }
 
     public JobSpec replaceRegistry(@Nullable SchemaRegistry registry) {
@@ -270,6 +298,8 @@ public record JobSpec(
             Emit emit,
             String outputTopic,
             WindowRules rules) {
+        private static final long MIN_CORRECTION_INTERVAL_MS = 1_000;
+
         /** A client of an earlier release sends no rules. */
         public Window {
             rules = Objects.requireNonNullElse(rules, WindowRules.NONE);
@@ -307,6 +337,11 @@ public record JobSpec(
 
         public long findLargestSizeMs() {
             return Collections.max(sizesMs);
+        }
+
+        /** The effective time that one round of corrections covers: 1 s, rounded up to a multiple of the slide. */
+        public long computeCorrectionIntervalMs() {
+            return (MIN_CORRECTION_INTERVAL_MS + slideMs - 1) / slideMs * slideMs;
         }
 
         /** The rows from a time on depend on the stage's changelog from this much earlier. */

@@ -69,6 +69,13 @@ public final class JobSpecValidator {
             new WindowRulesValidator(this).checkRules(path, job, windows.get(index));
         }
         checkTopic("exceptions.output", job.exceptionsTopic());
+        Corrections corrections = job.corrections();
+        if (corrections != null) {
+            checkDuration("corrections.max_lateness", corrections.maxLatenessMs(), 0);
+            if (corrections.explicitOutput()) {
+                checkTopic("corrections.output", corrections.outputTopic());
+            }
+        }
     }
 
     private void checkSource(JobSpec.Source source) {

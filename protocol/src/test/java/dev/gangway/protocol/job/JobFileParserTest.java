@@ -94,6 +94,36 @@ class JobFileParserTest {
     }
 
     @Test
+    void readsCorrections() throws Exception {
+        assertThat(parseText(JOB + "corrections: {output: fixes, max_lateness: 30s}")
+                        .corrections())
+                .isEqualTo(new Corrections("fixes", true, 30_000, List.of()));
+        assertThat(parseText(JOB + "corrections: {max_lateness: 0}").corrections())
+                .isEqualTo(new Corrections("velocity-corrections", false, 0, List.of()));
+        assertThat(parseText(JOB.replace("5m", "20s")).buildMaxLateness().currentMs())
+                .isEqualTo(20_000);
+        assertThat(parseText(JOB.replace("5m", "1h")).buildMaxLateness().currentMs())
+                .isEqualTo(300_000);
+        // The coordinator chooses another default name.
+        assertThat(parseText(JOB.replace("counts", "velocity-corrections")).windows())
+                .hasSize(1);
+    }
+
+    @Test
+    void refusesInvalidCorrections() throws Exception {
+        assertThatThrownBy(() -> parseText(JOB + "corrections: {output: counts}"))
+                .hasMessageContaining("corrections.output: topic 'counts' is already used by windows[0].output");
+        assertThatThrownBy(() -> parseText(JOB + "corrections: {output: a/b}"))
+                .hasMessageContaining("corrections.output: expected a topic name");
+        assertThatThrownBy(() -> parseText(JOB + "corrections: {max_lateness: 6m}"))
+                .hasMessageContaining("corrections.max_lateness: expected at most deduplicate.retention=300000ms");
+        String withoutWindows = JOB.substring(0, JOB.indexOf("windows:")) + "  output: unique\n";
+        assertThat(parseText(withoutWindows).corrections()).isNull();
+        assertThatThrownBy(() -> parseText(withoutWindows + "corrections: {output: fixes}"))
+                .hasMessageContaining("corrections: only a job with windows has corrections");
+    }
+
+    @Test
     void readsExampleJob() throws Exception {
         JobSpec job = JobFileParser.parseJobFile(Path.of("../examples/card-velocity.yaml"));
         assertThat(job.parallelism() * job.countStages()).isEqualTo(600);

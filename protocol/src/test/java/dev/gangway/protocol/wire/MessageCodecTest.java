@@ -92,6 +92,7 @@ final class MessageCodecTest {
                 List.of(new Deployment.Member("worker", 3, new Address("host", 4), 5)),
                 6,
                 7,
+                70,
                 new int[] {8},
                 IntStream.range(0, 2_000).map(keyGroup -> keyGroup / 4).toArray(),
                 List.of(new Deployment.Stage(10, 11, 12, 13, new int[] {14}, new int[] {15})),

@@ -135,6 +135,7 @@ public final class JobShapes {
                 windows,
                 job.exceptionsTopic(),
                 job.outputRetentions(),
-                job.replicas());
+                job.replicas(),
+                job.corrections());
     }
 }

@@ -98,6 +98,7 @@ final class SampleJobs {
                         .toList(),
                 INPUT_TOPIC.id(),
                 EXCEPTIONS_TOPIC.id(),
+                Deployment.NO_TOPIC,
                 assignOwners(PARTITION_COUNT),
                 owners,
                 IntStream.range(0, stageIds.size())

@@ -31,6 +31,7 @@ class ChangelogFetcherTest {
                 List.of(),
                 1,
                 2,
+                Deployment.NO_TOPIC,
                 new int[1],
                 new int[1],
                 List.of(stage),

@@ -118,6 +118,7 @@ final class MemberFixture {
                 members,
                 INPUT_TOPIC_ID,
                 Deployment.NO_TOPIC,
+                Deployment.NO_TOPIC,
                 new int[] {0},
                 stage.keyGroupOwners(),
                 List.of(stage),
