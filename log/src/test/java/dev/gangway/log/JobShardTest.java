@@ -21,6 +21,8 @@ import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -88,6 +90,41 @@ class JobShardTest {
         assertThat(((LogResponse.Appended) answer.response()).refusals()).containsExactly(createRefusal(2));
         assertThat(readOutput()).containsExactly(1L);
         assertThat(cluster.readValues(OUTPUT_TOPIC, 1)).containsExactly(50L);
+    }
+
+    @Test
+    void streamsOfAPartitionHaveTheirOwnPositionsAndShareItsOffsets() {
+        assertThat(appendStreams(Map.of(1, 50L, 254, 20L))).isEmpty();
+        cluster.getHost(cluster.getLeader(OUTPUT_SHARD)).restartProcess();
+        cluster.awaitHealthy();
+        assertThat(appendStreams(Map.of(1, 30L, 254, 30L))).containsExactly(createRefusal(51));
+        assertThat(readOutput()).containsExactly(50L, 20L, 30L);
+        assertThat(cluster.readAll(OUTPUT_TOPIC, 0))
+                .extracting(TestBatches.Batch::baseOffset)
+                .containsExactly(0L, 2L, 4L);
+    }
+
+    /** Appends one batch to each stream of partition 0, in one request. */
+    private List<LogResponse.Refusal> appendStreams(Map<Integer, Long> timesByStream) {
+        ByteBuf payload = Unpooled.buffer();
+        List<LogRequest.Range> ranges = new ArrayList<>();
+        new TreeMap<>(timesByStream).forEach((stream, time) -> {
+            ByteBuf batch = JobWorkload.createBatch(time, 0);
+            OutputPosition start = OutputPosition.atTime(time);
+            ranges.add(new LogRequest.Range(
+                    OUTPUT_TOPIC,
+                    0,
+                    stream,
+                    OutputPosition.MIN,
+                    start,
+                    OutputPosition.atTime(time + 1),
+                    batch.readableBytes()));
+            payload.writeBytes(batch);
+        });
+        LogRequest request = new LogRequest.Append(1, OUTPUT_SHARD, 1, ranges);
+        return ((LogResponse.Appended)
+                        cluster.sendRequest(OUTPUT_SHARD, request, payload).response())
+                .refusals();
     }
 
     @Test

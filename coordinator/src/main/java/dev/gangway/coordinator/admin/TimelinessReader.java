@@ -108,7 +108,7 @@ final class TimelinessReader {
     private long findEmittedWatermark(Job copy) {
         Execution execution = executor.findExecution(copy);
         return Math.max(
-                copy.findEmittedWatermark(),
+                copy.findRowWatermark(),
                 execution == null
                         ? Watermarks.MIN
                         : execution.getDriver().getMetrics().getEmittedWatermark());

@@ -74,7 +74,7 @@ public final class AttemptMetrics {
 
     /** Without {@code inputAvailable}, the end offsets that the members know are out of date. */
     public JobMetrics summarizeMetrics(Job job, boolean inputAvailable) {
-        long watermark = job.findEmittedWatermark();
+        long watermark = job.findRowWatermark();
         RecordCounts counts = job.progress().counts();
         return new JobMetrics(
                 counts.valid() - counts.late(),

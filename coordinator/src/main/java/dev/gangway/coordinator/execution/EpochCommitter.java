@@ -113,7 +113,9 @@ final class EpochCommitter {
         // The first commit only fixes the offsets, which a backfill keeps when it reads its input again.
         ambiguousStart |= collector.hasAmbiguousStart() && job.committed().epoch() > 0 && job.checksStart();
         if (commit != null && !ambiguousStart) {
-            driver.getMetrics().recordEmittedWatermark(findEmittedWatermark(commit));
+            driver.getMetrics()
+                    .recordEmittedWatermark(
+                            EmitPosition.findLowestTime(commit.emitPositions(), commit.watermark(), false));
             if (pendingCommitCount < MAX_PENDING_COMMITS && isWorthCommitting(job, commit)) {
                 proposeCommit(job, commit);
             }
@@ -149,14 +151,8 @@ final class EpochCommitter {
                 || (job.state() == JobState.RECOVERING && clock.getTimeMs() - notAwaitingInputMs >= INPUT_WAIT_MS);
     }
 
-    private static long findEmittedWatermark(Change.CommitEpoch commit) {
-        return commit.emitPositions().stream()
-                .mapToLong(EmitPosition::emittedThrough)
-                .reduce(commit.watermark(), Math::min);
-    }
-
     private void proposeCommit(Job job, Change.CommitEpoch commit) {
-        long visibleWatermark = findEmittedWatermark(commit);
+        long visibleWatermark = EmitPosition.findLowestTime(commit.emitPositions(), commit.watermark(), true);
         visibleWatermark =
                 job.limitToFilledRows(visibleWatermark, store.getProposed().listFills(job));
         pendingCommitCount++;

@@ -153,13 +153,16 @@ public record Job(
         return state().occupiesSlots() ? attempt.group() : null;
     }
 
-    /** Every row up to this watermark is committed. */
+    /** Every row and correction up to this watermark is committed. */
     public long findEmittedWatermark() {
-        long watermark = committed().watermark();
-        for (EmitPosition position : committed().emitPositions()) {
-            watermark = Math.min(watermark, position.emittedThrough());
-        }
-        return watermark;
+        return EmitPosition.findLowestTime(
+                committed().emitPositions(), committed().watermark(), true);
+    }
+
+    /** Every row up to this watermark is committed. Corrections may lag behind it. */
+    public long findRowWatermark() {
+        return EmitPosition.findLowestTime(
+                committed().emitPositions(), committed().watermark(), false);
     }
 
     /** The one of {@code fills} that computes {@code stage}. A stage that is added during a fill waits for the next one. */
@@ -231,18 +234,13 @@ public record Job(
         Progress newer = behind ? other.progress : progress;
         CommittedEpoch older = behind ? committed() : other.committed();
         CommittedEpoch base = newer.committed();
-        Map<List<Integer>, Long> olderPositions = new HashMap<>();
-        older.emitPositions()
-                .forEach(position -> olderPositions.put(
-                        List.of(position.stageId(), position.keyGroup()), position.emittedThrough()));
+        // The keys are the positions without their times.
+        Map<EmitPosition, Long> olderTimes = new HashMap<>();
+        older.emitPositions().forEach(position -> olderTimes.put(position.replaceTime(0), position.emittedThrough()));
         List<EmitPosition> positions = base.emitPositions().stream()
-                .map(position -> new EmitPosition(
-                        position.stageId(),
-                        position.keyGroup(),
-                        Math.max(
-                                position.emittedThrough(),
-                                olderPositions.getOrDefault(
-                                        List.of(position.stageId(), position.keyGroup()), older.watermark()))))
+                .map(position -> position.replaceTime(Math.max(
+                        position.emittedThrough(),
+                        olderTimes.getOrDefault(position.replaceTime(0), older.watermark()))))
                 .filter(position -> position.emittedThrough() < base.watermark())
                 .toList();
         Progress adopted = new Progress(

@@ -254,7 +254,7 @@ public final class Metadata {
     /** The outputs that other jobs read have every row up to this watermark. No job reads a topic during its fill. */
     public long findReadableWatermark(Job writer) {
         return Math.max(
-                writer.progress().visibleWatermark(), findNewestCopy(writer).findEmittedWatermark());
+                writer.progress().visibleWatermark(), findNewestCopy(writer).findRowWatermark());
     }
 
     /** The append time that the input of {@code job} has reached. That of an output topic follows its writer's watermark. */

@@ -93,6 +93,9 @@ final class MetadataUpgrade {
             record.findParents("missingThroughMs")
                     .forEach(schema -> ((ObjectNode) schema).put("rejectedThroughMs", Long.MIN_VALUE));
         }
+        if (version < 9) {
+            record.findParents("emittedThrough").forEach(position -> ((ObjectNode) position).put("corrections", false));
+        }
         if (version < 5) {
             record.findParents("lossAcceptedEpoch").forEach(position -> ((ObjectNode) position).put("offsetFloor", 0));
         }

@@ -28,7 +28,7 @@ public final class CopyLags {
     /** Whether {@code copy} could deliver the rows without a delay if {@code other} stopped. */
     public static boolean isCurrent(Job copy, @Nullable Job other) {
         return copy.state() == JobState.RUNNING
-                && (other == null || copy.findEmittedWatermark() >= other.findEmittedWatermark() - MAX_CURRENT_LAG_MS);
+                && (other == null || copy.findRowWatermark() >= other.findRowWatermark() - MAX_CURRENT_LAG_MS);
     }
 
     /** Returns the reason why {@code copy} must restart from the commit of {@code other}, or null. */
@@ -36,7 +36,9 @@ public final class CopyLags {
     String checkLag(Job copy, @Nullable Job other) {
         long nowMs = clock.getTimeMs();
         Target target = targets.remove(copy.id());
-        if (other == null || copy.state() != JobState.RUNNING || isCurrent(copy, other)) {
+        if (other == null
+                || copy.state() != JobState.RUNNING
+                || copy.findEmittedWatermark() >= other.findEmittedWatermark() - MAX_CURRENT_LAG_MS) {
             return null;
         }
         if (target == null

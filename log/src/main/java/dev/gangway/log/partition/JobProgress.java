@@ -1,20 +1,28 @@
 package dev.gangway.log.partition;
 
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.OutputPosition;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The fence of a job shard and the positions of its partitions, at the end of the log. */
 public final class JobProgress {
-    /** The topic id, the partition and the end position of a stored range. */
+    /** The topic id, the {@link #encodeStream partition and stream}, and the end position of a stored range. */
     public static final int RANGE_BYTES = 2 * Integer.BYTES + OutputPosition.BYTES;
+
+    private static final int STREAM_SHIFT = 24;
 
     private final UndecidedBatches undecidedBatches = new UndecidedBatches();
     /** By the partition's number in {@link PartitionTable}. */
     private final List<OutputPosition> positions = new ArrayList<>();
+
+    /** The positions of the other streams than the main one, by {@link #toStreamKey}. */
+    private final Map<Long, OutputPosition> streamPositions = new TreeMap<>();
 
     private long fence;
     private boolean dataLost;
@@ -28,13 +36,29 @@ public final class JobProgress {
         return dataLost;
     }
 
-    public OutputPosition getPosition(int ordinal) {
+    /** The partition of {@code range}, with its stream in the highest byte. */
+    public static int encodeStream(LogRequest.Range range) {
+        return range.stream() << STREAM_SHIFT | range.partition();
+    }
+
+    /** Identifies the stream of {@code range} within the shard. */
+    public static long toStreamKey(LogRequest.Range range) {
+        return PartitionTable.toKey(range.topicId(), encodeStream(range));
+    }
+
+    /** The position of the stream of {@code range}, whose partition has {@code ordinal}. */
+    public OutputPosition getPosition(int ordinal, LogRequest.Range range) {
+        if (range.stream() != LogRequest.Range.MAIN_STREAM) {
+            return streamPositions.getOrDefault(toStreamKey(range), OutputPosition.MIN);
+        }
         return ordinal < positions.size() ? positions.get(ordinal) : OutputPosition.MIN;
     }
 
     /** The first barrier that no partition has passed. */
     public long findEndWatermark() {
-        return positions.isEmpty() ? Watermarks.MIN : Collections.max(positions).roundUpToStep();
+        return Stream.concat(positions.stream(), streamPositions.values().stream())
+                .mapToLong(OutputPosition::roundUpToStep)
+                .reduce(Watermarks.MIN, Math::max);
     }
 
     UndecidedBatches getUndecidedBatches() {
@@ -48,7 +72,13 @@ public final class JobProgress {
             batches.add(partitions.decideBatch(partitions.addBatch(body, entryPosition)));
         }
         while (ranges.isReadable()) {
-            int ordinal = partitions.findOrdinal(ranges.readInt(), ranges.readInt());
+            int topicId = ranges.readInt();
+            int encodedStream = ranges.readInt();
+            if (encodedStream >>> STREAM_SHIFT != LogRequest.Range.MAIN_STREAM) {
+                streamPositions.put(PartitionTable.toKey(topicId, encodedStream), OutputPosition.readFrom(ranges));
+                continue;
+            }
+            int ordinal = partitions.findOrdinal(topicId, encodedStream);
             while (positions.size() <= ordinal) {
                 positions.add(OutputPosition.MIN);
             }
@@ -90,6 +120,9 @@ public final class JobProgress {
                 progress.positions.add(OutputPosition.readFrom(input));
             }
         }
+        for (int count = formatVersion < 6 ? 0 : input.readInt(); count > 0; count--) {
+            progress.streamPositions.put(input.readLong(), OutputPosition.readFrom(input));
+        }
         progress.undecidedBatches.readBatches(input);
         return progress;
     }
@@ -97,6 +130,8 @@ public final class JobProgress {
     void writeTo(ByteBuf output) {
         output.writeLong(fence).writeBoolean(dataLost).writeInt(positions.size());
         positions.forEach(position -> position.writeTo(output));
+        output.writeInt(streamPositions.size());
+        streamPositions.forEach((key, position) -> position.writeTo(output.writeLong(key)));
         undecidedBatches.writeTo(output);
     }
 }

@@ -18,6 +18,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.LongObjectHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** Builds the entries of a job's shard during one term: workers' ranges and the coordinator's fences. */
 final class JobWriter {
@@ -60,7 +61,7 @@ final class JobWriter {
             LogRequest.Range range = ranges.get(rangeIndex);
             ByteBuf batches = payload.readSlice(range.byteCount());
             int ordinal = partitions.findOrdinal(range.topicId(), range.partition());
-            OutputPosition position = state.getJob().getPosition(ordinal);
+            OutputPosition position = state.getJob().getPosition(ordinal, range);
             if (range.continuesAt(position)) {
                 long firstOffset = Math.max(partitions.getNextOffset(ordinal), leader.getOffsetFloor());
                 accepted.add(new AcceptedRange(range, batches, firstOffset));
@@ -74,7 +75,9 @@ final class JobWriter {
             ByteBuf entry = leader.allocateEntry(EntryType.JOB_RANGES, headerBytes + payload.readerIndex())
                     .writeInt(accepted.size());
             accepted.forEach(range -> range.writeHeader(entry));
-            accepted.forEach(range -> range.writeBatches(entry));
+            // Several streams of a partition may share the entry.
+            LongObjectHashMap<Long> endOffsets = new LongObjectHashMap<>(2 * accepted.size());
+            accepted.forEach(range -> range.writeBatches(entry, endOffsets));
             appendEntry(entry, FlushPolicy.AFTER_INTERVAL);
         }
         return refusals;
@@ -82,11 +85,12 @@ final class JobWriter {
 
     private record AcceptedRange(LogRequest.Range range, ByteBuf batches, long firstOffset) {
         void writeHeader(ByteBuf entry) {
-            range.end().writeTo(entry.writeInt(range.topicId()).writeInt(range.partition()));
+            range.end().writeTo(entry.writeInt(range.topicId()).writeInt(JobProgress.encodeStream(range)));
         }
 
-        void writeBatches(ByteBuf entry) {
-            long baseOffset = firstOffset;
+        void writeBatches(ByteBuf entry, LongObjectHashMap<Long> endOffsets) {
+            long partitionKey = PartitionTable.toKey(range.topicId(), range.partition());
+            long baseOffset = Objects.requireNonNullElse(endOffsets.get(partitionKey), firstOffset);
             while (batches.isReadable()) {
                 int index = entry.writeInt(range.topicId())
                         .writeInt(range.partition())
@@ -96,10 +100,11 @@ final class JobWriter {
                 entry.setInt(index + RecordBatches.LEADER_EPOCH_OFFSET, StoredBatchReader.NO_LEADER_EPOCH);
                 baseOffset += entry.getInt(index + RecordBatches.LAST_OFFSET_DELTA_OFFSET) + 1;
             }
+            endOffsets.put(partitionKey, Long.valueOf(baseOffset));
         }
     }
 
-    /** Throws unless each range advances or queries another partition, and {@code payload} is exactly their intact batches. */
+    /** Throws unless each range advances or queries another stream, and {@code payload} is exactly their intact batches. */
     static void validatePayload(List<LogRequest.Range> ranges, ByteBuf payload) {
         LongObjectHashMap<LogRequest.Range> rangesByKey = new LongObjectHashMap<>(2 * ranges.size());
         long bodyBytes = Integer.BYTES + (long) ranges.size() * JobProgress.RANGE_BYTES + payload.readableBytes();
@@ -108,7 +113,7 @@ final class JobWriter {
             if (range.byteCount() < 0
                     || range.byteCount() > payload.writerIndex() - index
                     || range.start().isBefore(range.end()) == (range.byteCount() == 0)
-                    || rangesByKey.put(PartitionTable.toKey(range.topicId(), range.partition()), range) != null) {
+                    || rangesByKey.put(JobProgress.toStreamKey(range), range) != null) {
                 throw new MalformedFrameException("append has an empty, truncated or repeated range=" + range);
             }
             for (int end = index + range.byteCount(); index < end; bodyBytes += PartitionTable.BATCH_PREFIX_BYTES) {

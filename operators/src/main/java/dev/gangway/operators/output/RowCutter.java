@@ -15,10 +15,12 @@ import java.util.List;
  * so a cut between them sorts them first.
  *
  * @param timeOffsetMs a row's time minus its timestamp
+ * @param sortsRows false if every replay writes the rows in the same order
  */
-public record RowCutter(int timeOffsetMs) implements RangeCutter {
-    public static final RowCutter EVENTS = new RowCutter(0);
-    public static final RowCutter COUNTS = new RowCutter(-1);
+public record RowCutter(int timeOffsetMs, boolean sortsRows) implements RangeCutter {
+    public static final RowCutter EVENTS = new RowCutter(0, true);
+    public static final RowCutter COUNTS = new RowCutter(-1, true);
+    public static final RowCutter CORRECTIONS = new RowCutter(-1, false);
 
     /** Above the size of a record's length, attributes and deltas. */
     private static final int ROW_HEADER_BYTES = 16;
@@ -37,7 +39,9 @@ public record RowCutter(int timeOffsetMs) implements RangeCutter {
     public List<BatchRange> cutRange(BatchRange range, OutputPosition position, int maxBytes) {
         List<Row> rows = new ArrayList<>();
         range.batches().forEach(batch -> readRows(batch, rows));
-        Collections.sort(rows);
+        if (sortsRows) {
+            Collections.sort(rows);
+        }
         List<BatchRange> ranges = new ArrayList<>();
         List<Row> pending = new ArrayList<>();
         OutputPosition start = position;

@@ -38,8 +38,9 @@ final class ControlFormats {
             EmitPosition.class,
             (out, position) -> out.writeInt(position.stageId())
                     .writeInt(position.keyGroup())
-                    .writeLong(position.emittedThrough()),
-            in -> new EmitPosition(in.readInt(), in.readInt(), in.readLong()));
+                    .writeLong(position.emittedThrough())
+                    .writeBoolean(position.corrections()),
+            in -> new EmitPosition(in.readInt(), in.readInt(), in.readLong(), in.readBoolean()));
 
     static final BinaryFormat<CoordinatorMessage.PrepareEpoch> PREPARE_EPOCH = new BinaryFormat<>(
             CoordinatorMessage.PrepareEpoch.class,

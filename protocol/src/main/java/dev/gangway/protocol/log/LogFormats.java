@@ -48,7 +48,7 @@ final class LogFormats {
     private static final BinaryFormat<LogRequest.Range> RANGE = new BinaryFormat<>(
             LogRequest.Range.class,
             (out, range) -> {
-                out.writeInt(range.topicId()).writeInt(range.partition());
+                out.writeInt(range.topicId()).writeInt(range.partition()).writeByte(range.stream());
                 range.previousEnd().writeTo(out);
                 range.start().writeTo(out);
                 range.end().writeTo(out);
@@ -57,6 +57,7 @@ final class LogFormats {
             in -> new LogRequest.Range(
                     in.readInt(),
                     in.readInt(),
+                    in.readUnsignedByte(),
                     OutputPosition.readFrom(in),
                     OutputPosition.readFrom(in),
                     OutputPosition.readFrom(in),

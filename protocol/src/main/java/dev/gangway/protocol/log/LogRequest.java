@@ -47,17 +47,34 @@ public sealed interface LogRequest {
     /**
      * The rows of one partition from {@code start} up to {@code end}; at least one, except in a query. The writer knows that the log lacks
      * no row between {@code previousEnd} and {@code start}, so an idle partition needs no append to advance.
+     *
+     * @param stream each stream of a partition has its own position, so that several stages can write it independently
      */
     record Range(
             int topicId,
             int partition,
+            int stream,
             OutputPosition previousEnd,
             OutputPosition start,
             OutputPosition end,
             int byteCount) {
+        /** The stream of a partition that only one stage writes. */
+        public static final int MAIN_STREAM = 0;
+
+        /** A range of the {@link #MAIN_STREAM}. */
+        public Range(
+                int topicId,
+                int partition,
+                OutputPosition previousEnd,
+                OutputPosition start,
+                OutputPosition end,
+                int byteCount) {
+            this(topicId, partition, MAIN_STREAM, previousEnd, start, end, byteCount);
+        }
+
         /** A range without rows. It is always refused, so its answer names the partition's position. */
-        public static Range createQuery(int topicId, int partition) {
-            return new Range(topicId, partition, OutputPosition.MIN, OutputPosition.MIN, OutputPosition.MIN, 0);
+        public static Range createQuery(int topicId, int partition, int stream) {
+            return new Range(topicId, partition, stream, OutputPosition.MIN, OutputPosition.MIN, OutputPosition.MIN, 0);
         }
 
         /** An earlier position would leave a gap, and a later one would repeat rows. */

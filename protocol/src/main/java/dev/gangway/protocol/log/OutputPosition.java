@@ -5,7 +5,8 @@ import io.netty.buffer.ByteBuf;
 
 /**
  * How far an output or changelog partition is written: it has every row with a time below {@code time}, and the first
- * {@code rowCount} rows of that time in the order of their bytes. A row's time is its effective time, or
+ * {@code rowCount} rows of that time in the order of their bytes, or for corrections in the order in
+ * which they are computed. A row's time is its effective time, or
  * {@code window_end - 1} for a count.
  */
 public record OutputPosition(long time, int rowCount) implements Comparable<OutputPosition> {

@@ -82,12 +82,18 @@ public final class OutputAppender {
      */
     public PartitionWriter createWriter(
             int topicId, int partition, RangeCutter cutter, long durableTime, long startMs) {
+        return createWriter(topicId, partition, LogRequest.Range.MAIN_STREAM, cutter, durableTime, startMs);
+    }
+
+    /** A writer of one of the partition's {@link LogRequest.Range#stream streams}. */
+    public PartitionWriter createWriter(
+            int topicId, int partition, int stream, RangeCutter cutter, long durableTime, long startMs) {
         TopicInfo topic = topicId == Deployment.NO_TOPIC ? null : log.getTopic(topicId);
         ShardAppender shard = shardsById.computeIfAbsent(
                 topic == null ? -1 : topic.findShardId(partition),
                 shardId -> new ShardAppender(shardId, topic != null && topic.kind() == TopicKind.CHANGELOG));
         PartitionWriter writer =
-                new PartitionWriter(shard, topicId, partition, cutter, maxRangeBytes, durableTime, startMs);
+                new PartitionWriter(shard, topicId, partition, stream, cutter, maxRangeBytes, durableTime, startMs);
         if (topic != null) {
             shard.window.addPartition(topic, partition);
             shard.writers.add(writer);
@@ -197,7 +203,7 @@ public final class OutputAppender {
             pendingBytes += byteCount;
         }
 
-        /** A request has at most one range of each partition, and the partitions take turns. */
+        /** A request has at most one range of each writer, and the writers take turns. */
         private void sendRequests() {
             unsentBytes = 0;
             while (!writersWithRanges.isEmpty() && window.isOpen()) {

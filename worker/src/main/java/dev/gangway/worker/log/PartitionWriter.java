@@ -17,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,7 @@ public final class PartitionWriter implements BatchSink {
     private final OutputAppender.ShardAppender shard;
     private final int topicId;
     private final int partition;
+    private final int stream;
     private final RangeCutter cutter;
     private final int maxRangeBytes;
 
@@ -60,6 +62,7 @@ public final class PartitionWriter implements BatchSink {
             OutputAppender.ShardAppender shard,
             int topicId,
             int partition,
+            int stream,
             RangeCutter cutter,
             int maxRangeBytes,
             long durableTime,
@@ -67,6 +70,7 @@ public final class PartitionWriter implements BatchSink {
         this.shard = shard;
         this.topicId = topicId;
         this.partition = partition;
+        this.stream = stream;
         this.cutter = cutter;
         this.maxRangeBytes = maxRangeBytes;
         sealedEnd = OutputPosition.atTime(durableTime);
@@ -109,12 +113,16 @@ public final class PartitionWriter implements BatchSink {
 
     /** Declares that the batches so far hold exactly the rows below {@code time}. */
     public void sealRange(long time) {
-        if (time <= sealedEnd.time()) {
+        sealRange(OutputPosition.atTime(time));
+    }
+
+    /** Declares that the batches so far hold exactly the rows before {@code end}. */
+    public void sealRange(OutputPosition end) {
+        if (!sealedEnd.isBefore(end)) {
             return;
         }
-        OutputPosition end = OutputPosition.atTime(time);
         if (!openBatches.isEmpty()) {
-            addRange(new BatchRange(sealedEnd, time == Watermarks.MAX ? findEndOfRows() : end, openBatches));
+            addRange(new BatchRange(sealedEnd, end.time() == Watermarks.MAX ? findEndOfRows() : end, openBatches));
             openBatches = new ArrayList<>(1);
             openBytes = 0;
         }
@@ -137,11 +145,18 @@ public final class PartitionWriter implements BatchSink {
         return (oldest == null ? sealedEnd : oldest.start()).time();
     }
 
+    /** The size of the sealed ranges that are not known to be durable. */
+    public long countPendingBytes() {
+        return Stream.concat(sentRanges.stream(), unsentRanges.stream())
+                .mapToLong(BatchRange::countBytes)
+                .sum();
+    }
+
     /** Returns a range whose answer goes to {@link #handleAnswer}. Ranges wait for it, as after a refusal. */
     LogRequest.Range sendQuery() {
         refused = true;
         unansweredCount++;
-        return LogRequest.Range.createQuery(topicId, partition);
+        return LogRequest.Range.createQuery(topicId, partition, stream);
     }
 
     boolean canSendRange() {
@@ -160,7 +175,7 @@ public final class PartitionWriter implements BatchSink {
         unansweredCount++;
         batches.addAll(range.batches());
         return new LogRequest.Range(
-                topicId, partition, previousEnd, range.start(), range.end(), (int) range.countBytes());
+                topicId, partition, stream, previousEnd, range.start(), range.end(), (int) range.countBytes());
     }
 
     /**

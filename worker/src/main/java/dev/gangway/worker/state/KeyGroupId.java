@@ -9,11 +9,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Names one key group of one keyed stage. */
 public record KeyGroupId(int stageId, int keyGroup) {
-    /** Maps each key group in {@code positions} to its {@code emittedThrough}. */
-    public static Map<KeyGroupId, Long> indexPositions(List<EmitPosition> positions) {
+    /** Maps each key group in {@code positions} to the {@code emittedThrough} of its rows, or of its {@code corrections}. */
+    public static Map<KeyGroupId, Long> indexPositions(List<EmitPosition> positions, boolean corrections) {
         Map<KeyGroupId, Long> index = new HashMap<>();
-        positions.forEach(position ->
-                index.put(new KeyGroupId(position.stageId(), position.keyGroup()), position.emittedThrough()));
+        positions.stream()
+                .filter(position -> position.corrections() == corrections)
+                .forEach(position ->
+                        index.put(new KeyGroupId(position.stageId(), position.keyGroup()), position.emittedThrough()));
         return index;
     }
 

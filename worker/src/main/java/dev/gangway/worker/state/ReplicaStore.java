@@ -34,7 +34,7 @@ public final class ReplicaStore {
 
         replicas.values().forEach(replica -> replica.getState().adoptSpec(deployment.spec()));
         Map<KeyGroupId, Long> positions =
-                KeyGroupId.indexPositions(deployment.base().emitPositions());
+                KeyGroupId.indexPositions(deployment.base().emitPositions(), false);
         List<KeyGroupReplica> owned = new ArrayList<>();
         for (Deployment.Stage stage : deployment.stages()) {
             for (int keyGroup = 0; keyGroup < stage.keyGroupOwners().length; keyGroup++) {

@@ -294,7 +294,7 @@ final class PlanTasks {
     }
 
     void markCommitted(long watermark, List<EmitPosition> emitPositions) {
-        Map<KeyGroupId, Long> positions = KeyGroupId.indexPositions(emitPositions);
+        Map<KeyGroupId, Long> positions = KeyGroupId.indexPositions(emitPositions, false);
         rounds.forEach(round -> round.tasks.forEach(task -> task.markCommitted(watermark, positions)));
     }
 
