@@ -26,8 +26,10 @@ public record Permissions(
         return matchesAny(produceTopicPatterns, topicName);
     }
 
+    /** A successor's topic has the readers of the original topic, and those that name it exactly. */
     public boolean canConsume(String topicName) {
-        return matchesAny(consumeTopicPatterns, topicName);
+        return matchesAny(consumeTopicPatterns, SuccessorNames.removeSuffix(topicName))
+                || consumeTopicPatterns.contains(topicName);
     }
 
     public boolean canUseGroup(String groupId) {

@@ -1,6 +1,9 @@
 package dev.gangway.cli.command;
 
 import dev.gangway.protocol.admin.DataLossReport;
+import dev.gangway.protocol.admin.Succession;
+import dev.gangway.protocol.job.Watermarks;
+import java.time.Instant;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -13,5 +16,18 @@ public final class DataLossText {
                         report.losses().stream().map(loss -> "Lost: " + loss + "."),
                         report.jobs().stream().map(job -> "Job " + job.name() + " " + job.effect() + "."))
                 .collect(Collectors.joining("\n"));
+    }
+
+    public static String formatSuccession(Succession succession) {
+        String from = succession.overlapFromMs() == Watermarks.MIN
+                ? "the start of the retained input"
+                : Instant.ofEpochMilli(succession.overlapFromMs()).toString();
+        String until = succession.overlapUntilMs() == Watermarks.MAX
+                ? "the end of the old topics"
+                : Instant.ofEpochMilli(succession.overlapUntilMs()).toString();
+        return "Job " + succession.successor() + " replaces " + succession.predecessor() + ", because "
+                + succession.cause() + ". New topics: "
+                + String.join(", ", succession.topics().values())
+                + ". They have every row from " + from + " on, so rows from then to " + until + " may be in both.";
     }
 }

@@ -1,9 +1,11 @@
 package dev.gangway.cli.job;
 
+import dev.gangway.cli.command.DataLossText;
 import dev.gangway.cli.command.IncidentText;
 import dev.gangway.cli.command.Table;
 import dev.gangway.protocol.admin.JobMetrics;
 import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.admin.Succession;
 import dev.gangway.protocol.admin.Timeliness;
 import dev.gangway.protocol.admin.UpdatePlan;
 import dev.gangway.protocol.cluster.RecordCounts;
@@ -13,6 +15,7 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.WatermarkHold;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -95,6 +98,11 @@ final class JobText {
                 .addRow("Committed watermark:", formatWatermark(job.committedWatermark()));
         if (job.startMs() != null) {
             summary.addRow("Rows from:", formatWatermark(job.startMs()));
+        }
+        for (Succession succession : Arrays.asList(job.predecessor(), job.successor())) {
+            if (succession != null) {
+                summary.addRow("Succession:", DataLossText.formatSuccession(succession));
+            }
         }
         job.coverage().forEach(limit -> summary.addRow("Coverage:", limit.detail()));
         JobStatus.WatermarkHolder holder = job.watermarkHolder();

@@ -37,7 +37,7 @@ final class JobDefinitions {
         this.shards = shards;
     }
 
-    static JobDefinition defineJob(Transaction transaction, long jobId, JobSpec spec, long timeMs) {
+    static JobDefinition defineJob(Transaction transaction, long jobId, JobSpec spec, long startMs) {
         Topic input = transaction.getMetadata().findTopic(spec.source().topic());
         if (input == null) {
             throw new AdminException(
@@ -55,7 +55,6 @@ final class JobDefinitions {
         if (spec.deduplicate() != null) {
             stages.add(factory.createDeduplicateStage(spec.deduplicate()));
         }
-        long startMs = findStartMs(spec.source(), timeMs);
         spec.windows()
                 .forEach(window -> stages.add(factory.createWindowStage(
                         window, factory.createCountTopic(window), window.findWindowStart(startMs))));
@@ -86,7 +85,7 @@ final class JobDefinitions {
     }
 
     /** {@code latest} is the watermark at the end of the submission. */
-    private static long findStartMs(JobSpec.Source source, long timeMs) {
+    static long findStartMs(JobSpec.Source source, long timeMs) {
         return source.startFromMs() == JobSpec.Source.LATEST
                 ? timeMs + computeSubmissionDelayMs(source) - source.maxOutOfOrdernessMs()
                 : Math.max(Watermarks.MIN, source.startFromMs());

@@ -81,7 +81,8 @@ final class JobOperations {
         long logTimeMs = membership.estimateLogTimeOrWallClockMs();
         JobDefinition definition;
         try {
-            definition = JobDefinitions.defineJob(transaction, jobId, spec, logTimeMs);
+            definition = JobDefinitions.defineJob(
+                    transaction, jobId, spec, JobDefinitions.findStartMs(spec.source(), logTimeMs));
         } catch (AdminException e) {
             if (e.getError().kind() == Kind.UNAVAILABLE) {
                 // A refusal must not wait for log nodes.
@@ -366,7 +367,10 @@ final class JobOperations {
     private static Job requireUnendedJob(Metadata metadata, String name) {
         Job job = requireJob(metadata, name);
         if (job.state().hasEnded()) {
-            throw new AdminException(Kind.CONFLICT, "job " + name + " is " + job.state());
+            String reason = job.lineage().successor() == null
+                    ? ""
+                    : ": " + job.attempt().reason();
+            throw new AdminException(Kind.CONFLICT, "job " + name + " is " + job.state() + reason);
         }
         return job;
     }

@@ -102,7 +102,9 @@ final class JobStatusReader {
                 store.getCommitted().findNewestCopy(job).progress().counts(),
                 metrics == null ? null : metrics.findWatermarkHolder(),
                 metrics == null ? null : metrics.summarizeMetrics(job, timelinessReader.isInputAvailable(job)),
-                copyStatuses);
+                copyStatuses,
+                job.lineage().predecessor(),
+                job.lineage().successor());
     }
 
     private List<Incident> listIncidents(Job job) {

@@ -66,7 +66,9 @@ final class RequestExecutor {
             AdminEndpoint command, AdminRequest request, Consumer<Transaction> decision, Supplier<Optional<T>> result) {
         RequestRecord record = acceptRequest(command, request);
         if (!RequestDigests.checkRetry(store.getProposed(), record)) {
-            boolean acceptsLoss = command == AdminEndpoint.ACCEPT_DATA_LOSS;
+            // No limit may refuse the successors of a loss.
+            boolean acceptsLoss =
+                    command == AdminEndpoint.ACCEPT_DATA_LOSS || command == AdminEndpoint.ABANDON_REPLICAS;
             try {
                 proposeRequest(acceptsLoss ? buildTransaction(decision) : buildTrial(decision), record);
             } catch (AdminException e) {

@@ -261,6 +261,13 @@ public sealed interface Change {
         }
     }
 
+    record PutLineage(long jobId, Job.Lineage lineage) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.replaceCopies(metadata.getJob(jobId), copy -> copy.replaceLineage(lineage));
+        }
+    }
+
     /** Gives the job a second copy, which waits for slots. */
     record AddCopy(long jobId) implements Change {
         @Override

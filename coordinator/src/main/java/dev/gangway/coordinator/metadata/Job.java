@@ -3,6 +3,7 @@ package dev.gangway.coordinator.metadata;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.RestartPhases;
+import dev.gangway.protocol.admin.Succession;
 import dev.gangway.protocol.cluster.Deployment.CommittedEpoch;
 import dev.gangway.protocol.cluster.EmitPosition;
 import dev.gangway.protocol.cluster.GapState;
@@ -43,7 +44,8 @@ public record Job(
         Attempt attempt,
         Progress progress,
         History history,
-        Fence fence) {
+        Fence fence,
+        Lineage lineage) {
     /** The copy that is further ahead comes last. */
     public static final Comparator<Job> COMMIT_ORDER = Comparator.comparing(
                     (Job job) -> job.committed().epoch() > 0)
@@ -94,6 +96,16 @@ public record Job(
      */
     public record History(long groupCount, long restartCount, List<JobStatus.Restart> recentRestarts) {}
 
+    /**
+     * The job's relation to those that it has replaced or that replace it.
+     *
+     * @param orderId jobs get slots in this order. It is the id of the job that a user has submitted
+     */
+    public record Lineage(
+            long orderId,
+            @Nullable Succession predecessor,
+            @Nullable Succession successor) {}
+
     static Job createJob(long id, JobDefinition definition, long timeMs) {
         return new Job(
                 id,
@@ -108,12 +120,13 @@ public record Job(
                         RecordCounts.ZERO,
                         Watermarks.MIN),
                 new History(0, 0, List.of()),
-                Fence.NONE);
+                Fence.NONE,
+                new Lineage(id, null, null));
     }
 
     Job createSecondCopy(long copyId) {
         Job copy = createJob(copyId, definition, submittedAtMs);
-        return new Job(copyId, id, submittedAtMs, definition, copy.attempt, progress, copy.history, fence);
+        return new Job(copyId, id, submittedAtMs, definition, copy.attempt, progress, copy.history, fence, lineage);
     }
 
     /** 0 or 1. */
@@ -219,7 +232,16 @@ public record Job(
 
     /** Takes over what the copies share. A copy that runs no tasks also follows the other's commits. */
     Job followCopy(Job other) {
-        Job job = new Job(id, firstCopyId, submittedAtMs, other.definition, attempt, progress, history, other.fence)
+        Job job = new Job(
+                        id,
+                        firstCopyId,
+                        submittedAtMs,
+                        other.definition,
+                        attempt,
+                        progress,
+                        history,
+                        other.fence,
+                        lineage)
                 .removeUnusedPositions();
         return (state().occupiesSlots() && !awaitsFirstCopy() ? job : job.adoptCommit(other))
                 .publishWatermark(other.progress.visibleWatermark());
@@ -254,16 +276,20 @@ public record Job(
                 progress.visibleWatermark(),
                 newer.counts(),
                 newer.inputDeletedThroughMs());
-        return new Job(id, firstCopyId, submittedAtMs, definition, attempt, adopted, history, fence);
+        return new Job(id, firstCopyId, submittedAtMs, definition, attempt, adopted, history, fence, lineage);
+    }
+
+    Job replaceLineage(Lineage newLineage) {
+        return new Job(id, firstCopyId, submittedAtMs, definition, attempt, progress, history, fence, newLineage);
     }
 
     Job replaceFence(Fence newFence) {
-        return new Job(id, firstCopyId, submittedAtMs, definition, attempt, progress, history, newFence)
+        return new Job(id, firstCopyId, submittedAtMs, definition, attempt, progress, history, newFence, lineage)
                 .removeUnusedPositions();
     }
 
     public Job replaceDefinition(JobDefinition newDefinition) {
-        return new Job(id, firstCopyId, submittedAtMs, newDefinition, attempt, progress, history, fence)
+        return new Job(id, firstCopyId, submittedAtMs, newDefinition, attempt, progress, history, fence, lineage)
                 .removeUnusedPositions();
     }
 
@@ -282,7 +308,8 @@ public record Job(
                 attempt,
                 progress.replaceCommit(kept, progress.visibleWatermark()),
                 history,
-                fence);
+                fence,
+                lineage);
     }
 
     Job beginAttempt(long number, Change.BeginAttempt change) {
@@ -314,7 +341,7 @@ public record Job(
                 history.groupCount() + (change.group() == null ? 0 : 1),
                 history.restartCount() + (change.restart() == null ? 0 : 1),
                 List.copyOf(restarts));
-        return new Job(id, firstCopyId, submittedAtMs, definition, next, progress, newHistory, fence);
+        return new Job(id, firstCopyId, submittedAtMs, definition, next, progress, newHistory, fence, lineage);
     }
 
     /** Ignores a commit of another attempt, so the order of the log settles a race between a commit and a restart. */
@@ -337,12 +364,20 @@ public record Job(
                 attempt.baseCounts().addCounts(change.counts()),
                 Math.max(progress.inputDeletedThroughMs(), change.inputDeletedThroughMs()));
         if (state() == JobState.RUNNING) {
-            return new Job(id, firstCopyId, submittedAtMs, definition, attempt, newProgress, history, fence);
+            return new Job(id, firstCopyId, submittedAtMs, definition, attempt, newProgress, history, fence, lineage);
         }
         Attempt running = new Attempt(
                 attempt.number(), attempt.baseCounts(), JobState.RUNNING, "", attempt.group(), attempt.groupAttempt());
         return new Job(
-                id, firstCopyId, submittedAtMs, definition, running, newProgress, recordStall(change.timeMs()), fence);
+                id,
+                firstCopyId,
+                submittedAtMs,
+                definition,
+                running,
+                newProgress,
+                recordStall(change.timeMs()),
+                fence,
+                lineage);
     }
 
     Job withoutCheckpoints() {
@@ -380,7 +415,7 @@ public record Job(
         CommittedEpoch replaced =
                 new CommittedEpoch(old.attempt(), old.epoch(), old.watermark(), checkpoints, old.emitPositions());
         Progress newProgress = progress.replaceCommit(replaced, progress.visibleWatermark());
-        return new Job(id, firstCopyId, submittedAtMs, definition, attempt, newProgress, history, fence);
+        return new Job(id, firstCopyId, submittedAtMs, definition, attempt, newProgress, history, fence, lineage);
     }
 
     /** The checkpoints stay for their end offsets and {@link InputLoss} prefixes, and pin all input. */
@@ -390,7 +425,7 @@ public record Job(
                 .toList();
         Progress newProgress = progress.replaceCommit(
                 new CommittedEpoch(0, 0, Watermarks.MIN, checkpoints, List.of()), progress.visibleWatermark());
-        return new Job(id, firstCopyId, submittedAtMs, definition, attempt, newProgress, history, fence);
+        return new Job(id, firstCopyId, submittedAtMs, definition, attempt, newProgress, history, fence, lineage);
     }
 
     Job reopenJob() {
@@ -404,7 +439,8 @@ public record Job(
                 suspended,
                 progress.replaceCommit(committed(), Watermarks.MIN),
                 history,
-                fence);
+                fence,
+                lineage);
     }
 
     Job recordRestartPhases(RestartPhases phases) {
@@ -412,13 +448,13 @@ public record Job(
         JobStatus.Restart last = restarts.remove(restarts.size() - 1);
         restarts.add(last.withTimings(last.stallMs(), phases));
         History newHistory = new History(history.groupCount(), history.restartCount(), List.copyOf(restarts));
-        return new Job(id, firstCopyId, submittedAtMs, definition, attempt, progress, newHistory, fence);
+        return new Job(id, firstCopyId, submittedAtMs, definition, attempt, progress, newHistory, fence, lineage);
     }
 
     Job addRestartCount(long count) {
         History newHistory =
                 new History(history.groupCount(), history.restartCount() + count, history.recentRestarts());
-        return new Job(id, firstCopyId, submittedAtMs, definition, attempt, progress, newHistory, fence);
+        return new Job(id, firstCopyId, submittedAtMs, definition, attempt, progress, newHistory, fence, lineage);
     }
 
     Job publishWatermark(long watermark) {
@@ -427,7 +463,7 @@ public record Job(
 
     Job replaceVisibleWatermark(long watermark) {
         Progress newProgress = progress.replaceCommit(committed(), watermark);
-        return new Job(id, firstCopyId, submittedAtMs, definition, attempt, newProgress, history, fence);
+        return new Job(id, firstCopyId, submittedAtMs, definition, attempt, newProgress, history, fence, lineage);
     }
 
     private List<SourceCheckpoint> mergeCheckpoints(List<SourceCheckpoint> renewed) {

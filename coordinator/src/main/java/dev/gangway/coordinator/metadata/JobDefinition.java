@@ -124,15 +124,20 @@ public record JobDefinition(
             return JobSpec.Source.EARLIEST;
         }
         if (startMs != Watermarks.MIN) {
-            long durationMs = spec.computeReadBackMs(startMs);
-            if (readBack != ReadBack.UNCHECKED && spec.deduplicate() != null) {
-                // The ids of the first retention are uncertain, and the check needs their copies in the second.
-                long retentionMs = spec.buildRetention().findLargestFrom(startMs - durationMs);
-                durationMs = Math.max(durationMs, retentionMs + spec.computeIdReadBackMs(startMs - retentionMs));
-            }
-            return startMs - durationMs - findWatermarkHistoryMs();
+            return findReadFromMs(startMs);
         }
         return parentId == 0 ? spec.source().startFromMs() : JobSpec.Source.EARLIEST;
+    }
+
+    /** The append time from which the job would read for its rows from {@code timeMs} on. */
+    public long findReadFromMs(long timeMs) {
+        long durationMs = spec.computeReadBackMs(timeMs);
+        if (readBack != ReadBack.UNCHECKED && spec.deduplicate() != null) {
+            // The ids of the first retention are uncertain, and the check needs their copies in the second.
+            long retentionMs = spec.buildRetention().findLargestFrom(timeMs - durationMs);
+            durationMs = Math.max(durationMs, retentionMs + spec.computeIdReadBackMs(timeMs - retentionMs));
+        }
+        return timeMs - durationMs - findWatermarkHistoryMs();
     }
 
     /** A job must find the same records late as one that ran all along, so it first reads what the watermark remembers. */

@@ -101,6 +101,13 @@ final class MetadataUpgrade {
         }
         if (version < 9) {
             record.findParents("exceptionsTopic").forEach(spec -> ((ObjectNode) spec).putNull("corrections"));
+            for (JsonNode job : record.findParents("firstCopyId")) {
+                ((ObjectNode) job)
+                        .putObject("lineage")
+                        .putNull("predecessor")
+                        .putNull("successor")
+                        .set("orderId", job.get("firstCopyId"));
+            }
         }
         if (version < 6) {
             record.findParents("currentFromMs").stream()

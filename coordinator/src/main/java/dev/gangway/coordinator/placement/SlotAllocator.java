@@ -35,9 +35,13 @@ public final class SlotAllocator {
         copies.stream()
                 .filter(Job::needsSlots)
                 .forEach(copy -> essentialCopies.merge(copy.firstCopyId(), copy, BinaryOperator.minBy(priority)));
-        List<Job> jobs = List.copyOf(essentialCopies.values());
+        Comparator<Job> submissionOrder =
+                Comparator.comparingLong(job -> job.lineage().orderId());
+        List<Job> jobs =
+                essentialCopies.values().stream().sorted(submissionOrder).toList();
         List<Job> redundantCopies = copies.stream()
                 .filter(copy -> copy.needsSlots() && jobs.stream().noneMatch(job -> job.id() == copy.id()))
+                .sorted(submissionOrder)
                 .toList();
         Map<Long, Integer> retained = new TreeMap<>(intactParallelisms);
         while (true) {

@@ -187,6 +187,8 @@ final class StatusFixtures {
                         new WatermarkHold(WatermarkHold.BACKLOG, 1_800_000_000_050L, 4L)),
                 metrics,
                 List.of(new JobStatus.Copy(
-                        0, JobState.RUNNING, "", true, 1_800_000_000_000L, 576, 576, 144, List.of("worker-0"), 1)));
+                        0, JobState.RUNNING, "", true, 1_800_000_000_000L, 576, 576, 144, List.of("worker-0"), 1)),
+                null,
+                null);
     }
 }

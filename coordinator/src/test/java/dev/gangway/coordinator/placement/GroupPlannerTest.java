@@ -57,7 +57,8 @@ class GroupPlannerTest {
                 new Job.Attempt(1, RecordCounts.ZERO, JobState.RUNNING, "", previous, 1),
                 null,
                 null,
-                null);
+                null,
+                new Job.Lineage(1, null, null));
         return GroupPlanner.planGroups(workers, List.of(job), Map.of(1L, parallelism), goal)
                 .get(1L);
     }

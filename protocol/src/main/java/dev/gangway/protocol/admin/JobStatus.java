@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param totals of the job's whole life, up to its committed watermark
  * @param metrics null unless the job has tasks
  * @param copies as many as {@code replicas}
+ * @param predecessor how this job replaced another
+ * @param successor how another job replaced this one
  */
 public record JobStatus(
         String name,
@@ -50,7 +52,9 @@ public record JobStatus(
         RecordCounts totals,
         @Nullable WatermarkHolder watermarkHolder,
         @Nullable JobMetrics metrics,
-        List<Copy> copies) {
+        List<Copy> copies,
+        @Nullable Succession predecessor,
+        @Nullable Succession successor) {
     /**
      * One copy of the task group.
      *

@@ -4,6 +4,7 @@ import dev.gangway.protocol.registry.SchemaRegistry;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -142,6 +143,33 @@ public record JobSpec(
                 List.of(),
                 replicas,
                 corrections);
+    }
+
+    /** Applies {@code renameTopic} to the input topic and to every output topic. */
+    public JobSpec replaceNames(String newName, UnaryOperator<String> renameTopic) {
+        return new JobSpec(
+                newName,
+                parallelism,
+                minParallelism,
+                maxParallelism,
+                new SourceBuilder(source)
+                        .setTopic(renameTopic.apply(source.topic()))
+                        .buildSource(),
+                deduplicate == null || deduplicate.outputTopic() == null
+                        ? deduplicate
+                        : new Deduplicate(
+                                deduplicate.keyField(),
+                                deduplicate.retentionMs(),
+                                renameTopic.apply(deduplicate.outputTopic())),
+                windows.stream()
+                        .map(window -> window.replaceOutputTopic(renameTopic.apply(window.outputTopic())))
+                        .toList(),
+                renameTopic.apply(exceptionsTopic),
+                List.of(),
+                replicas,
+                corrections == null
+                        ? null
+                        : corrections.replaceOutputTopic(renameTopic.apply(corrections.outputTopic())));
     }
 
     public JobSpec replaceReplicas(int newReplicas) {
@@ -357,6 +385,10 @@ public record JobSpec(
         /** The inverse of {@link #findWindowStart}. */
         public long findRowTime(long windowStart) {
             return windowStart == Watermarks.MIN ? Watermarks.MIN : windowStart + computeHistoryMs() - 1;
+        }
+
+        public Window replaceOutputTopic(String newOutputTopic) {
+            return new Window(stageId, keyField, sizesMs, countFields, slideMs, emit, newOutputTopic, rules);
         }
 
         public Window replaceStageId(int newStageId) {

@@ -2,6 +2,7 @@ package dev.gangway.protocol.job;
 
 import dev.gangway.protocol.avro.AvroLimits;
 import dev.gangway.protocol.registry.SchemaRegistry;
+import dev.gangway.runtime.SuccessorNames;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,8 +20,9 @@ public final class JobSpecValidator {
     private static final int MAX_FIELD_NAME_LENGTH = 256;
 
     private static final long MAX_DURATION_DAYS = JobSpec.MAX_DURATION_MS / 86_400_000;
-    private static final Pattern JOB_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
-    private static final Pattern TOPIC_NAME = Pattern.compile("(?!\\.\\.?$)[A-Za-z0-9._-]{1,249}");
+    private static final String OPTIONAL_SUFFIX = "(" + SuccessorNames.SUFFIX_PATTERN + ")?";
+    private static final Pattern JOB_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}" + OPTIONAL_SUFFIX);
+    private static final Pattern TOPIC_NAME = Pattern.compile("(?!\\.\\.?$)[A-Za-z0-9._-]{1,249}" + OPTIONAL_SUFFIX);
     private static final Pattern COUNT_FIELD = Pattern.compile("count_[0-9a-z]{1,16}");
 
     private final Map<String, String> pathsByTopic = new HashMap<>();

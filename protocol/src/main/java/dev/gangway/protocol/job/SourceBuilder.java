@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds a {@link JobSpec.Source} by field name, from the defaults of a job file or from another source. */
 public final class SourceBuilder {
-    private final String topic;
+    private String topic;
     private final JobSpec.Format format;
     private @Nullable String schema;
     private @Nullable String eventTimeField;
@@ -36,6 +36,11 @@ public final class SourceBuilder {
         retryTimeoutMs = source.retryTimeoutMs();
         reconnectTimeoutMs = source.reconnectTimeoutMs();
         decoding = source.decoding();
+    }
+
+    public SourceBuilder setTopic(String topic) {
+        this.topic = topic;
+        return this;
     }
 
     public SourceBuilder setSchema(@Nullable String schema) {

@@ -33,6 +33,7 @@ class CertificateReaderTest {
             OU=monitor                       | false | false | false
             OU=consume:cards                 | true  | false | false
             OU=consume:card                  | false | false | false
+            OU=consume:cards.*               | false | false | false
             OU=consume:Cards                 | false | false | false
             OU=consume:card*+OU=group:cards  | true  | false | true
             OU=consume:cards-*+OU=produce:*  | false | true  | false
@@ -42,6 +43,7 @@ class CertificateReaderTest {
         Permissions permissions = readPermissions(subject);
 
         assertThat(permissions.canConsume("cards")).isEqualTo(canConsume);
+        assertThat(permissions.canConsume("cards.successor-12")).isEqualTo(canConsume);
         assertThat(permissions.canProduce("cards")).isEqualTo(canProduce);
         assertThat(permissions.canUseGroup("cards")).isEqualTo(canUseGroup);
     }
