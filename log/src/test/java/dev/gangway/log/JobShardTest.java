@@ -143,6 +143,29 @@ class JobShardTest {
     }
 
     @Test
+    void fenceLowersAPositionToTheStepAfterItsLastRow() {
+        ByteBuf batch = JobWorkload.createBatch(20, 0);
+        LogRequest.Range range = new LogRequest.Range(
+                OUTPUT_TOPIC,
+                0,
+                OutputPosition.MIN,
+                OutputPosition.atTime(20),
+                OutputPosition.atTime(86_400_000),
+                batch.readableBytes());
+        cluster.sendRequest(OUTPUT_SHARD, new LogRequest.Append(1, OUTPUT_SHARD, 1, List.of(range)), batch);
+        assertThat(appendOutput(1, 30)).containsExactly(createRefusal(86_400_000));
+
+        coordinator.setFence(2, false);
+        cluster.runForMs(500);
+        cluster.getHost(cluster.getLeader(OUTPUT_SHARD)).restartProcess();
+        cluster.awaitHealthy();
+
+        assertThat(appendOutput(2, 20)).containsExactly(createRefusal(30));
+        assertThat(appendOutput(2, 30)).isEmpty();
+        assertThat(readOutput()).containsExactly(20L, 30L);
+    }
+
+    @Test
     void neitherShowsNorReportsARangeThatNoMajorityHasSynced() {
         appendOutput(1, 1);
         cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).getDisk().setHung(true));

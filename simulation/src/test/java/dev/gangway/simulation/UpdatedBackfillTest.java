@@ -86,6 +86,23 @@ class UpdatedBackfillTest {
                 .hasSameSizeAs(fixture.recountRows("card", EARLIEST));
     }
 
+    /** A slow key group writes its last rows in a slice that ends amid the expiry of their events. */
+    @Test
+    void continuationStartsAfterTheLastRowOfALaggingStage() {
+        JobSpec job = createJob(createWindow("card", 3_000, "cards"));
+        long firstTimeMs = fixture.getTimeMs() - 2_000_000;
+        IntStream.range(0, 200).forEach(index -> fixture.sendEvent(index % 10, firstTimeMs + 10_000L * index));
+        base.runForSeconds(1);
+        base.cluster.setSlowKeyGroup(new Experiments.SlowKeyGroup(1, 0, 1_500));
+        fixture.submitJob(createBackfill(job));
+        fixture.waitForJob("job", status -> status.state() == JobState.FINISHED);
+
+        fixture.updateJob(job);
+        base.runForSeconds(2);
+
+        assertThat(base.getJob("job").history().liveFromMs()).isLessThan(fixture.getTimeMs());
+    }
+
     private static JobSpec createJob(JobSpec.Window... windows) {
         return CountingFixture.createJob("job", null, JobSpec.Mode.LIVE, EARLIEST, windows);
     }

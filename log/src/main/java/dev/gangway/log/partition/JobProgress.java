@@ -96,7 +96,23 @@ public final class JobProgress {
         if (formatVersion >= 4) {
             addMissingPositions(partitions.copyDecidedBounds());
         }
+        if (formatVersion >= 6) {
+            lowerPositions(partitions.copyDecidedBounds());
+        }
         return decidedBatches;
+    }
+
+    /**
+     * A range may end long after its last row. The fenced writers' successor may have rows in between, as when a live job
+     * continues a backfill. No row's time exceeds its timestamp.
+     */
+    private void lowerPositions(PartitionBounds bounds) {
+        for (int ordinal = 0; ordinal < positions.size(); ordinal++) {
+            OutputPosition end = OutputPosition.atTime(Watermarks.roundUpToStep(bounds.getMaxTimestampMs(ordinal) + 1));
+            if (end.isBefore(positions.get(ordinal))) {
+                positions.set(ordinal, end);
+            }
+        }
     }
 
     /** A partition of an earlier format has every row below its last timestamp, unless that was raised to 0. */

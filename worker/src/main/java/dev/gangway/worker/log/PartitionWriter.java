@@ -10,9 +10,7 @@ import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.OutputPosition;
-import dev.gangway.protocol.log.RecordBatches;
 import dev.gangway.runtime.Network;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -122,21 +120,11 @@ public final class PartitionWriter implements BatchSink {
             return;
         }
         if (!openBatches.isEmpty()) {
-            addRange(new BatchRange(sealedEnd, end.time() == Watermarks.MAX ? findEndOfRows() : end, openBatches));
+            addRange(new BatchRange(sealedEnd, end, openBatches));
             openBatches = new ArrayList<>(1);
             openBytes = 0;
         }
         sealedEnd = end;
-    }
-
-    /** The last range of a backfill ends after its rows, so that a live job can continue the partition. */
-    private OutputPosition findEndOfRows() {
-        long maxTimestampMs = sealedEnd.time();
-        for (byte[] batch : openBatches) {
-            maxTimestampMs =
-                    Math.max(maxTimestampMs, ByteBuffer.wrap(batch).getLong(RecordBatches.MAX_TIMESTAMP_OFFSET));
-        }
-        return OutputPosition.atTime(cutter instanceof RowCutter ? maxTimestampMs + 1 : Watermarks.MAX);
     }
 
     /** The log has synced every row below the returned time. */
