@@ -435,6 +435,101 @@ class WireProtocolTest {
         assertThat(fetchErrors(connectClient())).isEmpty();
     }
 
+    /** Returns a client that has produced while broker 1 was alive. That broker has failed since. */
+    private RawClient connectThroughFailure(String softwareName, String softwareVersion) {
+        cluster.addNode("other", new Address("other", 9092), clientEnvironment.loop());
+        RawClient client = connectClient(softwareName, softwareVersion);
+        assertThat(produceForEndpoints(client)).isEmpty();
+        cluster.setAlive(1, false);
+        return client;
+    }
+
+    private RawClient connectClient(String softwareName, String softwareVersion) {
+        RawClient client = connectClient();
+        ApiVersionsRequestData request = new ApiVersionsRequestData()
+                .setClientSoftwareName(softwareName)
+                .setClientSoftwareVersion(softwareVersion);
+        sendAndReceive(client, request, 3, ApiVersionsResponseData.class);
+        return client;
+    }
+
+    private List<String> produceForEndpoints(RawClient client) {
+        ProduceResponseData response = sendAndReceive(client, createProduce(-1, 0, 1), 10, ProduceResponseData.class);
+        var result = response.responses().iterator().next().partitionResponses().get(0);
+        assertThat(result.errorCode()).isZero();
+        // librdkafka reads the endpoints only if a partition names its leader.
+        assertThat(result.currentLeader().leaderId())
+                .isEqualTo(response.nodeEndpoints().isEmpty() ? -1 : 0);
+        return response.nodeEndpoints().stream()
+                .map(endpoint -> endpoint.nodeId() + "@" + endpoint.host())
+                .toList();
+    }
+
+    private List<String> listBrokers(RawClient client, int version) {
+        return sendAndReceive(client, new MetadataRequestData(), version, MetadataResponseData.class).brokers().stream()
+                .map(broker -> broker.nodeId() + "@" + broker.host())
+                .toList();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"librdkafka, 2.13.2", "confluent-kafka-go, 2.8.0", "custom, 1.0-rdkafka-2.5.0"})
+    void nextProduceResponseRedirectsAFailedBrokerOnce(String softwareName, String softwareVersion) {
+        RawClient client = connectThroughFailure(softwareName, softwareVersion);
+
+        assertThat(produceForEndpoints(client)).containsExactly("0@log", "1@log");
+        assertThat(produceForEndpoints(client)).isEmpty();
+        assertThat(produceForEndpoints(connectClient(softwareName, softwareVersion)))
+                .containsExactly("0@log", "1@log");
+    }
+
+    @Test
+    void nextFetchResponseRedirectsAFailedBroker() {
+        RawClient client = connectThroughFailure("librdkafka", "2.13.2");
+
+        FetchResponseData response = sendAndReceive(client, createFetch(), 16, FetchResponseData.class);
+
+        assertThat(response.responses()
+                        .get(0)
+                        .partitions()
+                        .get(0)
+                        .currentLeader()
+                        .leaderId())
+                .isZero();
+        assertThat(response.nodeEndpoints())
+                .extracting(endpoint -> endpoint.nodeId() + "@" + endpoint.host())
+                .containsExactly("0@log", "1@log");
+    }
+
+    @Test
+    void metadataRedirectsOnlyABrokerThatAnOldClientHasKnown() {
+        RawClient client = connectThroughFailure("librdkafka", "2.3.0");
+
+        assertThat(listBrokers(client, 13)).containsExactly("0@log");
+        assertThat(listBrokers(client, 12)).containsExactly("0@log", "1@log");
+        assertThat(listBrokers(client, 12)).containsExactly("0@log");
+        assertThat(listBrokers(connectClient("librdkafka", "2.3.0"), 12)).containsExactly("0@log");
+    }
+
+    @Test
+    void brokerThatHasReturnedIsNotRedirected() {
+        RawClient client = connectThroughFailure("librdkafka", "2.5.0");
+        // This version of Fetch shows the failure to the connection, and carries no redirect.
+        assertThat(fetchErrors(client)).hasSize(1);
+        cluster.setAlive(1, true);
+
+        assertThat(produceForEndpoints(client)).isEmpty();
+        assertThat(listBrokers(client, 12)).containsExactly("0@log", "1@other");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"apache-kafka-java, 3.9.0", "kafka-python, 2.3.0"})
+    void otherClientsGetNoRedirect(String softwareName, String softwareVersion) {
+        RawClient client = connectThroughFailure(softwareName, softwareVersion);
+
+        assertThat(listBrokers(client, 12)).containsExactly("0@log");
+        assertThat(produceForEndpoints(client)).isEmpty();
+    }
+
     private List<Errors> fetchErrors(RawClient client) {
         return sendAndReceive(client, createFetch().setMaxWaitMs(0), 11, FetchResponseData.class)
                 .responses()

@@ -9,6 +9,7 @@ import dev.gangway.log.service.PartitionService;
 import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.runtime.Address;
 import dev.gangway.runtime.EventLoop;
 import java.util.AbstractList;
 import java.util.HashMap;
@@ -31,7 +32,7 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopi
 import org.apache.kafka.common.protocol.Errors;
 
 /**
- * Handles Metadata and DescribeCluster. Dead nodes are not listed, so that clients stop connecting to them. Every node names itself as the
+ * Handles Metadata and DescribeCluster. Dead nodes are not listed, except in a redirect, so that clients stop connecting to them. Every node names itself as the
  * controller, since every node forwards admin requests. No topic is created on demand.
  */
 public final class MetadataHandler {
@@ -109,20 +110,30 @@ public final class MetadataHandler {
                         .mapToLong(topic -> topic.partitions().size())
                         .sum()
                 <= MAX_UNBUDGETED_PARTITION_COUNT) {
-            request.sendResponse(response);
+            sendWithRedirects(request, response);
         } else {
-            budget.reserveBytes(0, byteCount -> request.sendResponse(createResponse(request, views.getView())));
+            budget.reserveBytes(0, byteCount -> sendWithRedirects(request, createResponse(request, views.getView())));
         }
+    }
+
+    private void sendWithRedirects(KafkaRequest<MetadataRequestData> request, MetadataResponseData response) {
+        request.getClientView()
+                .pollRedirects(views.getView(), request.getVersion())
+                .forEach((brokerId, address) -> response.brokers().add(describeBroker(brokerId, address)));
+        request.sendResponse(response);
+    }
+
+    private static MetadataResponseBroker describeBroker(int brokerId, Address address) {
+        return new MetadataResponseBroker()
+                .setNodeId(brokerId)
+                .setHost(address.host())
+                .setPort(address.port());
     }
 
     private static MetadataResponseData createResponse(KafkaRequest<MetadataRequestData> request, ClusterView view) {
         MetadataResponseData response = new MetadataResponseData().setClusterId(view.getClusterId());
         for (LogNodeInfo node : view.getLiveNodes()) {
-            response.brokers()
-                    .add(new MetadataResponseBroker()
-                            .setNodeId(node.brokerId())
-                            .setHost(node.kafkaAddress().host())
-                            .setPort(node.kafkaAddress().port()));
+            response.brokers().add(describeBroker(node.brokerId(), node.kafkaAddress()));
             if (view.isLocal(node)) {
                 response.setControllerId(node.brokerId());
             }

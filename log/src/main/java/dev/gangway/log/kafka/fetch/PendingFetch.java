@@ -1,6 +1,7 @@
 package dev.gangway.log.kafka.fetch;
 
 import dev.gangway.log.kafka.produce.BatchValidator;
+import dev.gangway.log.kafka.topology.ClientView.LeaderHint;
 import dev.gangway.log.kafka.topology.ClusterView;
 import dev.gangway.log.kafka.topology.ClusterViewCache;
 import dev.gangway.log.kafka.wire.BufferRecords;
@@ -11,7 +12,6 @@ import dev.gangway.log.service.PartitionService;
 import dev.gangway.log.service.PartitionService.OffsetRange;
 import dev.gangway.log.service.PartitionService.ReadResult;
 import dev.gangway.log.service.PartitionService.Status;
-import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.runtime.EventLoop;
 import java.util.ArrayDeque;
@@ -107,10 +107,12 @@ final class PendingFetch {
         this.answerListener = answerListener;
         maxResponseBytes = Math.max(1, Math.min(request.getBody().maxBytes(), MAX_RESPONSE_BYTES));
         request.getBody().topics().forEach(this::addTopic);
-        if (!partitions.isEmpty() && request.detectLostNode(view.getLiveNodes())) {
-            // Only an error makes librdkafka refresh its metadata. It would otherwise wait for a silent node until its
-            // session in a consumer group has expired.
-            setError(partitions.remove(0).result, Errors.NOT_LEADER_OR_FOLLOWER);
+        if (!partitions.isEmpty() && request.getClientView().pollNodeFailure(view)) {
+            // Only an error is sure to make a client refresh its metadata. A redirect does not reach librdkafka's
+            // separate
+            // connection for its group, on which it would wait for a silent node until its session has expired.
+            setError(partitions.get(0).result, Errors.NOT_LEADER_OR_FOLLOWER);
+            addLeaderHint(partitions.remove(0));
         }
     }
 
@@ -305,9 +307,7 @@ final class PendingFetch {
                 timer.cancel();
             }
             answerListener.accept(this);
-            if (request.getVersion() >= LEADER_HINT_VERSION) {
-                partitions.forEach(this::addLeaderHint);
-            }
+            partitions.forEach(this::addLeaderHint);
             request.sendResponse(response, referencedBytes);
         } else if (changedWhileReading) {
             startRound();
@@ -326,22 +326,22 @@ final class PendingFetch {
 
     /** The client then fetches from the new leader without waiting for its next Metadata response. */
     private void addLeaderHint(Partition partition) {
-        if (partition.result.errorCode() != Errors.NOT_LEADER_OR_FOLLOWER.code()) {
+        LeaderHint hint = request.getVersion() < LEADER_HINT_VERSION
+                ? null
+                : request.getClientView().pollHint(views.getView(), partition.shardId, partition.result.errorCode());
+        if (hint == null) {
             return;
         }
-        ClusterView currentView = views.getView();
-        LogNodeInfo leader = currentView.findRemoteLeader(partition.shardId);
-        if (leader == null) {
-            return;
-        }
-        partition.result.currentLeader().setLeaderId(leader.brokerId()).setLeaderEpoch(currentView.getLeaderEpoch());
-        if (response.nodeEndpoints().find(leader.brokerId()) == null) {
-            response.nodeEndpoints()
-                    .add(new NodeEndpoint()
-                            .setNodeId(leader.brokerId())
-                            .setHost(leader.kafkaAddress().host())
-                            .setPort(leader.kafkaAddress().port()));
-        }
+        partition.result.currentLeader().setLeaderId(hint.leaderId()).setLeaderEpoch(hint.leaderEpoch());
+        hint.addressesByBrokerId().forEach((brokerId, address) -> {
+            if (response.nodeEndpoints().find(brokerId) == null) {
+                response.nodeEndpoints()
+                        .add(new NodeEndpoint()
+                                .setNodeId(brokerId)
+                                .setHost(address.host())
+                                .setPort(address.port()));
+            }
+        });
     }
 
     private void setError(PartitionData result, Errors error) {

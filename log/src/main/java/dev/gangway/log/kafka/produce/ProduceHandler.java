@@ -1,6 +1,7 @@
 package dev.gangway.log.kafka.produce;
 
-import dev.gangway.log.kafka.topology.ClusterView;
+import dev.gangway.log.kafka.topology.ClientView;
+import dev.gangway.log.kafka.topology.ClientView.LeaderHint;
 import dev.gangway.log.kafka.topology.ClusterViewCache;
 import dev.gangway.log.kafka.wire.Countdown;
 import dev.gangway.log.kafka.wire.ErrorCodes;
@@ -10,7 +11,6 @@ import dev.gangway.log.service.PartitionService;
 import dev.gangway.log.service.PartitionService.ProduceResult;
 import dev.gangway.log.service.PartitionService.ProducedBatch;
 import dev.gangway.log.service.PartitionService.Status;
-import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.runtime.Role;
@@ -76,6 +76,8 @@ public final class ProduceHandler {
         ProduceResponseData response = new ProduceResponseData();
         Countdown countdown = new Countdown(() -> finishRequest(request, response));
         validator.beginRequest();
+        request.getClientView().updateView(views.getView());
+        boolean carriesHints = request.getVersion() >= LEADER_HINT_VERSION && request.expectsResponse();
         for (TopicProduceData topic : request.getBody().topicData()) {
             TopicProduceResponse topicResponse =
                     new TopicProduceResponse().setName(topic.name()).setTopicId(topic.topicId());
@@ -92,10 +94,8 @@ public final class ProduceHandler {
                     batches.add(new ProducedBatch(
                             partition.index(), validateBatch(request, shardId, partition), produced -> {
                                 copyResult(produced, result);
-                                if (result.errorCode() == Errors.NOT_LEADER_OR_FOLLOWER.code()
-                                        && info != null
-                                        && request.getVersion() >= LEADER_HINT_VERSION) {
-                                    addLeaderHint(response, result, info.findShardId(result.index()));
+                                if (carriesHints) {
+                                    addLeaderHint(request.getClientView(), response, result, shardId);
                                 }
                                 countdown.completePart();
                             }));
@@ -184,20 +184,22 @@ public final class ProduceHandler {
     }
 
     /** A client that learns of a new leader this way retries there without a backoff. */
-    private void addLeaderHint(ProduceResponseData response, PartitionProduceResponse result, int shardId) {
-        ClusterView view = views.getView();
-        LogNodeInfo leader = view.findRemoteLeader(shardId);
-        if (leader == null) {
+    private void addLeaderHint(
+            ClientView client, ProduceResponseData response, PartitionProduceResponse result, int shardId) {
+        LeaderHint hint = client.pollHint(views.getView(), shardId, result.errorCode());
+        if (hint == null) {
             return;
         }
-        result.currentLeader().setLeaderId(leader.brokerId()).setLeaderEpoch(view.getLeaderEpoch());
-        if (response.nodeEndpoints().find(leader.brokerId()) == null) {
-            response.nodeEndpoints()
-                    .add(new NodeEndpoint()
-                            .setNodeId(leader.brokerId())
-                            .setHost(leader.kafkaAddress().host())
-                            .setPort(leader.kafkaAddress().port()));
-        }
+        result.currentLeader().setLeaderId(hint.leaderId()).setLeaderEpoch(hint.leaderEpoch());
+        hint.addressesByBrokerId().forEach((brokerId, address) -> {
+            if (response.nodeEndpoints().find(brokerId) == null) {
+                response.nodeEndpoints()
+                        .add(new NodeEndpoint()
+                                .setNodeId(brokerId)
+                                .setHost(address.host())
+                                .setPort(address.port()));
+            }
+        });
     }
 
     private static void finishRequest(KafkaRequest<ProduceRequestData> request, ProduceResponseData response) {

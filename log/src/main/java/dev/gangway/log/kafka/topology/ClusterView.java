@@ -113,11 +113,16 @@ public final class ClusterView {
         return leaderEpoch;
     }
 
-    /** The leader that a refusal names to the client (KIP-951); null if that is this node, or is not alive. */
-    public @Nullable LogNodeInfo findRemoteLeader(int shardId) {
+    /** Null unless the shard's leader is alive. */
+    @Nullable
+    LogNodeInfo findLiveLeader(int shardId) {
         ShardInfo shard = shards.get(shardId);
         LogNodeInfo leader = shard == null ? null : nodes.get(shard.leader());
-        return leader != null && leader.alive() && !isLocal(leader) ? leader : null;
+        return leader != null && isLive(leader) ? leader : null;
+    }
+
+    Collection<LogNodeInfo> getNodes() {
+        return nodes.values();
     }
 
     public @Nullable LogNodeInfo findNode(String nodeId) {

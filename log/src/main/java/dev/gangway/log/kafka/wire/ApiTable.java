@@ -58,6 +58,8 @@ public final class ApiTable {
     }
 
     private void handleApiVersions(KafkaRequest<ApiVersionsRequestData> request) {
+        ApiVersionsRequestData body = request.getBody();
+        request.getClientView().setSoftware(body.clientSoftwareName(), body.clientSoftwareVersion());
         request.sendResponse(describeVersions(Errors.NONE));
     }
 }

@@ -1,7 +1,7 @@
 package dev.gangway.log.kafka.wire;
 
 import dev.gangway.log.fault.ClientQueue;
-import dev.gangway.protocol.cluster.LogNodeInfo;
+import dev.gangway.log.kafka.topology.ClientView;
 import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.ConnectionBudget;
 import dev.gangway.runtime.Environment;
@@ -11,7 +11,6 @@ import dev.gangway.runtime.Permissions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.message.RequestHeaderData;
@@ -55,7 +54,7 @@ final class KafkaConnection implements Connection.Listener {
     private final CloseListener closeListener;
     private final ArrayDeque<ByteBuf> waitingFrames = new ArrayDeque<>();
     private final ArrayDeque<KafkaRequest<?>> runningRequests = new ArrayDeque<>();
-    private List<LogNodeInfo> liveNodes = List.of();
+    private final ClientView clientView = new ClientView();
     /** The result of {@link #blockListener}, from the client's limit of unanswered requests until its next one. */
     private @Nullable Runnable releaseListener;
 
@@ -148,11 +147,8 @@ final class KafkaConnection implements Connection.Listener {
         return waitingBytes < MAX_WAITING_BYTES && waitingFrames.size() < MAX_WAITING_REQUESTS;
     }
 
-    /** See {@link KafkaRequest#detectLostNode}. */
-    boolean detectLostNode(List<LogNodeInfo> currentLiveNodes) {
-        boolean lost = !liveNodes.equals(currentLiveNodes) && !currentLiveNodes.containsAll(liveNodes);
-        liveNodes = currentLiveNodes;
-        return lost;
+    ClientView getClientView() {
+        return clientView;
     }
 
     long getUsedSinceNs() {

@@ -1,12 +1,11 @@
 package dev.gangway.log.kafka.wire;
 
 import dev.gangway.log.fault.ClientQueue;
-import dev.gangway.protocol.cluster.LogNodeInfo;
+import dev.gangway.log.kafka.topology.ClientView;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.runtime.Permissions;
 import dev.gangway.runtime.Role;
 import io.netty.buffer.ByteBuf;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -86,9 +85,8 @@ public final class KafkaRequest<T extends ApiMessage> {
         connection.confirmOpen(sinceNs, callback);
     }
 
-    /** Whether {@code liveNodes} lacks a node that it had at the previous call for this connection. */
-    public boolean detectLostNode(List<LogNodeInfo> liveNodes) {
-        return connection.detectLostNode(liveNodes);
+    public ClientView getClientView() {
+        return connection.getClientView();
     }
 
     public boolean expectsResponse() {

@@ -1,0 +1,110 @@
+package dev.gangway.log.kafka.topology;
+
+import dev.gangway.protocol.cluster.LogNodeInfo;
+import dev.gangway.runtime.Address;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The failed nodes that the client of one connection has not yet been told about.
+ *
+ * <p>librdkafka closes its connection to a broker whose address changes, and retries the requests on it. So a
+ * <em>redirect</em> advertises a failed node's broker id at this node's address, which the client can reach and whose
+ * certificate it has accepted. Other clients get none: they would keep the connection, and ask it for metadata.
+ * journal/redirect.md has the clients' rules.
+ */
+public final class ClientView {
+    /** From this version of Metadata on, librdkafka closes its connections to the brokers that a response omits. */
+    private static final int BROKER_REMOVAL_VERSION = 13;
+
+    /** The brokers that have failed since this connection's first request. */
+    private final Set<Integer> lostBrokerIds = new TreeSet<>();
+    /** The brokers that had failed before it, which the client may not know at all. */
+    private final Set<Integer> earlierBrokerIds = new TreeSet<>();
+
+    private @Nullable ClusterView view;
+    private boolean isLibrdkafka;
+    private boolean isRefreshDue;
+
+    /** The leader of a partition and the addresses of brokers, for a Produce or Fetch response (KIP-951). */
+    public record LeaderHint(int leaderId, int leaderEpoch, Map<Integer, Address> addressesByBrokerId) {}
+
+    /** The bindings of librdkafka replace its name, and most of them keep it in the version. */
+    public void setSoftware(String name, String version) {
+        isLibrdkafka = name.startsWith("confluent-kafka") || name.contains("rdkafka") || version.contains("rdkafka");
+    }
+
+    public boolean followsRedirects() {
+        return isLibrdkafka;
+    }
+
+    /** Whether a node has failed since the previous call. */
+    public boolean pollNodeFailure(ClusterView currentView) {
+        updateView(currentView);
+        boolean wasDue = isRefreshDue;
+        isRefreshDue = false;
+        return wasDue;
+    }
+
+    /**
+     * The redirects for a Metadata response. An older librdkafka takes an unknown id at a known address for that broker's
+     * new id, so it gets only those of brokers that were alive during this connection.
+     */
+    public Map<Integer, Address> pollRedirects(ClusterView currentView, int metadataVersion) {
+        updateView(currentView);
+        return isLibrdkafka && metadataVersion < BROKER_REMOVAL_VERSION
+                ? removeRedirects(lostBrokerIds, currentView)
+                : Map.of();
+    }
+
+    /** Null unless a partition's response with {@code errorCode} can name a new leader, or carry a redirect that is due. */
+    public @Nullable LeaderHint pollHint(ClusterView currentView, int shardId, short errorCode) {
+        updateView(currentView);
+        boolean isRefused = errorCode == Errors.NOT_LEADER_OR_FOLLOWER.code();
+        boolean isRedirectDue = isLibrdkafka && !(lostBrokerIds.isEmpty() && earlierBrokerIds.isEmpty());
+        LogNodeInfo leader = isRefused || isRedirectDue ? currentView.findLiveLeader(shardId) : null;
+        if (leader == null || (currentView.isLocal(leader) && !isRedirectDue)) {
+            return null;
+        }
+        Map<Integer, Address> addresses = new TreeMap<>(Map.of(leader.brokerId(), leader.kafkaAddress()));
+        if (isRedirectDue) {
+            addresses.putAll(removeRedirects(lostBrokerIds, currentView));
+            addresses.putAll(removeRedirects(earlierBrokerIds, currentView));
+        }
+        return new LeaderHint(leader.brokerId(), currentView.getLeaderEpoch(), addresses);
+    }
+
+    private static Map<Integer, Address> removeRedirects(Set<Integer> brokerIds, ClusterView currentView) {
+        Map<Integer, Address> addresses = new TreeMap<>();
+        currentView.getLiveNodes().stream()
+                .filter(currentView::isLocal)
+                .forEach(local -> brokerIds.forEach(brokerId -> addresses.put(brokerId, local.kafkaAddress())));
+        brokerIds.clear();
+        return addresses;
+    }
+
+    /** Call for each request that has no other call, so that a later failure counts as one during this connection. */
+    @SuppressWarnings("ReferenceEquality") // A view is replaced whenever it changes.
+    public void updateView(ClusterView currentView) {
+        if (currentView == view) {
+            return;
+        }
+        List<Integer> liveIds =
+                currentView.getLiveNodes().stream().map(LogNodeInfo::brokerId).toList();
+        Set<Integer> failedIds = view == null ? earlierBrokerIds : lostBrokerIds;
+        for (LogNodeInfo node : view == null ? currentView.getNodes() : view.getLiveNodes()) {
+            if (!liveIds.contains(node.brokerId())) {
+                failedIds.add(node.brokerId());
+                isRefreshDue |= view != null;
+            }
+        }
+        liveIds.forEach(lostBrokerIds::remove);
+        liveIds.forEach(earlierBrokerIds::remove);
+        view = currentView;
+    }
+}
