@@ -24,22 +24,13 @@ class SparseBacklogTest {
     private final RecoveryFixture base = fixture.base;
 
     @ParameterizedTest
-    @CsvSource({"1,100", "3,1"})
-    void backfillFitsWithOneStageOrDenseEvents(int stageCount, long eventIntervalMs) {
-        assertBackfillFinishes(stageCount, eventIntervalMs);
-    }
-
-    @Test
-    void backfillFitsWithThreeStagesAndSparseEvents() throws Exception {
-        KnownIssue.expectFailure("sparse-backlog-memory", "memory limit", () -> assertBackfillFinishes(3, 100));
-    }
-
-    private void assertBackfillFinishes(int stageCount, long eventIntervalMs) {
+    @CsvSource({"1,100", "3,1", "3,100", "7,100"})
+    void backfillFitsTheMemoryLimit(int stageCount, long eventIntervalMs) {
         base.cluster.setMemoryLimit(4 << 20);
         appendEvents(eventIntervalMs);
         base.runForSeconds(3);
         JobSpec spec = createBackfill(stageCount);
-        fixture.submitJob(spec);
+        fixture.submitJob(spec); 
 
         fixture.waitForJob("job", job -> job.state() == JobState.FAILED || job.state() == JobState.FINISHED);
         JobStatus status = base.getJob("job");

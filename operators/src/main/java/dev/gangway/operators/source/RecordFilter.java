@@ -1,4 +1,6 @@
 package dev.gangway.operators.source;
+import dev.gangway.operators.format.Key;
+import dev.gangway.protocol.job.JobSpec;
 
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +12,10 @@ final class RecordFilter {
     /** What a held record needs besides its value: times, keys and its position. */
     private static final int RECORD_OVERHEAD_BYTES = 16;
 
+    /** What each further stage that receives the record allocates, besides its key. */
+    private static final int COPY_OVERHEAD_BYTES = 48;
+
+    private final int extraCopyCount;
     private final InputHistogram scanned;
     private final InputHistogram outliers;
     private long startTime;
@@ -23,7 +29,8 @@ final class RecordFilter {
     /** Of the pushed and the deferred records. */
     long maxTime;
 
-    RecordFilter(InputHistogram scanned, InputHistogram outliers) {
+    RecordFilter(JobSpec job, InputHistogram scanned, InputHistogram outliers) {
+        extraCopyCount = job.deduplicate() == null ? Math.max(0, job.windows().size() - 1) : 0;
         this.scanned = scanned;
         this.outliers = outliers;
     }
@@ -49,7 +56,7 @@ final class RecordFilter {
         if (effectiveTime < startTime) {
             return false;
         }
-        int byteCount = RECORD_OVERHEAD_BYTES + valueBytes;
+        int byteCount = RECORD_OVERHEAD_BYTES + valueBytes + extraCopyCount * (COPY_OVERHEAD_BYTES + Math.min(valueBytes, Key.MAX_CONTENT_BYTES));
         maxTime = Math.max(maxTime, effectiveTime);
         if (scanning) {
             scanned.addRecord(effectiveTime, byteCount);

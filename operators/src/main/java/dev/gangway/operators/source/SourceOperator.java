@@ -50,7 +50,7 @@ public final class SourceOperator {
         long sampleBytes = Math.max(1, Math.min(MAX_SAMPLE_BYTES, budgetBytes / 256));
         histogram = new InputHistogram(sampleBytes);
         outliers = new InputHistogram(sampleBytes);
-        filter = new RecordFilter(histogram, outliers);
+        filter = new RecordFilter(job, histogram, outliers);
         SchemaRegistry registry = source.decoding().registry();
         schemas = registry == null ? null : new WriterSchemas();
         classifier = new RecordClassifier(job, filter, sink, schemas);

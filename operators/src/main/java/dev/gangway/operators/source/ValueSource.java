@@ -18,7 +18,7 @@ public final class ValueSource {
 
     public ValueSource(JobSpec job, long appendTimeMs, EventSink sink) {
         this.appendTimeMs = appendTimeMs;
-        RecordFilter filter = new RecordFilter(new InputHistogram(1), new InputHistogram(1));
+        RecordFilter filter = new RecordFilter(job, new InputHistogram(1), new InputHistogram(1));
         filter.startReread(Long.MIN_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, null);
         classifier = new RecordClassifier(job, filter, sink, null);
         classifier.getCounts().setStartMs(Long.MAX_VALUE);

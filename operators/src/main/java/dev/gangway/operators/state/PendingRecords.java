@@ -1,4 +1,8 @@
 package dev.gangway.operators.state;
+import java.util.PriorityQueue;
+import java.util.Map;
+import java.util.Comparator;
+import java.util.Arrays;
 
 import dev.gangway.operators.format.Bytes;
 import dev.gangway.protocol.job.Watermarks;
@@ -8,12 +12,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * Buffers shuffle records until the watermark passes their effective time, which is the first 8 bytes of each. A release
  * visits only the {@link TimeBucket}s that are due, however many records wait for a later watermark.
+ *
+ * <p>Its memory is proportional to the records: the buckets' fixed costs are at most the size of their records. A record
+ * whose bucket would exceed that waits in a priority queue until it is due.
  */
 public final class PendingRecords implements StageInput {
     private static final int CACHED_BUCKET_COUNT = 8;
     private static final int MAX_EXPECTED_BUCKET_BYTES = 64 << 10;
 
+    /** The array header, padding and queue slot of a sparse record. */
+    private static final int SPARSE_OVERHEAD_BYTES = 32;
+
     private final MemoryAccount memory;
+    private final PriorityQueue<byte[]> sparseRecords = new PriorityQueue<>(1, Comparator.comparingLong(record -> Bytes.getLong(record, 0)));
     private final TreeMap<Long, TimeBucket> bucketsByStartTime = new TreeMap<>();
 
     /** A direct-mapped cache of the tree, which covers the usual distance between arrival and watermark. */
@@ -21,6 +32,9 @@ public final class PendingRecords implements StageInput {
 
     /** Removed from the tree, but still visible through the last {@link ReleasedRecords}. */
     private @Nullable TimeBucket drainedBucket;
+
+    /** The size of the records in the buckets. */
+    private long bucketRecordBytes;
 
     private long earliestTime = Long.MAX_VALUE;
     private long releasedWatermark = Long.MIN_VALUE;
@@ -39,7 +53,16 @@ public final class PendingRecords implements StageInput {
             throw new IllegalStateException(
                     "a record with effectiveTime=" + effectiveTime + " arrived after watermark=" + releasedWatermark);
         }
-        getOrCreateBucket(effectiveTime).addRecord(effectiveTime, record, offset, length);
+        long startTime = effectiveTime & -TimeBucket.WIDTH_MS;
+        TimeBucket bucket = cachedBuckets[getCacheIndex(startTime)];
+        if (bucket != null && bucket.getStartTime() == startTime) {
+            bucketRecordBytes += bucket.addRecord(effectiveTime, record, offset, length);
+        } else if (bucketsByStartTime.size() < CACHED_BUCKET_COUNT + bucketRecordBytes / TimeBucket.MIN_BYTES || bucketsByStartTime.containsKey(startTime)) {
+            bucketRecordBytes += loadBucket(startTime).addRecord(effectiveTime, record, offset, length);
+        } else {
+            sparseRecords.add(Arrays.copyOfRange(record, offset, offset + length));
+            memory.addBytes(SPARSE_OVERHEAD_BYTES + length);
+        }
         earliestTime = Math.min(earliestTime, effectiveTime);
     }
 
@@ -49,11 +72,13 @@ public final class PendingRecords implements StageInput {
             return watermark;
         }
         long byteCount = 0;
-        for (TimeBucket bucket : bucketsByStartTime.headMap(watermark).values()) {
+        for (long time = earliestTime; time < watermark; ) {
+            TimeBucket bucket = collectBucket(time);
             byteCount += bucket.getUsedBytes();
             if (byteCount >= maxBytes) {
                 return Math.min(watermark, Watermarks.roundUpToStep(bucket.getStartTime() + TimeBucket.WIDTH_MS));
             }
+            time = findEarliestTime(bucket.getStartTime() + TimeBucket.WIDTH_MS);
         }
         return watermark;
     }
@@ -77,25 +102,39 @@ public final class PendingRecords implements StageInput {
         if (earliestTime >= releasedWatermark) {
             return false;
         }
-        TimeBucket bucket = getOrCreateBucket(earliestTime);
+        TimeBucket bucket = collectBucket(earliestTime);
         bucket.releaseRecords(releasedWatermark, released);
         if (bucket.isEmpty()) {
             bucketsByStartTime.remove(bucket.getStartTime());
             cachedBuckets[getCacheIndex(bucket.getStartTime())] = null;
 
+            bucketRecordBytes -= bucket.getRecordBytes();
             drainedBucket = bucket;
             expectedBucketBytes = Math.min(bucket.getUsedBytes(), MAX_EXPECTED_BUCKET_BYTES);
         }
-        earliestTime = bucketsByStartTime.isEmpty()
-                ? Long.MAX_VALUE
-                : getOrCreateBucket(bucketsByStartTime.firstKey()).getEarliestTime();
+        earliestTime = findEarliestTime(Long.MIN_VALUE);
         return true;
     }
 
-    private TimeBucket getOrCreateBucket(long effectiveTime) {
-        long startTime = effectiveTime & -TimeBucket.WIDTH_MS;
-        TimeBucket bucket = cachedBuckets[getCacheIndex(startTime)];
-        return bucket != null && bucket.getStartTime() == startTime ? bucket : loadBucket(startTime);
+    /** Of the sparse records, and the buckets from {@code startTime} on; {@link Long#MAX_VALUE} if there is none. */
+    private long findEarliestTime(long startTime) {
+        Map.Entry<Long, TimeBucket> first = bucketsByStartTime.ceilingEntry(startTime);
+        return Math.min(getSparseTime(), first == null ? Long.MAX_VALUE : first.getValue().getEarliestTime());
+    }
+
+    private long getSparseTime() {
+        return sparseRecords.isEmpty() ? Long.MAX_VALUE : Bytes.getLong(sparseRecords.element(), 0);
+    }
+
+    /** Returns the bucket of {@code time} with its sparse records. No sparse record is in an earlier bucket. */
+    private TimeBucket collectBucket(long time) {
+        TimeBucket bucket = loadBucket(time & -TimeBucket.WIDTH_MS);
+        while (getSparseTime() < bucket.getStartTime() + TimeBucket.WIDTH_MS) {
+            byte[] record = sparseRecords.remove();
+            memory.addBytes(-SPARSE_OVERHEAD_BYTES - record.length);
+            bucketRecordBytes += bucket.addRecord(Bytes.getLong(record, 0), record, 0, record.length);
+        }
+        return bucket;
     }
 
     private TimeBucket loadBucket(long startTime) {

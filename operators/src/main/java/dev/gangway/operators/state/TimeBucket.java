@@ -20,6 +20,8 @@ final class TimeBucket {
     /** This object, its array header and its tree node. */
     private static final int OVERHEAD_BYTES = 120;
 
+    static final int MIN_BYTES = OVERHEAD_BYTES + 2 * LIST_HEADS_BYTES;
+
     private final MemoryAccount memory;
     private final long startTime;
     private byte[] array;
@@ -63,7 +65,12 @@ final class TimeBucket {
         return length;
     }
 
-    void addRecord(long effectiveTime, byte[] record, int offset, int recordLength) {
+    int getRecordBytes() {
+        return length - LIST_HEADS_BYTES;
+    }
+
+    /** Returns the growth of {@link #getRecordBytes}. */
+    int addRecord(long effectiveTime, byte[] record, int offset, int recordLength) {
         int recordOffset = length + RECORD_HEADER_BYTES;
         int newLength = recordOffset + recordLength;
         if (newLength > array.length) {
@@ -76,6 +83,7 @@ final class TimeBucket {
         Bytes.putInt(array, timeIndex * Integer.BYTES, recordOffset);
         pendingMask |= 1 << timeIndex;
         length = newLength;
+        return RECORD_HEADER_BYTES + recordLength;
     }
 
     /** Moves the records below {@code watermark}, which is above the start time, to {@code released}. */
