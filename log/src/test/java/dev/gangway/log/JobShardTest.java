@@ -50,7 +50,7 @@ class JobShardTest {
 
     private WorkerClient.Answer fetchChangelog(long topologyVersion, long afterTimestampMs) {
         LogRequest request = new LogRequest.FetchChangelog(
-                1, CHANGELOG_SHARD, CHANGELOG_TOPIC, 0, topologyVersion, afterTimestampMs, 1 << 20);
+                1, CHANGELOG_SHARD, CHANGELOG_TOPIC, 0, topologyVersion, afterTimestampMs, 0, 1 << 20);
         return cluster.sendRequest(CHANGELOG_SHARD, request, Unpooled.EMPTY_BUFFER);
     }
 

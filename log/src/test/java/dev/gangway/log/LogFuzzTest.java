@@ -100,7 +100,7 @@ class LogFuzzTest {
                         .writeBytes(JobWorkload.createBatch(1, 0)),
                 LogRequest.CODEC.encodeMessage(allocator, cluster.createFetch(0, 1, 0, 100)),
                 LogRequest.CODEC.encodeMessage(
-                        allocator, new LogRequest.FetchChangelog(1, 4, CHANGELOG_TOPIC, 0, 0, 0, 100)),
+                        allocator, new LogRequest.FetchChangelog(1, 4, CHANGELOG_TOPIC, 0, 0, 0, 0, 100)),
                 LogRequest.CODEC.encodeMessage(
                         allocator, new LogRequest.ResolveOffsets(1, 1, INPUT_TOPIC, 0, new int[] {0}, 5)),
                 PeerMessage.CODEC.encodeMessage(allocator, new PeerMessage.ReadEntries("cluster", 1, 0)));

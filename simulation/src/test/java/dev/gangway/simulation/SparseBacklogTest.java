@@ -7,11 +7,9 @@ import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.simulation.CountingFixture.Event;
-import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -30,7 +28,7 @@ class SparseBacklogTest {
         appendEvents(eventIntervalMs);
         base.runForSeconds(3);
         JobSpec spec = createBackfill(stageCount);
-        fixture.submitJob(spec); 
+        fixture.submitJob(spec);
 
         fixture.waitForJob("job", job -> job.state() == JobState.FAILED || job.state() == JobState.FINISHED);
         JobStatus status = base.getJob("job");

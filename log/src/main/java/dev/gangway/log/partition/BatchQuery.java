@@ -11,10 +11,6 @@ public record BatchQuery(int ordinal, long offset, long afterTimestampMs, long m
         return new BatchQuery(ordinal, offset, Long.MIN_VALUE, Long.MAX_VALUE, maxBytes);
     }
 
-    public static BatchQuery afterTimestamp(int ordinal, long afterTimestampMs, int maxBytes) {
-        return new BatchQuery(ordinal, 0, afterTimestampMs, Long.MAX_VALUE, maxBytes);
-    }
-
     boolean isReached(PartitionBounds bounds) {
         return isReached(bounds.getEndOffset(ordinal), bounds.getMaxTimestampMs(ordinal));
     }

@@ -43,8 +43,12 @@ record ChangelogRequest(Shard shard, LogRequest.FetchChangelog request, Responde
             return;
         }
         long endOffset = store.getIndex().getEndOffset(ordinal);
-        BatchQuery query = BatchQuery.afterTimestamp(
-                ordinal, request.afterTimestampMs(), Math.min(request.maxBytes(), MAX_RESPONSE_BYTES));
+        BatchQuery query = new BatchQuery(
+                ordinal,
+                request.offset(),
+                request.afterTimestampMs(),
+                Long.MAX_VALUE,
+                Math.min(request.maxBytes(), MAX_RESPONSE_BYTES));
         store.getReader().readBatches(query, result -> {
             if (result == null) {
                 responder.sendReadFailure(request.shardId());

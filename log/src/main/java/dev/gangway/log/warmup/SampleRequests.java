@@ -117,7 +117,7 @@ final class SampleRequests {
         int partition = memberIndex * PARTITIONS_PER_MEMBER;
         return LogRequest.CODEC.encodeMessage(
                 allocator,
-                new LogRequest.FetchChangelog(round, topicId, topicId, partition, 1, round - 2, MAX_FETCH_BYTES));
+                new LogRequest.FetchChangelog(round, topicId, topicId, partition, 1, round - 2, 0, MAX_FETCH_BYTES));
     }
 
     ByteBuf encodeAppend(int round, int memberIndex) {

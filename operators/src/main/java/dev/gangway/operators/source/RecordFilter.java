@@ -1,7 +1,7 @@
 package dev.gangway.operators.source;
+
 import dev.gangway.operators.format.Key;
 import dev.gangway.protocol.job.JobSpec;
-
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +56,9 @@ final class RecordFilter {
         if (effectiveTime < startTime) {
             return false;
         }
-        int byteCount = RECORD_OVERHEAD_BYTES + valueBytes + extraCopyCount * (COPY_OVERHEAD_BYTES + Math.min(valueBytes, Key.MAX_CONTENT_BYTES));
+        int byteCount = RECORD_OVERHEAD_BYTES
+                + valueBytes
+                + extraCopyCount * (COPY_OVERHEAD_BYTES + Math.min(valueBytes, Key.MAX_CONTENT_BYTES));
         maxTime = Math.max(maxTime, effectiveTime);
         if (scanning) {
             scanned.addRecord(effectiveTime, byteCount);

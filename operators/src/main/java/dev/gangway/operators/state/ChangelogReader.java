@@ -2,6 +2,7 @@ package dev.gangway.operators.state;
 
 import dev.gangway.operators.format.Bytes;
 import dev.gangway.operators.format.RecordCursor;
+import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.RecordBatches;
 import java.util.zip.CRC32C;
 
@@ -29,12 +30,14 @@ public final class ChangelogReader extends StateEntry {
         }
         records.wrapBatch(batch, offset, length).readNextRecord();
         int valueOffset = records.getValueOffset();
-        if (batch[valueOffset] != ChangelogWriter.FORMAT_VERSION) {
+        if ((batch[valueOffset] & ~(ChangelogWriter.CONTINUED_FLAG | ChangelogWriter.CONTINUATION_FLAG))
+                != ChangelogWriter.FORMAT_VERSION) {
             throw new IllegalStateException("a changelog batch has formatVersion=" + batch[valueOffset]
                     + "; this release reads only version " + ChangelogWriter.FORMAT_VERSION);
         }
         baseTime = Bytes.getLong(batch, valueOffset + 1);
-        if (baseTime < minTime) {
+        boolean isContinuation = (batch[valueOffset] & ChangelogWriter.CONTINUATION_FLAG) != 0;
+        if ((isContinuation ? Watermarks.roundUpToStep(baseTime + 1) : baseTime) < minTime) {
             throw new IllegalStateException("a changelog batch is repeated or out of order: baseTime=" + baseTime
                     + " is below minTime=" + minTime);
         }
@@ -46,9 +49,13 @@ public final class ChangelogReader extends StateEntry {
 
     /** The time of the first entry of {@code batch}, which is not validated. */
     static long readBaseTime(byte[] batch) {
+        return Bytes.getLong(batch, findValueOffset(batch) + 1);
+    }
+
+    static int findValueOffset(byte[] batch) {
         RecordCursor record = new RecordCursor().wrapBatch(batch, 0, batch.length);
         record.readNextRecord();
-        return Bytes.getLong(batch, record.getValueOffset() + 1);
+        return record.getValueOffset();
     }
 
     /** The time of the batch's first entry. */
@@ -56,7 +63,7 @@ public final class ChangelogReader extends StateEntry {
         return baseTime;
     }
 
-    /** The time of the batch's last entry plus 1. */
+    /** Above the time of every entry, and at most the end of the last step. */
     public long getTimestamp() {
         return timestamp;
     }

@@ -10,16 +10,42 @@ import dev.gangway.protocol.job.Watermarks;
  * #finishBatch}.
  *
  * <p>A batch has one record, whose value is the format version (byte), the base time (long), and then each {@link
- * StateEntry}. Its timestamp is the time of its last entry plus 1. The entries of a step share a batch.
+ * StateEntry}. Its timestamp is at least the time of its last entry plus 1, and at most the end of that step.
+ * The entries of a step share a batch, unless they exceed its size limit. The step is then split into <b>parts</b>,
+ * which flags in the version byte mark. A state applies all parts of a step at once.
  */
 public final class ChangelogWriter {
     static final byte FORMAT_VERSION = 1;
+    /** The next batch has more entries of this batch's last step. */
+    static final int CONTINUED_FLAG = 0x10;
+
+    /** The batch has only further entries of the previous batch's last step. */
+    static final int CONTINUATION_FLAG = 0x20;
+
     static final int HEADER_BYTES = 1 + Long.BYTES;
 
     private final RecordBatchWriter batches = new RecordBatchWriter(Long.MIN_VALUE);
     private final ByteWriter entries = new ByteWriter(1024);
+    private final int maxBatchBytes;
+    private long minTimestamp = Long.MIN_VALUE;
+    private boolean isContinuation;
     private long baseTime;
     private long lastTime;
+
+    public ChangelogWriter() {
+        this(2 * RecordBatchWriter.SPLIT_BYTES);
+    }
+
+    /** A batch ends with a step from half of {@code maxBatchBytes} on. */
+    ChangelogWriter(int maxBatchBytes) {
+        this.maxBatchBytes = maxBatchBytes;
+    }
+
+    /** Applies to the next entries, and {@code isContinuation} to their first batch. */
+    void setHeader(long minTimestamp, boolean isContinuation) {
+        this.minTimestamp = minTimestamp;
+        this.isContinuation = isContinuation;
+    }
 
     public void start(BatchSink changelog, int keyGroup) {
         batches.start(changelog, keyGroup, 0);
@@ -27,12 +53,18 @@ public final class ChangelogWriter {
     }
 
     public void appendEntry(long time, long value, byte[] key, int keyOffset, int keyLength) {
-        if (entries.getLength() >= RecordBatchWriter.SPLIT_BYTES && Watermarks.roundDownToStep(time) > lastTime) {
-            finishBatch();
+        if (entries.getLength() > maxBatchBytes / 2 || isContinuation) {
+            if (Watermarks.roundDownToStep(time) > lastTime) {
+                finishBatch();
+            } else if (entries.getLength() > maxBatchBytes) {
+                entries.getArray()[0] |= CONTINUED_FLAG;
+                finishBatch();
+                isContinuation = true;
+            }
         }
         if (entries.getLength() == 0) {
             baseTime = time;
-            entries.writeByte(FORMAT_VERSION);
+            entries.writeByte(isContinuation ? FORMAT_VERSION | CONTINUATION_FLAG : FORMAT_VERSION);
             entries.writeLong(baseTime);
         }
         int offset = entries.reserveBytes(StateEntry.MAX_HEADER_BYTES + keyLength);
@@ -44,7 +76,8 @@ public final class ChangelogWriter {
     /** Writes the unfinished batch, if it has entries. */
     public void finishBatch() {
         if (entries.getLength() > 0) {
-            batches.setTimestampMs(lastTime + 1);
+            isContinuation = false;
+            batches.setTimestampMs(Math.max(minTimestamp, lastTime + 1));
             batches.appendRow(null, entries);
             batches.finishBatch();
             entries.clear();

@@ -1,11 +1,11 @@
 package dev.gangway.operators.state;
-import java.util.PriorityQueue;
-import java.util.Map;
-import java.util.Comparator;
-import java.util.Arrays;
 
 import dev.gangway.operators.format.Bytes;
 import dev.gangway.protocol.job.Watermarks;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +24,8 @@ public final class PendingRecords implements StageInput {
     private static final int SPARSE_OVERHEAD_BYTES = 32;
 
     private final MemoryAccount memory;
-    private final PriorityQueue<byte[]> sparseRecords = new PriorityQueue<>(1, Comparator.comparingLong(record -> Bytes.getLong(record, 0)));
+    private final PriorityQueue<byte[]> sparseRecords =
+            new PriorityQueue<>(1, Comparator.comparingLong(record -> Bytes.getLong(record, 0)));
     private final TreeMap<Long, TimeBucket> bucketsByStartTime = new TreeMap<>();
 
     /** A direct-mapped cache of the tree, which covers the usual distance between arrival and watermark. */
@@ -57,7 +58,8 @@ public final class PendingRecords implements StageInput {
         TimeBucket bucket = cachedBuckets[getCacheIndex(startTime)];
         if (bucket != null && bucket.getStartTime() == startTime) {
             bucketRecordBytes += bucket.addRecord(effectiveTime, record, offset, length);
-        } else if (bucketsByStartTime.size() < CACHED_BUCKET_COUNT + bucketRecordBytes / TimeBucket.MIN_BYTES || bucketsByStartTime.containsKey(startTime)) {
+        } else if (bucketsByStartTime.size() < CACHED_BUCKET_COUNT + bucketRecordBytes / TimeBucket.MIN_BYTES
+                || bucketsByStartTime.containsKey(startTime)) {
             bucketRecordBytes += loadBucket(startTime).addRecord(effectiveTime, record, offset, length);
         } else {
             sparseRecords.add(Arrays.copyOfRange(record, offset, offset + length));
@@ -119,7 +121,9 @@ public final class PendingRecords implements StageInput {
     /** Of the sparse records, and the buckets from {@code startTime} on; {@link Long#MAX_VALUE} if there is none. */
     private long findEarliestTime(long startTime) {
         Map.Entry<Long, TimeBucket> first = bucketsByStartTime.ceilingEntry(startTime);
-        return Math.min(getSparseTime(), first == null ? Long.MAX_VALUE : first.getValue().getEarliestTime());
+        return Math.min(
+                getSparseTime(),
+                first == null ? Long.MAX_VALUE : first.getValue().getEarliestTime());
     }
 
     private long getSparseTime() {

@@ -103,12 +103,14 @@ final class LogFormats {
                     .writeInt(fetch.partition())
                     .writeLong(fetch.topologyVersion())
                     .writeLong(fetch.afterTimestampMs())
+                    .writeLong(fetch.offset())
                     .writeInt(fetch.maxBytes()),
             in -> new FetchChangelog(
                     in.readLong(),
                     in.readInt(),
                     in.readInt(),
                     in.readInt(),
+                    in.readLong(),
                     in.readLong(),
                     in.readLong(),
                     in.readInt()));

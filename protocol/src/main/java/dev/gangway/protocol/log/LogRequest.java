@@ -116,7 +116,7 @@ public sealed interface LogRequest {
 
     /**
      * Reads the batches of one changelog partition whose timestamp is above {@code afterTimestampMs}. Timestamps
-     * increase strictly within a partition. Gets {@code OUT_OF_RANGE} if retention has deleted such a batch.
+     * increase within a partition, except among the parts of one step, which a read from {@code offset} on tells apart. Gets {@code OUT_OF_RANGE} if retention has deleted such a batch.
      *
      * @param topologyVersion a node with an older topology answers {@code RETRY}. So the answer has every batch of the
      *     epochs that were committed before the reader received its next topology
@@ -128,6 +128,7 @@ public sealed interface LogRequest {
             int partition,
             long topologyVersion,
             long afterTimestampMs,
+            long offset,
             int maxBytes)
             implements LogRequest {}
 

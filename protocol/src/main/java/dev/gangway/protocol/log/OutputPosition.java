@@ -7,7 +7,7 @@ import io.netty.buffer.ByteBuf;
  * How far an output or changelog partition is written: it has every row with a time below {@code time}, and the first
  * {@code rowCount} rows of that time in the order of their bytes, or for corrections in the order in
  * which they are computed. A row's time is its effective time, or
- * {@code window_end - 1} for a count.
+ * {@code window_end - 1} for a count. In a changelog, {@code rowCount} counts the parts of an incomplete step.
  */
 public record OutputPosition(long time, int rowCount) implements Comparable<OutputPosition> {
     public static final OutputPosition MIN = new OutputPosition(Watermarks.MIN, 0);
@@ -23,6 +23,10 @@ public record OutputPosition(long time, int rowCount) implements Comparable<Outp
 
     public void writeTo(ByteBuf output) {
         output.writeLong(time).writeInt(rowCount);
+    }
+
+    public OutputPosition max(OutputPosition other) {
+        return isBefore(other) ? other : this;
     }
 
     public boolean isBefore(OutputPosition other) {

@@ -54,7 +54,7 @@ final class MessageCodecTest {
                         LogRequest.CODEC,
                         new LogRequest.FetchInput(
                                 1, 2, 3, 4, 9, true, List.of(new LogRequest.InputPosition(5, 6, 7, 8)))),
-                arguments(LogRequest.CODEC, new LogRequest.FetchChangelog(1, 2, 3, 4, 5, Long.MIN_VALUE, 8)),
+                arguments(LogRequest.CODEC, new LogRequest.FetchChangelog(1, 2, 3, 4, 5, Long.MIN_VALUE, 7, 8)),
                 arguments(
                         LogResponse.CODEC,
                         new LogResponse.Appended(1, List.of(new LogResponse.Refusal(2, new OutputPosition(3, 4))))),

@@ -11,7 +11,6 @@ import dev.gangway.protocol.log.OutputPosition;
 import dev.gangway.runtime.EventLoop;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -175,7 +174,7 @@ public final class OutputAppender {
     /** The writers of one shard. */
     final class ShardAppender {
         private final int shardId;
-        private final boolean isChangelog;
+        final boolean isChangelog;
         private final Set<PartitionWriter> writersWithRanges = new LinkedHashSet<>();
         private final List<PartitionWriter> writers = new ArrayList<>();
         private final AppendWindow window = new AppendWindow();
@@ -259,17 +258,19 @@ public final class OutputAppender {
 
         private void handleAnswer(List<SentRange> sent, List<LogResponse.Refusal> refusals) {
             OutputPosition[] positions = new OutputPosition[sent.size()];
-            Arrays.setAll(positions, index -> sent.get(index).range.end());
+
             refusals.forEach(refusal -> positions[refusal.rangeIndex()] = refusal.position());
             boolean resends = false;
             for (int index = 0; index < positions.length; index++) {
                 SentRange range = sent.get(index);
-                if (positions[index].isBefore(range.knownPosition)) {
+                boolean accepted = positions[index] == null;
+                OutputPosition position = accepted ? range.range.end() : positions[index];
+                if (position.isBefore(range.knownPosition)) {
                     reportDataLoss("partition=" + range.range.partition() + " of topicId=" + range.range.topicId()
-                            + " is at " + positions[index] + ", but was at " + range.knownPosition);
+                            + " is at " + position + ", but was at " + range.knownPosition);
                     return;
                 }
-                resends |= range.writer.handleAnswer(range.range, positions[index]);
+                resends |= range.writer.handleAnswer(range.range, position, accepted);
             }
             if (resends || windowLimited) {
                 sendRequests();

@@ -7,10 +7,8 @@ import dev.gangway.operators.output.RowCutter;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.StateLimitException;
 import dev.gangway.protocol.cluster.Deployment;
-import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.OutputPosition;
-import dev.gangway.runtime.Network;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,14 +20,16 @@ import org.jspecify.annotations.Nullable;
  * Writes one output or changelog partition. An operator writes batches and then seals them as a range. Ranges are sent
  * without waiting for each other. If the log refuses one, because another attempt has written further or a request was
  * lost, the writer waits for the other answers and continues at the log's position.
+ *
+ * <p>A changelog step that exceeds one append is sent part by part, each once the log has accepted the previous one. Each
+ * raises the position's count, so the log refuses a part that would follow another writer's. The step then starts again
+ * with its first part, and readers skip the abandoned ones.
  */
 public final class PartitionWriter implements BatchSink {
     /** A larger range is cut. */
     public static final int MAX_RANGE_BYTES = 8 << 20;
     /** Ranges that wait to be sent are merged up to this size. */
     private static final int MAX_MERGED_BYTES = 64 << 10;
-    /** Half of a frame. Only a changelog batch can be larger, since it cannot be cut within a step. */
-    static final int MAX_BATCH_BYTES = Network.MAX_FRAME_BYTES / 2;
 
     /** {@link RowCutter} keeps the rows, an index of them, and a sorted copy. */
     private static final int CUT_MEMORY_FACTOR = 3;
@@ -52,6 +52,9 @@ public final class PartitionWriter implements BatchSink {
     private OutputPosition logPosition = OutputPosition.MIN;
     /** Nothing before it is written: the log has it, or the job starts later. */
     private OutputPosition skipPosition;
+
+    /** The parts of the first unsent range that the log has accepted in sequence. */
+    private int acceptedPartCount;
 
     private int unansweredCount;
     private boolean refused;
@@ -84,15 +87,10 @@ public final class PartitionWriter implements BatchSink {
 
     /** {@code batch} does not change afterwards. */
     public void addBatch(byte[] batch) {
-        if (batch.length > MAX_BATCH_BYTES) {
-            throw new StateLimitException(
-                    "the events of keyGroup=" + partition + " within " + Watermarks.STEP_MS + " ms of event time need a"
-                            + " changelog batch of " + batch.length + " bytes; the limit is " + MAX_BATCH_BYTES
-                            + ". Submit the job with a higher max_parallelism, or use finer event times");
-        } else if (topicId != Deployment.NO_TOPIC) {
+        if (topicId != Deployment.NO_TOPIC) {
             openBatches.add(batch);
             openBytes += batch.length;
-            if (openBytes > MAX_RANGE_BYTES && cutter instanceof RowCutter) {
+            if (openBytes > MAX_RANGE_BYTES) {
                 requireMemoryForCut();
             }
         }
@@ -103,7 +101,8 @@ public final class PartitionWriter implements BatchSink {
         MemoryAccount memory = shard.getLoopMemory();
         long excessBytes = CUT_MEMORY_FACTOR * openBytes - (memory.getLimitBytes() - memory.getUsedBytes());
         if (excessBytes > memory.getLimitBytes() / 4) {
-            throw new StateLimitException("the rows of keyGroup=" + partition + " for one time exceed "
+            throw new StateLimitException("the " + (shard.isChangelog ? "state changes" : "rows") + " of keyGroup="
+                    + partition + " for one time exceed "
                     + (openBytes >> 20) + " MiB, which does not fit into the memory limit of "
                     + (memory.getLimitBytes() >> 20) + " MiB; give the workers more memory, then resume the job");
         }
@@ -148,7 +147,13 @@ public final class PartitionWriter implements BatchSink {
     }
 
     boolean canSendRange() {
-        return !refused && !unsentRanges.isEmpty();
+        return !refused && !unsentRanges.isEmpty() && (unansweredCount == 0 || !isSendingParts());
+    }
+
+    private boolean isSendingParts() {
+        return shard.isChangelog
+                && !unsentRanges.isEmpty()
+                && unsentRanges.element().countBytes() > maxRangeBytes;
     }
 
     /** Moves the next range to {@code batches}, and returns its description; null if none may be sent now. */
@@ -156,14 +161,28 @@ public final class PartitionWriter implements BatchSink {
         if (!canSendRange()) {
             return null;
         }
-        BatchRange range = unsentRanges.remove();
         OutputPosition previousEnd =
                 sentRanges.isEmpty() ? logPosition : sentRanges.getLast().end();
-        sentRanges.add(range);
+        BatchRange range;
+        if (isSendingParts()) {
+            range = getNextPart(unsentRanges.element());
+        } else {
+            range = unsentRanges.remove();
+            sentRanges.add(range);
+        }
         unansweredCount++;
         batches.addAll(range.batches());
         return new LogRequest.Range(
                 topicId, partition, stream, previousEnd, range.start(), range.end(), (int) range.countBytes());
+    }
+
+    private BatchRange getNextPart(BatchRange step) {
+        OutputPosition start = step.start().max(logPosition);
+        boolean isLast = acceptedPartCount == step.batches().size() - 1;
+        return new BatchRange(
+                start,
+                isLast ? step.end() : new OutputPosition(start.time(), start.rowCount() + 1),
+                List.of(step.batches().get(acceptedPartCount)));
     }
 
     /**
@@ -171,11 +190,11 @@ public final class PartitionWriter implements BatchSink {
      *
      * @return whether ranges must be sent again
      */
-    boolean handleAnswer(LogRequest.Range range, OutputPosition position) {
-        if (logPosition.isBefore(position)) {
-            logPosition = position;
-            skipPosition = skipPosition.isBefore(position) ? position : skipPosition;
-        }
+    boolean handleAnswer(LogRequest.Range range, OutputPosition position, boolean accepted) {
+        logPosition = logPosition.max(position);
+        skipPosition = skipPosition.max(position);
+        acceptedPartCount = accepted && range.end().rowCount() > 0 ? acceptedPartCount + 1 : 0;
+        boolean wasSendingParts = isSendingParts();
         refused |= logPosition.isBefore(range.end());
         removeDurableRanges(sentRanges);
         removeDurableRanges(unsentRanges);
@@ -188,6 +207,9 @@ public final class PartitionWriter implements BatchSink {
             unsentRanges.clear();
             ranges.forEach(pending -> shard.addPendingBytes(-pending.countBytes()));
             ranges.forEach(this::addRange);
+        } else if (unansweredCount == 0 && (isSendingParts() || wasSendingParts)) {
+            shard.addUnsentRange(this, 0);
+            return true;
         }
         return resends;
     }
@@ -207,7 +229,10 @@ public final class PartitionWriter implements BatchSink {
             return;
         }
         boolean overlaps = range.start().isBefore(skipPosition);
-        if (overlaps || range.countBytes() > maxRangeBytes) {
+        // Several changelog batches may share a step.
+        if (overlaps
+                || range.countBytes() > maxRangeBytes
+                || (shard.isChangelog && range.batches().size() > 1)) {
             cutter.cutRange(range, overlaps ? skipPosition : range.start(), maxRangeBytes / 2)
                     .forEach(this::queueRange);
         } else {

@@ -4,12 +4,9 @@ import dev.gangway.operators.state.ChangelogBatches;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
-import dev.gangway.protocol.log.RecordBatches;
 import dev.gangway.runtime.EventLoop;
 import dev.gangway.worker.log.LogClient;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -85,6 +82,11 @@ public final class ChangelogFetcher {
 
     private void requestBatches(
             KeyGroupId id, long afterTimestamp, long maxTimestamp, int maxBytes, Consumer<Batches> callback) {
+        requestBatches(id, afterTimestamp, maxBytes, new StepCollector(maxTimestamp), callback);
+    }
+
+    private void requestBatches(
+            KeyGroupId id, long afterTimestamp, int maxBytes, StepCollector steps, Consumer<Batches> callback) {
         int topicId = deployment.findStage(id.stageId()).changelogTopicId();
         if (!log.hasTopic(topicId)) {
             // The job has ended or lost the stage. The topology says so just before the message that ends the attempt.
@@ -95,11 +97,23 @@ public final class ChangelogFetcher {
                 this,
                 shardId,
                 requestId -> new LogRequest.FetchChangelog(
-                        requestId, shardId, topicId, id.keyGroup(), log.getTopologyVersion(), afterTimestamp, maxBytes),
+                        requestId,
+                        shardId,
+                        topicId,
+                        id.keyGroup(),
+                        log.getTopologyVersion(),
+                        afterTimestamp,
+                        steps.getNextOffset(),
+                        maxBytes),
                 Unpooled.EMPTY_BUFFER,
                 (response, payload) -> loop.runInline(() -> {
                     if (response instanceof LogResponse.Changelog changelog) {
-                        callback.accept(readBatches(payload, maxTimestamp, changelog.complete()));
+                        Batches batches = steps.addResponse(payload, changelog.complete());
+                        if (batches == null) {
+                            requestBatches(id, afterTimestamp, maxBytes, steps, callback);
+                        } else {
+                            callback.accept(batches);
+                        }
                     } else if (response instanceof LogResponse.Failure failure
                             && failure.code() == LogResponse.Code.OUT_OF_RANGE) {
                         callback.accept(new Batches(List.of(), Result.DELETED));
@@ -107,22 +121,7 @@ public final class ChangelogFetcher {
                 }));
     }
 
-    private static Batches readBatches(ByteBuf payload, long maxTimestamp, boolean complete) {
-        List<byte[]> batches = new ArrayList<>();
-        while (payload.isReadable()) {
-            int index = payload.readerIndex();
-            byte[] batch = new byte[RecordBatches.getSize(payload, index)];
-            payload.readBytes(batch);
-            if (ChangelogBatches.getTimestamp(batch) > maxTimestamp) {
-                batches.addAll(ChangelogBatches.sliceBatch(batch, Long.MIN_VALUE, maxTimestamp));
-                return new Batches(batches, Result.COMPLETE);
-            }
-            batches.add(batch);
-        }
-        return new Batches(batches, complete ? Result.COMPLETE : Result.PARTIAL);
-    }
-
-    /** The batches of one response. */
+    /** The batches of whole steps. */
     record Batches(List<byte[]> batches, Result result) {
         Result applyTo(KeyGroupReplica replica) {
             batches.forEach(replica::applyBatch);

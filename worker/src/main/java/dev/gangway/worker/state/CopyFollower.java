@@ -1,5 +1,6 @@
 package dev.gangway.worker.state;
 
+import dev.gangway.operators.state.ChangelogBatches;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.runtime.EventLoop;
 import dev.gangway.worker.log.LogClient;
@@ -126,7 +127,8 @@ public final class CopyFollower {
         long startNs = loop.getNanoTime();
         List<byte[]> slice = new ArrayList<>();
         int byteCount = 0;
-        while (batches.hasNext() && byteCount < sliceBytes) {
+        while (batches.hasNext()
+                && (byteCount < sliceBytes || ChangelogBatches.isContinued(slice.get(slice.size() - 1)))) {
             byte[] batch = batches.next();
             slice.add(batch);
             byteCount += batch.length;

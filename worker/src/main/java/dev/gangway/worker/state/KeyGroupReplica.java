@@ -45,7 +45,7 @@ public final class KeyGroupReplica {
         return appliedThrough;
     }
 
-    /** Ignores the entries that the state already has. */
+    /** Ignores the entries that the state already has. The caller applies all parts of a step before any other call. */
     public void applyBatch(byte[] batch) {
         addBatch(batch, false);
     }
@@ -77,7 +77,9 @@ public final class KeyGroupReplica {
             } else {
                 state.applyChangelog(slice, 0, slice.length);
             }
-            appliedThrough = ChangelogBatches.getTimestamp(slice);
+        }
+        if (!ChangelogBatches.isContinued(batch)) {
+            markApplied(ChangelogBatches.getTimestamp(batch));
         }
     }
 

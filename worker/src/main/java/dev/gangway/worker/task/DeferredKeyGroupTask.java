@@ -256,8 +256,11 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
                 replica.markApplied(inputWatermark);
                 return;
             } else {
-                byte[] batch = removeBatch();
-                replica.applyBatch(batch);
+                byte[] batch;
+                do {
+                    batch = removeBatch();
+                    replica.applyBatch(batch);
+                } while (ChangelogBatches.isContinued(batch));
                 replica.markApplied(findStepEnd(batch));
             }
         }

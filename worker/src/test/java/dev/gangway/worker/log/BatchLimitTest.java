@@ -1,10 +1,8 @@
 package dev.gangway.worker.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.gangway.operators.BatchSink;
 import dev.gangway.operators.format.Key;
 import dev.gangway.operators.output.RowCutter;
 import dev.gangway.operators.state.ChangelogBatches;
@@ -14,29 +12,33 @@ import dev.gangway.operators.state.StateLimitException;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.runtime.Environment;
+import dev.gangway.runtime.Network;
 import dev.gangway.simulatedruntime.Simulator;
-import dev.gangway.testsupport.KnownIssue;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 class BatchLimitTest {
-    private static final int TOPIC_ID = 1;
+    static final int TOPIC_ID = 1;
 
-    private final MemoryAccount memory = MemoryAccount.createRoot(64 << 20);
-
-    private OutputAppender createAppender(TopicKind kind) {
+    static OutputAppender createAppender(TopicKind kind, int maxRangeBytes, MemoryAccount memory) {
         Environment environment = new Simulator(1).addHost("worker").start().createEnvironment();
         LogClient log = new LogClient(environment);
         TopicInfo topic = new TopicInfo(TOPIC_ID, "topic", kind, 4, List.of(1), 1000, TopicInfo.UNLIMITED);
         log.updateTopology(new LogTopology("cluster", 1, List.of(), List.of(topic), List.of()));
-        return new OutputAppender(environment.loop(), log, 1, 10, 50, 1 << 20, 1 << 20, memory, () -> {}, reason -> {});
+        return new OutputAppender(
+                environment.loop(), log, 1, 10, 50, 1 << 20, maxRangeBytes, memory, () -> {}, reason -> {});
     }
 
     @Test
     void rowsOfOneTimeThatExceedTheFreeMemoryFailTheJob() {
-        PartitionWriter rows = createAppender(TopicKind.OUTPUT).createWriter(TOPIC_ID, 3, RowCutter.COUNTS, 0, 0);
+        MemoryAccount memory = MemoryAccount.createRoot(64 << 20);
+        PartitionWriter rows =
+                createAppender(TopicKind.OUTPUT, 1 << 20, memory).createWriter(TOPIC_ID, 3, RowCutter.COUNTS, 0, 0);
         memory.addBytes(32 << 20);
         byte[] batch = new byte[1 << 20];
         for (int batchCount = 0; batchCount < 16; batchCount++) {
@@ -49,33 +51,29 @@ class BatchLimitTest {
     }
 
     @Test
-    void changelogEntriesOfOneTimeMayExceedOneBatch() throws Exception {
+    void changelogEntriesOfOneTimeMayExceedOneFrame() {
+        PartitionWriter changelog = createAppender(
+                        TopicKind.CHANGELOG, PartitionWriter.MAX_RANGE_BYTES, MemoryAccount.createUnlimited())
+                .createWriter(TOPIC_ID, 3, ChangelogBatches::cutRange, 0, 0);
         ChangelogWriter writer = new ChangelogWriter();
-        writer.start(
-                createAppender(TopicKind.CHANGELOG).createWriter(TOPIC_ID, 3, ChangelogBatches::cutRange, 0, 0), 3);
+        writer.start(changelog, 3);
         Key id = new Key();
         ByteBuffer content = ByteBuffer.allocate(Key.MAX_CONTENT_BYTES);
-        for (int index = 0; index < PartitionWriter.MAX_BATCH_BYTES / content.capacity(); index++) {
+        for (int index = 0; index < Network.MAX_FRAME_BYTES / content.capacity(); index++) {
             content.putInt(0, index);
             id.setBytes(content.array(), 0, content.capacity());
             writer.appendEntry(0, 0, id.getBytes(), 0, id.getLength());
         }
+        writer.finishBatch();
+        changelog.sealRange(10);
 
-        KnownIssue.expectFailure(
-                "K29",
-                "higher max_parallelism",
-                () -> assertThatCode(writer::finishBatch).doesNotThrowAnyException());
-    }
-
-    @Test
-    void batchThatFitsNoFrameIsRefusedBeforeItIsSent() {
-        OutputAppender appender = createAppender(TopicKind.CHANGELOG);
-        BatchSink changelog = appender.createWriter(TOPIC_ID, 3, ChangelogBatches::cutRange, 0, 0);
-        byte[] batch = new byte[PartitionWriter.MAX_BATCH_BYTES + 1];
-
-        assertThatThrownBy(() -> changelog.writeBatch(3, batch, 0, batch.length))
-                .isInstanceOf(StateLimitException.class)
-                .hasMessageContainingAll("keyGroup=3", batch.length + " bytes", "max_parallelism");
-        assertThat(appender.isWritable()).isTrue();
+        long sentBytes = 0;
+        while (changelog.getDurableTime() < 10) {
+            LogRequest.Range range = Objects.requireNonNull(changelog.sendNextRange(new ArrayList<>()));
+            assertThat(range.byteCount()).isLessThan(PartitionWriter.MAX_RANGE_BYTES);
+            changelog.handleAnswer(range, range.end(), true);
+            sentBytes += range.byteCount();
+        }
+        assertThat(sentBytes).isGreaterThan(Network.MAX_FRAME_BYTES);
     }
 }

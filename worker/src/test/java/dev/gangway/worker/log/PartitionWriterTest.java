@@ -150,8 +150,9 @@ class PartitionWriterTest {
             LogRequest.Range range = writer.sendNextRange(batches);
             if (range != null) {
                 messages.add(() -> {
+                    boolean accepted = range.continuesAt(logPosition);
                     OutputPosition position = appendRange(range, batches);
-                    messages.add(() -> writer.handleAnswer(range, position));
+                    messages.add(() -> writer.handleAnswer(range, position, accepted));
                 });
                 if (random.nextInt(10) == 0) {
                     messages.add(() -> appendRange(range, batches));
