@@ -115,7 +115,9 @@ class RunCommandTest {
         where: NOT a       | u;TRUE; / u;FALSE; / u;NULL;                  | count_2s:1
         where: a IS NULL   | u;NULL; / u;; / u;x;                          | count_2s:2
         where: a = 'NULL'  | u;NULL; / u;;                                 | count_2s:1
-        where: a >= 500    | u;500.25; / u;unknown; / u;499;               | count_2s:1
+        where: a >= 1.2    | u;1.250; / u;0.125; / u;49.900;               | count_2s:2
+        where: a = '1.250' | u;1.250; / u;300;                             | count_2s:1
+        aggregates: [{name: n, function: count_distinct, field: a}] | u;17.0; / u;17.1; | n_2s:2
         where: user = '1e5' | 1e5;;                                        | count_2s:1
         aggregates: [{name: n, function: count_distinct, field: a}] | u;1001; / u;NULL; / u;1001; | n_2s:1
         """)
@@ -133,6 +135,11 @@ class RunCommandTest {
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
         where: a >= 500 | u;1; / u;1,250.75;      | field a: a condition compares it as a number
         where: a >= 500 | u;1; / u;12,50;         | field a: a condition compares it as a number
+        where: a >= 1000 | u;300; / u;1.250;     | field a: the point may separate thousands or decimals
+        where: a > b    | u;3;2 / u;5;-49.900     | field b: the point may separate thousands or decimals
+        aggregates: [{name: n, function: sum, field: a}] | u;3; / u;49.000; | field a: the point may separate
+        emit: on_event  | ;; / 1001.0;; / 1002.0;; | field user: every value ends in .0
+        aggregates: [{name: n, function: count_distinct, field: a}] | u;; / u;1001.0; | field a: every value ends in .0
         where: a * 2 > 1 | u;1; / u;+50.00;       | field a: a condition compares it as a number
         where: a > b    | u;1;2 / u;9,50;100,25   | field a: a condition compares it as a number
         where: a > b    | u;1;2 / u;99.50 EUR;100.00 EUR | field a: a condition compares it as a number
@@ -159,6 +166,83 @@ class RunCommandTest {
 
         assertThat(result.exitCode()).isEqualTo(2);
         assertThat(result.stderr()).containsPattern("\\b3\\b").contains(expectedMessage);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+        where: a > 100            | "YbI="    | a condition expected a number
+        where: a > 100            | "inf"     | a condition expected a number
+        where: NOT a * 2 < 100    | "n/a"     | a condition expected a number
+        where: a <> 'DE'          | 276       | a condition expected a string
+        where: a = 1              | {"b": 1}  | a condition expected a number
+        where: a                  | "Y"       | a condition expected true or false
+        aggregates: [{name: n, function: count, where: a > 1}] | [2] | a condition expected a number
+        """)
+    void reportsAValueThatAConditionCannotUse(String rule, String value, String expectedCause) throws IOException {
+        CommandResult result = runJob(
+                Files.writeString(directory.resolve("job.yaml"), JSON_JOB.replace("emit: every_window", rule)),
+                "{\"user\": \"u\", \"time\": 1}\n{\"user\": \"u\", \"time\": 2, \"a\": " + value + "}\n");
+
+        assertThat(result.stdout().lines().filter(row -> row.contains("invalid_value")))
+                .singleElement()
+                .asString()
+                .contains("\"offset\":2", "field a: " + expectedCause);
+        assertThat(result.stderr()).contains("line 2: field a: " + expectedCause);
+    }
+
+    @Test
+    void reportsACsvCellWithoutDigitsThatIsComparedWithANumber() throws IOException {
+        CommandResult result = runRule("where: a >= 500", "u;500.25; / u;unknown; / u;499;");
+
+        assertThat(result.stdout()).contains("\"count_2s\":1", "invalid_value");
+        assertThat(result.stderr()).contains("line 3: field a: a condition expected a number");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        aggregates: [{name: n, function: sum, field: amount * amount}]    | amount * amount
+        aggregates: [{name: n, function: count_distinct, field: country}] | country
+        where: amount > 1 OR amuont > 1                                   | amuont
+        include: [amount, note]                                           | note
+        """)
+    void warnsAboutAFieldThatNoRowHas(String rule, String expectedField) throws IOException {
+        CommandResult result = runJob(
+                Files.writeString(directory.resolve("job.yaml"), JSON_JOB.replace("emit: every_window", rule)), """
+                {"user": "u", "time": 1}
+                {"user": "u", "time": 2, "amount": 3, "note": null}
+                """);
+
+        assertThat(result.exitCode()).isZero();
+        assertThat(result.stderr().lines())
+                .singleElement()
+                .asString()
+                .endsWith("no row has a value in field " + expectedField + ", which the job reads");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        1.250 49.900 300 | 2
+        1.250 49.900     | 0
+        1.255 300        | 0
+        1.250 300 12.5   | 0
+        """)
+    void pointInAFileWithCommasSeparatesDecimalsUnlessTheColumnContradictsThat(String cells, int expectedExitCode)
+            throws IOException {
+        CommandResult result = runJob(
+                Files.writeString(
+                        directory.resolve("job.yaml"), JSON_JOB.replace("emit: every_window", "where: a > 1")),
+                "time,user,a\n1,u," + cells.replace(" ", "\n1,u,"));
+
+        assertThat(result.exitCode()).as(result.stderr()).isEqualTo(expectedExitCode);
+    }
+
+    @Test
+    void refusesAThousandsPointInANumberOfTheSchema() throws IOException {
+        CommandResult result = runJob(
+                EXAMPLE_JOB, Files.readString(EXAMPLE_CSV).replace(',', ';').replace(";1001;", ";1.000;"));
+
+        assertThat(result.exitCode()).isEqualTo(2);
+        assertThat(result.stderr()).contains("line 2: field card_id: the point may separate thousands or decimals");
     }
 
     @Test

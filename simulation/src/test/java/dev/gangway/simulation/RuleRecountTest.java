@@ -99,6 +99,11 @@ class RuleRecountTest {
                 output: events
               - {key: shop.kind, sizes: [30ms], slide: 30ms, include: declined, output: repeats}
               - {key: shop.name, sizes: [30ms], slide: 1ms, output: nested}
+              - key: shop.name
+                sizes: [30ms]
+                slide: 1ms
+                where: points > 1 AND rate > 0 OR points AND declined OR points * amount IS NULL AND card > 3
+                output: unusable
             """;
 
     private final Random random = new Random(1);
@@ -124,6 +129,7 @@ class RuleRecountTest {
                         log.stream().filter(row -> row.topic().equals(topic)).count() > 100);
         assertThat(log)
                 .anyMatch(row -> new String(row.value(), UTF_8).contains("\"invalid_value\""))
+                .anyMatch(row -> new String(row.value(), UTF_8).contains("points: a condition expected true or false"))
                 .anyMatch(row -> new String(row.value(), UTF_8).contains("key has more than 256 bytes"));
         for (String topic : List.of("composite", "aggregates", "events", "repeats", job.exceptionsTopic())) {
             LogRecord last = log.stream()

@@ -17,6 +17,8 @@ final class ColumnUses {
         VALUE,
         /** In arithmetic, or in a comparison with a number. */
         NUMBER,
+        /** By a sum, minimum or maximum. */
+        AGGREGATED,
         /** In a comparison with another field. */
         PAIRED,
         /** In a comparison other than an equality, with another field or a string. */
@@ -81,7 +83,8 @@ final class ColumnUses {
         for (WindowRules.Aggregate aggregate : rules.aggregates()) {
             addExpression(aggregate.where());
             if (field.equals(aggregate.field())) {
-                uses.add(aggregate.function() == WindowRules.Function.COUNT_DISTINCT ? Use.DISTINCT : Use.VALUE);
+                uses.addAll(
+                        aggregate.function().readsNumber() ? Set.of(Use.VALUE, Use.AGGREGATED) : Set.of(Use.DISTINCT));
             }
         }
     }

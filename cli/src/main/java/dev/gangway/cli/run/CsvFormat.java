@@ -2,6 +2,7 @@ package dev.gangway.cli.run;
 
 import dev.gangway.protocol.job.AvroSchemas;
 import dev.gangway.protocol.job.JobSpec;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.avro.Schema;
 
@@ -11,6 +12,7 @@ final class CsvFormat implements InputFormat {
      * @param isExact whether it is a key, a distinct value or the event time
      * @param keepsEmptyCell whether it is an Avro string that cannot be absent
      * @param hasSpellings whether it is a key whose text is compared, so that 1001 and 1001.0 would differ
+     * @param isNumber whether the schema or a rule reads it as a number
      * @param isUntyped whether the job has no schema
      */
     record Column(
@@ -19,6 +21,7 @@ final class CsvFormat implements InputFormat {
             boolean isTime,
             boolean keepsEmptyCell,
             boolean hasSpellings,
+            boolean isNumber,
             boolean isUntyped,
             boolean isAvroString,
             ColumnUses uses) {}
@@ -26,6 +29,7 @@ final class CsvFormat implements InputFormat {
     private final CsvHeaderFinder.Header header;
     private final List<Column> columns;
     private final KeySpellings spellings;
+    private final List<ColumnNotations> parserNotations = new ArrayList<>();
 
     /** Whether dots in a column's name separate nested fields. JSON jobs also read such a name at the top level. */
     private final boolean nestsColumns;
@@ -51,6 +55,7 @@ final class CsvFormat implements InputFormat {
         ColumnUses uses = new ColumnUses(job, name);
         boolean isIdentifier = isKey || uses.hasUse(ColumnUses.Use.DISTINCT);
         Schema type = schema == null ? null : AvroSchemas.findFieldType(schema, name);
+        boolean isNumericType = type != null && AvroSchemas.isNumeric(type);
         return new Column(
                 name,
                 isIdentifier || isTime,
@@ -60,8 +65,13 @@ final class CsvFormat implements InputFormat {
                         && !field.hasDefaultValue()
                         && !isKey
                         && !isTime,
-                // The conversion to a long gives every spelling the same value.
-                isIdentifier && (type == null || type.getType() != Schema.Type.LONG),
+                // The conversion to a number gives every spelling the same value.
+                isIdentifier && !isNumericType,
+                !isTime
+                        && (isNumericType
+                                || uses.hasUse(ColumnUses.Use.NUMBER)
+                                || uses.hasUse(ColumnUses.Use.ORDERED)
+                                || uses.hasUse(ColumnUses.Use.AGGREGATED)),
                 schema == null,
                 type != null && type.getType() == Schema.Type.STRING,
                 uses);
@@ -74,17 +84,25 @@ final class CsvFormat implements InputFormat {
 
     @Override
     public Parser createParser(LocalSource source) {
+        ColumnNotations notations = new ColumnNotations(columns);
+        parserNotations.add(notations);
         return new CsvRowParser(
                 header,
                 columns,
                 new CellObjectWriter(header.fields(), nestsColumns),
                 spellings.createRecorder(),
+                notations,
                 source);
     }
 
     @Override
     public void requireConsistentRows(long lastLine) {
         spellings.requireOneSpelling(lastLine);
+        if (lastLine == Long.MAX_VALUE) {
+            ColumnNotations notations = new ColumnNotations(columns);
+            parserNotations.forEach(notations::addNotations);
+            notations.requireUnambiguousPoints(header.delimiter());
+        }
     }
 
     @Override

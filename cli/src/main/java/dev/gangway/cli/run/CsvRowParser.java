@@ -37,6 +37,7 @@ final class CsvRowParser implements InputFormat.Parser {
     private final CellObjectWriter object;
     private final ComparedCells comparedCells;
     private final KeySpellings.Recorder spellings;
+    private final ColumnNotations notations;
     private final LocalSource source;
 
     CsvRowParser(
@@ -44,6 +45,7 @@ final class CsvRowParser implements InputFormat.Parser {
             List<CsvFormat.Column> columns,
             CellObjectWriter object,
             KeySpellings.Recorder spellings,
+            ColumnNotations notations,
             LocalSource source) {
         headerCells = header.cells().stream().map(cell -> cell.getBytes(UTF_8)).toArray(byte[][]::new);
         this.columns = columns.toArray(CsvFormat.Column[]::new);
@@ -51,6 +53,7 @@ final class CsvRowParser implements InputFormat.Parser {
         this.object = object;
         comparedCells = new ComparedCells(columns, object);
         this.spellings = spellings;
+        this.notations = notations;
         this.source = source;
     }
 
@@ -103,6 +106,9 @@ final class CsvRowParser implements InputFormat.Parser {
             CsvFormat.Column column = columns[index];
             if (isAbsentValue(column, text, start, end)) {
                 continue;
+            }
+            if (column.isNumber() || column.hasSpellings()) {
+                notations.addCell(line, index, text, start, end);
             }
             if (column.isExact() && start < end) {
                 convertExactCell(line, index, text, start, end);

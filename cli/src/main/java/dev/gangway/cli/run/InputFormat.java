@@ -34,7 +34,10 @@ interface InputFormat extends ChunkReader.RowBoundaries, AutoCloseable {
 
     Parser createParser(LocalSource source);
 
-    /** Throws {@link InputFileException} if a row up to {@code lastLine} contradicts an earlier one. */
+    /**
+     * Throws {@link InputFileException} if a row up to {@code lastLine} contradicts an earlier one. With {@link
+     * Long#MAX_VALUE}, all rows have been parsed, and it also throws if they are ambiguous.
+     */
     default void requireConsistentRows(long lastLine) {}
 
     @Override

@@ -94,6 +94,7 @@ final class SourceRun {
     private ChunkTask finishTask(Future<ChunkTask> future) {
         ChunkTask task = TaskPool.awaitResult(future);
         summary.addLaterRows(task.source.getSummary());
+        summary.retainAbsentFields(task.edges.listAbsentFields());
         return task;
     }
 }

@@ -33,6 +33,9 @@ final class SourceSummary {
     private long exceptionCount;
     private @Nullable InputFileException firstException;
 
+    /** Null until some rows have been reported. */
+    private @Nullable List<String> absentFields;
+
     void observeEvent(long line, long timeMs) {
         eventCount++;
         if (timeMs < MIN_COMPACT_DATE || (timeMs > MAX_COMPACT_MINUTES && timeMs < MIN_COMPACT_SECONDS)) {
@@ -66,6 +69,13 @@ final class SourceSummary {
         firstException = firstException == null ? later.firstException : firstException;
     }
 
+    /** {@code fields} have no value in some of the rows. Those that every call names have none in any row. */
+    void retainAbsentFields(List<String> fields) {
+        absentFields = absentFields == null
+                ? fields
+                : absentFields.stream().filter(fields::contains).toList();
+    }
+
     /** Throws for the first row that was invalid, if there was one. */
     void requireValidRows() {
         if (firstException != null) {
@@ -94,6 +104,10 @@ final class SourceSummary {
         if (firstException != null) {
             warnings.add(firstException.getMessage() + " (" + exceptionCount + " of " + (exceptionCount + eventCount)
                     + " rows were not counted; see the rows of " + job.exceptionsTopic() + ")");
+        }
+        if (eventCount > 0 && absentFields != null) {
+            absentFields.forEach(
+                    field -> warnings.add("no row has a value in field " + field + ", which the job reads"));
         }
         if (firstSecondsLine != NO_LINE) {
             warnings.add("line " + firstSecondsLine + ": " + job.source().eventTimeField()

@@ -16,6 +16,7 @@ public final class EventRouter implements EventSink {
     private final boolean includesValue;
     private final EventProjection[] projections;
     private final EventProblems problems = new EventProblems();
+    private final AbsentFields absentFields;
     private final EventEdge edge;
     private final ExceptionRouter exceptions;
     private final ByteWriter record = new ByteWriter(256);
@@ -25,8 +26,14 @@ public final class EventRouter implements EventSink {
 
         includesValue = deduplicate != null && deduplicate.outputTopic() != null;
         this.projections = projections.toArray(EventProjection[]::new);
+        absentFields = new AbsentFields(job);
         this.edge = edge;
         exceptions = new ExceptionRouter(job.maxParallelism(), router);
+    }
+
+    /** See {@link AbsentFields}. */
+    public List<String> listAbsentFields() {
+        return absentFields.listNames();
     }
 
     /** See {@link EventEdge#getMaxLatenessMs}. */
@@ -37,6 +44,7 @@ public final class EventRouter implements EventSink {
     @Override
     public void onEvent(DecodedEvent event, long effectiveTime, boolean late, int partition, long offset) {
 
+        absentFields.observeEvent(event);
         int statusOffset = EventRecords.encodeHeader(record, event, effectiveTime, partition, offset);
         for (EventProjection projection : projections) {
             projection.projectEvent(event, record, problems);

@@ -71,7 +71,7 @@ final class RuleProjection implements EventProjection {
     @Override
     public void projectEvent(DecodedEvent event, ByteWriter record, EventProblems problems) {
         FieldValue[] values = event.getValues();
-        Key key = filter.isSatisfied(values) ? selectKey(event, problems) : NO_KEY;
+        Key key = applyFilter(filter, values, problems) ? selectKey(event, problems) : NO_KEY;
         if (!writesTuples || key.isMissing()) {
             key.writeEncoding(record);
             return;
@@ -79,7 +79,7 @@ final class RuleProjection implements EventProjection {
         int start = record.reserveBytes(Key.TUPLE_HEADER_BYTES);
         key.writeEncoding(record);
         for (AggregateInput input : distinctInputs) {
-            Key value = input.filter.isSatisfied(values) ? event.getRuleKey(input.fieldIndex) : NO_KEY;
+            Key value = applyFilter(input.filter, values, problems) ? event.getRuleKey(input.fieldIndex) : NO_KEY;
             if (value.isMissing() && !value.getMissingCause().isNull()) {
                 problems.addProblem(
                         ExceptionRows.Reason.INVALID_VALUE,
@@ -98,7 +98,9 @@ final class RuleProjection implements EventProjection {
             values[index].writeEncoding(record);
         }
         for (AggregateInput input : numberInputs) {
-            long number = input.filter.isSatisfied(values) ? readNumber(input, values, problems) : FieldValue.NO_NUMBER;
+            long number = applyFilter(input.filter, values, problems)
+                    ? readNumber(input, values, problems)
+                    : FieldValue.NO_NUMBER;
             if (number == FieldValue.NO_NUMBER) {
                 record.writeLong(TupleLayout.isAddend(input.function) ? 0 : FieldValue.NO_NUMBER);
             } else {
@@ -106,6 +108,17 @@ final class RuleProjection implements EventProjection {
             }
         }
         Key.putTupleHeader(record.getArray(), start, record.getLength() - start);
+    }
+
+    private static boolean applyFilter(Condition condition, FieldValue[] values, EventProblems problems) {
+        boolean satisfied = condition.isSatisfied(values);
+        List<Condition.UnusableValue> unusableValues = condition.getUnusableValues();
+        for (int index = 0; index < unusableValues.size(); index++) {
+            Condition.UnusableValue value = unusableValues.get(index);
+            problems.addProblem(
+                    ExceptionRows.Reason.INVALID_VALUE, value.field(), "a condition expected " + value.expectedType());
+        }
+        return satisfied;
     }
 
     private Key selectKey(DecodedEvent event, EventProblems problems) {

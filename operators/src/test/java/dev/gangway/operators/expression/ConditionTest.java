@@ -12,6 +12,7 @@ import dev.gangway.protocol.job.ExpressionParser;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.WindowRules;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -42,6 +43,34 @@ class ConditionTest {
             """)
     void followsSqlWithExactNumbers(String sql, boolean expected) {
         Expression expression = ExpressionParser.parseCondition(sql);
+
+        assertThat(evaluateCondition(expression).satisfied).isEqualTo(expected);
+        assertThat(ExpressionParser.parseCondition(expression.formatSql())).isEqualTo(expression);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            name > 0 OR list = 1                     | name list
+            NOT name * 2 > price                     | name
+            name - 1 IS NULL                         | name
+            n <> 'none' AND digits > 1               | n
+            name OR NOT flag                         | name
+            name > 0 AND empty = 1                   | name
+            name > 0 AND n = 6                       | ""
+            n = 5 OR name > 0                        | ""
+            name AND n = 6                           | ""
+            (name > 0 AND n = 6) OR list > 0         | list
+            empty > 0 OR name > empty OR list IS NULL | ""
+            name IN (TRUE, 'café''s')                | ""
+            """)
+    void reportsTheUnusableValuesOnWhichTheResultMayDepend(String sql, String expectedFields) {
+        assertThat(evaluateCondition(ExpressionParser.parseCondition(sql)).unusableFields)
+                .isEqualTo(expectedFields);
+    }
+
+    private record Result(boolean satisfied, String unusableFields) {}
+
+    private static Result evaluateCondition(Expression expression) {
         JobSpec job = Jobs.createJob(
                 1,
                 1,
@@ -53,7 +82,10 @@ class ConditionTest {
         Condition condition =
                 new Condition(expression, RuleFields.collectFields(job).valuePaths());
 
-        assertThat(condition.isSatisfied(event.getValues())).isEqualTo(expected);
-        assertThat(ExpressionParser.parseCondition(expression.formatSql())).isEqualTo(expression);
+        return new Result(
+                condition.isSatisfied(event.getValues()),
+                condition.getUnusableValues().stream()
+                        .map(Condition.UnusableValue::field)
+                        .collect(Collectors.joining(" ")));
     }
 }

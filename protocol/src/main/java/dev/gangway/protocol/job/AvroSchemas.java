@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.apache.avro.JsonProperties;
+import org.apache.avro.LogicalTypes;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaNormalization;
@@ -167,5 +168,12 @@ public final class AvroSchemas {
     /** {@code fields} must not belong to another record. */
     public static Schema replaceFields(Schema record, List<Schema.Field> fields) {
         return Schema.createRecord(record.getName(), record.getDoc(), record.getNamespace(), false, fields);
+    }
+
+    public static boolean isNumeric(Schema type) {
+        return switch (type.getType()) {
+            case INT, LONG, FLOAT, DOUBLE -> true;
+            default -> type.getLogicalType() instanceof LogicalTypes.Decimal;
+        };
     }
 }

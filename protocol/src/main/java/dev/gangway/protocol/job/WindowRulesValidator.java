@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
-import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -129,7 +128,7 @@ final class WindowRulesValidator {
         }
         Schema type = jobValidator.findFieldSchema(path + ".field", field);
         checkRule(
-                type == null || isNumeric(type) || type.getType() == Schema.Type.STRING,
+                type == null || AvroSchemas.isNumeric(type) || type.getType() == Schema.Type.STRING,
                 path + ".field",
                 "expected a number or a string, but '" + field + "' has the type " + type);
         checkRule(
@@ -219,15 +218,18 @@ final class WindowRulesValidator {
     private static void checkComparable(
             String path, Expression operand, @Nullable Schema type, @Nullable Schema other) {
         String text = operand.text();
-        if (type != null && !isNumeric(type)) {
+        if (type != null && !AvroSchemas.isNumeric(type)) {
             boolean isBinary = type.getType() == Schema.Type.BYTES || type.getType() == Schema.Type.FIXED;
             checkRule(!isBinary, path, "'" + text + "' has the type " + type + ", which allows only IS NULL");
             checkRule(
-                    other == null || !isNumeric(other) || type.getType() == Schema.Type.STRING,
+                    other == null || !AvroSchemas.isNumeric(other) || type.getType() == Schema.Type.STRING,
                     path,
                     "expected a number, but '" + text + "' has the type " + type);
         } else if (operand.kind() == Kind.STRING && other != null) {
-            checkRule(!isNumeric(other) || Expression.isNumber(text), path, "expected a number; found '" + text + "'");
+            checkRule(
+                    !AvroSchemas.isNumeric(other) || Expression.isNumber(text),
+                    path,
+                    "expected a number; found '" + text + "'");
             List<String> symbols =
                     switch (other.getType()) {
                         case ENUM -> other.getEnumSymbols();
@@ -239,13 +241,6 @@ final class WindowRulesValidator {
                     path,
                     "the field never has the value '" + text + "'; " + NameSuggestions.suggestName(text, symbols));
         }
-    }
-
-    private static boolean isNumeric(Schema type) {
-        return switch (type.getType()) {
-            case INT, LONG, FLOAT, DOUBLE -> true;
-            default -> type.getLogicalType() instanceof LogicalTypes.Decimal;
-        };
     }
 
     private static boolean isScalar(Schema type) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import net.sf.jsqlparser.expression.BinaryExpression;
 import net.sf.jsqlparser.expression.BooleanValue;
 import net.sf.jsqlparser.expression.DoubleValue;
@@ -27,12 +28,25 @@ import org.jspecify.annotations.Nullable;
 
 /** A SQL condition, evaluated on {@link Scalars} with exact decimals. Null stands for unknown. Thread-safe. */
 public final class Condition {
-    public static final Condition ALWAYS = new Condition("TRUE", fields -> "true", List.of());
+    public static final Condition ALWAYS = new Condition("TRUE", new Literal("true"), List.of());
 
     /** A truth value is the string {@code true} or {@code false}, like a boolean field. */
     private interface Term {
-        @Nullable
-        Object evaluateTerm(Function<String, @Nullable Object> fields);
+        Result evaluateTerm(Function<String, @Nullable Object> fields);
+    }
+
+    /** @param hasUnusableValue whether the result may depend on a value that is not null, and does not fit its operator */
+    public record Result(@Nullable Object value, boolean hasUnusableValue) {
+        public boolean isSatisfied() {
+            return "true".equals(value);
+        }
+    }
+
+    private record Literal(Object value) implements Term {
+        @Override
+        public Result evaluateTerm(Function<String, @Nullable Object> fields) {
+            return new Result(value, false);
+        }
     }
 
     private final String sql;
@@ -64,7 +78,11 @@ public final class Condition {
     }
 
     public boolean isSatisfied(Function<String, @Nullable Object> fields) {
-        return "true".equals(root.evaluateTerm(fields));
+        return evaluateCondition(fields).isSatisfied();
+    }
+
+    public Result evaluateCondition(Function<String, @Nullable Object> fields) {
+        return root.evaluateTerm(fields);
     }
 
     @Override
@@ -73,7 +91,7 @@ public final class Condition {
     }
 
     private static Term compileTruth(Object node, List<String> names) {
-        return applyOperator("=", compileTerm(node, names), fields -> "true");
+        return applyOperator("=", compileTerm(node, names), new Literal("true"));
     }
 
     private static Term compileTerm(Object node, List<String> names) {
@@ -82,17 +100,18 @@ public final class Condition {
         } else if (node instanceof Column column) {
             String name = column.getFullyQualifiedName().replace("`", "");
             names.add(name);
-            return fields -> fields.apply(name);
+            return fields -> new Result(fields.apply(name), false);
         } else if (node instanceof NotExpression not) {
             return negateTerm(true, compileTruth(not.getExpression(), names));
         } else if (node instanceof IsNullExpression test) {
             Term operand = compileTerm(test.getLeftExpression(), names);
-            return negateTerm(
-                    test.isNot() || test.isUseNotNull(),
-                    fields -> String.valueOf(operand.evaluateTerm(fields) == null));
+            return negateTerm(test.isNot() || test.isUseNotNull(), fields -> {
+                Result result = operand.evaluateTerm(fields);
+                return new Result(String.valueOf(result.value == null), result.hasUnusableValue);
+            });
         } else if (node instanceof InExpression in) {
             Term operand = compileTerm(in.getLeftExpression(), names);
-            Term result = fields -> "false";
+            Term result = new Literal("false");
             for (Object element : (List<?>) in.getRightExpression()) {
                 result = applyOperator("OR", result, applyOperator("=", operand, compileTerm(element, names)));
             }
@@ -108,7 +127,7 @@ public final class Condition {
         } else if (node instanceof SignedExpression signed) {
             return applyOperator(
                     String.valueOf(signed.getSign()),
-                    fields -> BigDecimal.ZERO,
+                    new Literal(BigDecimal.ZERO),
                     compileTerm(signed.getExpression(), names));
         } else if (node instanceof BinaryExpression binary) {
             String operator = binary.getStringExpression().replace("&&", "AND");
@@ -119,8 +138,7 @@ public final class Condition {
                     ? applyOperator(operator, compileTruth(left, names), compileTruth(right, names))
                     : applyOperator(operator, compileTerm(left, names), compileTerm(right, names));
         }
-        Object literal = readLiteral(node);
-        return fields -> literal;
+        return new Literal(readLiteral(node));
     }
 
     private static Object readLiteral(Object node) {
@@ -135,11 +153,30 @@ public final class Condition {
     }
 
     private static Term negateTerm(boolean negates, Term term) {
-        return negates ? applyOperator("=", term, fields -> "false") : term;
+        return negates ? applyOperator("=", term, new Literal("false")) : term;
     }
 
     private static Term applyOperator(String operator, Term left, Term right) {
-        return fields -> computeResult(operator, left.evaluateTerm(fields), right.evaluateTerm(fields));
+        boolean isLogical = operator.equals("AND") || operator.equals("OR");
+        Result decisive = new Result(String.valueOf(operator.equals("OR")), false);
+        boolean testsBoolean = List.of("=", "<>", "!=").contains(operator)
+                && Stream.of(left, right).anyMatch(term -> term instanceof Literal literal && isBoolean(literal.value));
+        return fields -> {
+            Result first = left.evaluateTerm(fields);
+            Result second = right.evaluateTerm(fields);
+            if (isLogical && (first.equals(decisive) || second.equals(decisive))) {
+                return decisive;
+            }
+            Object value = computeResult(operator, first.value, second.value);
+            boolean isUnusable = first.value != null
+                    && second.value != null
+                    && (value == null || (testsBoolean && !(isBoolean(first.value) && isBoolean(second.value))));
+            return new Result(value, isUnusable || first.hasUnusableValue || second.hasUnusableValue);
+        };
+    }
+
+    private static boolean isBoolean(Object value) {
+        return value.equals("true") || value.equals("false");
     }
 
     private static @Nullable Object computeResult(String operator, @Nullable Object left, @Nullable Object right) {

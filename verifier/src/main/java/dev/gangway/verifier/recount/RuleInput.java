@@ -4,6 +4,7 @@ import dev.gangway.verifier.format.Hashes;
 import dev.gangway.verifier.format.KeyHash;
 import dev.gangway.verifier.format.RecordDecoder;
 import dev.gangway.verifier.format.Scalars;
+import dev.gangway.verifier.job.Condition;
 import dev.gangway.verifier.job.Job;
 import dev.gangway.verifier.job.Rules;
 import java.math.BigDecimal;
@@ -30,11 +31,13 @@ final class RuleInput {
     private final RecordDecoder decoder;
     private final KeyHash[] keyParts;
     private final boolean hasRules;
+    private final long conditionBit;
 
     RuleInput(Job.Window window, RecordDecoder decoder) {
         this.window = window;
         this.decoder = decoder;
         hasRules = window.hasRules();
+        conditionBit = 1L << (listProblemTexts(window).size() - 1);
         keyParts = window.listKeyFields().stream().map(decoder::getKey).toArray(KeyHash[]::new);
     }
 
@@ -55,14 +58,21 @@ final class RuleInput {
 
     /** The fields that {@code problems} marks as having no key, or else as having an invalid value. */
     static List<String> listFields(Job.Window window, long problems, Reason reason) {
-        List<String> fields = new ArrayList<>(window.listKeyFields());
-        int keyCount = fields.size();
-        window.rules().aggregates().forEach(aggregate -> fields.add(aggregate.field()));
-        fields.addAll(window.rules().includedFields());
+        List<String> fields = listProblemTexts(window);
+        int keyCount = window.listKeyFields().size();
         return IntStream.range(0, fields.size())
                 .filter(bit -> (problems >>> bit & 1) != 0 && (bit < keyCount) == (reason == Reason.MISSING_KEY))
                 .mapToObj(fields::get)
                 .toList();
+    }
+
+    /** What an exception's detail contains for each bit of {@link #PROBLEMS}. */
+    private static List<String> listProblemTexts(Job.Window window) {
+        List<String> texts = new ArrayList<>(window.listKeyFields());
+        window.rules().aggregates().forEach(aggregate -> texts.add(aggregate.field()));
+        texts.addAll(window.rules().includedFields());
+        texts.add("a condition");
+        return texts;
     }
 
     static long hashKey(KeyHash[] parts) {
@@ -89,15 +99,17 @@ final class RuleInput {
             return keyParts[0].isPresent() ? keyParts[0].getHigh() : Candidates.MISSING_KEY;
         }
         Rules rules = window.rules();
-        boolean isSelected = rules.where().isSatisfied(decoder::getValue);
-        entry[start + PROBLEMS] = isSelected ? findKeyProblems() : 0;
-        if (!isSelected || entry[start + PROBLEMS] != 0) {
+        entry[start + PROBLEMS] = 0;
+        boolean isSelected = applyCondition(rules.where(), entry, start);
+        long keyProblems = isSelected ? findKeyProblems() : 0;
+        entry[start + PROBLEMS] |= keyProblems;
+        if (!isSelected || keyProblems != 0) {
             return Candidates.MISSING_KEY;
         }
         long bit = 1L << keyParts.length;
         for (int index = 0; index < rules.aggregates().size(); index++, bit <<= 1) {
             Rules.Aggregate aggregate = rules.aggregates().get(index);
-            boolean isRead = aggregate.where().isSatisfied(decoder::getValue);
+            boolean isRead = applyCondition(aggregate.where(), entry, start);
             long value = isRead ? readValue(aggregate) : NO_VALUE;
             entry[start + VALUES + index] = value;
             if (isRead && value == NO_VALUE && decoder.getValue(aggregate.field()) != null) {
@@ -110,6 +122,12 @@ final class RuleInput {
         }
         entry[start + INCLUDED_HASH] = hashIncludedFields(decoder, rules.includedFields());
         return hashKey(keyParts);
+    }
+
+    private boolean applyCondition(Condition condition, long[] entry, int start) {
+        Condition.Result result = condition.evaluateCondition(decoder::getValue);
+        entry[start + PROBLEMS] |= result.hasUnusableValue() ? conditionBit : 0;
+        return result.isSatisfied();
     }
 
     private long findKeyProblems() {
