@@ -138,8 +138,10 @@ class RunCommandTest {
         where: a >= 1000 | u;300; / u;1.250;     | field a: the point may separate thousands or decimals
         where: a > b    | u;3;2 / u;5;-49.900     | field b: the point may separate thousands or decimals
         aggregates: [{name: n, function: sum, field: a}] | u;3; / u;49.000; | field a: the point may separate
-        emit: on_event  | ;; / 1001.0;; / 1002.0;; | field user: every value ends in .0
-        aggregates: [{name: n, function: count_distinct, field: a}] | u;; / u;1001.0; | field a: every value ends in .0
+        where: a > b    | u;1;2 / u;n/a;5         | field a: a condition compares it as a number
+        emit: on_event  | 7;; / 1001.00;;         | field user: all values are integers
+        emit: on_event  | ;; / 1001.0;; / 1002.0;; | field user: all values are integers
+        aggregates: [{name: n, function: count_distinct, field: a}] | u;; / u;1001.0; | field a: all values are integers
         where: a * 2 > 1 | u;1; / u;+50.00;       | field a: a condition compares it as a number
         where: a > b    | u;1;2 / u;9,50;100,25   | field a: a condition compares it as a number
         where: a > b    | u;1;2 / u;99.50 EUR;100.00 EUR | field a: a condition compares it as a number

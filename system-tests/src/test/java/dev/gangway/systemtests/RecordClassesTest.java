@@ -150,6 +150,43 @@ class RecordClassesTest {
     }
 
     @Test
+    void unusableValueGetsAnExceptionAndAbsentFieldIsInTheStatus() throws Exception {
+        TestJob job = cluster.createJob("unusable", 2)
+                .setField("/source/format", "json")
+                .setField("/windows/0/where", "price > 100 OR prize > 100")
+                .submitJob();
+        long timeMs = sendPrices(job, 0, "250", "\"YbI=\"");
+
+        assertThat(job.waitForCommit(timeMs + 2).path("absent_fields")).hasToString("[\"prize\"]");
+        assertThat(job.readJsonRows(EXCEPTIONS))
+                .map(row -> row.path("offset") + " " + row.path("detail").asText())
+                .containsExactly("1 field price: a condition expected a number");
+
+        // The new attempt reads no value of price, which remains present.
+        cluster.killNode("worker-0");
+        cluster.startNode("worker-0");
+        assertThat(job.waitForCommit(sendPrices(job, 2, "null") + 1).path("absent_fields"))
+                .hasToString("[\"prize\"]");
+        assertThat(job.waitForCommit(sendPrices(job, 3, "1, \"prize\": 1") + 1).path("absent_fields"))
+                .isEmpty();
+        assertThat(job.verifyOutput().recordCounts()).containsEntry(job.getTopic(CARD_COUNTS), 1L);
+    }
+
+    /** Returns the time of the first event. */
+    private static long sendPrices(TestJob job, int firstId, String... prices) throws Exception {
+        long timeMs = Event.getUpcomingTimeMs();
+        try (EventProducer producer = job.createProducer()) {
+            for (int index = 0; index < prices.length; index++) {
+                String json = new Event(firstId + index, 7, timeMs + index).formatJson();
+                producer.sendValue(
+                        0,
+                        json.replace("}", ", \"price\": " + prices[index] + "}").getBytes(UTF_8));
+            }
+        }
+        return timeMs;
+    }
+
+    @Test
     void timeInAnotherUnitGetsAHint() throws Exception {
         TestJob job = cluster.createJob("units", 1).submitJob();
         long nowMs = System.currentTimeMillis();

@@ -116,6 +116,7 @@ final class JobText {
                     "partition " + holder.partition() + " on " + holder.worker() + wait);
         }
         summary.addRow("Records:", formatTotals(job.totals()));
+        job.absentFields().forEach(field -> summary.addRow("Absent field:", "no record has had a value in " + field));
         if (job.metrics() != null) {
             addMetrics(summary, job.metrics());
         }

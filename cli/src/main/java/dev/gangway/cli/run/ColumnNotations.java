@@ -11,14 +11,16 @@ final class ColumnNotations {
     /** Bits of a column's notations. */
     private static final int INTEGER = 1;
 
-    private static final int POINT_ZERO = 2;
-    private static final int THOUSANDS = 4;
+    private static final int THOUSANDS = 2;
 
     /** Such as {@code 1.250}. As decimals they have a fixed width, which an integer in the column contradicts. */
-    private static final int THOUSANDS_WITH_ZERO = 8;
+    private static final int THOUSANDS_WITH_ZERO = 4;
 
-    private static final int DECIMALS = 16;
-    private static final int TEXT = 32;
+    private static final int DECIMALS = 8;
+    private static final int TEXT = 16;
+
+    /** Added to the notation of a number with a point if a digit after it is not 0. */
+    private static final int FRACTION = 32;
 
     private static final int GROUP_DIGITS = 3;
 
@@ -58,12 +60,14 @@ final class ColumnNotations {
         } else if (point == end) {
             return INTEGER;
         }
-        int fractionDigits = end - point - 1;
-        boolean endsWithZero = text[end - 1] == '0';
-        if (fractionDigits == GROUP_DIGITS && point - firstDigit <= GROUP_DIGITS && text[firstDigit] != '0') {
-            return endsWithZero ? THOUSANDS_WITH_ZERO : THOUSANDS;
+        int fraction = 0;
+        for (int index = point + 1; index < end; index++) {
+            fraction |= text[index] == '0' ? 0 : FRACTION;
         }
-        return fractionDigits == 1 && endsWithZero ? POINT_ZERO : DECIMALS;
+        if (end - point - 1 == GROUP_DIGITS && point - firstDigit <= GROUP_DIGITS && text[firstDigit] != '0') {
+            return fraction | (text[end - 1] == '0' ? THOUSANDS_WITH_ZERO : THOUSANDS);
+        }
+        return fraction | DECIMALS;
     }
 
     private static int skipDigits(byte[] text, int start, int end) {
@@ -81,16 +85,16 @@ final class ColumnNotations {
             boolean mayHaveThousands = delimiter == ','
                     ? hasNotation(index, THOUSANDS_WITH_ZERO) && hasNotation(index, INTEGER)
                     : hasNotation(index, THOUSANDS | THOUSANDS_WITH_ZERO);
-            if (column.isNumber() && mayHaveThousands && !hasNotation(index, POINT_ZERO | DECIMALS)) {
+            if (column.isNumber() && mayHaveThousands && !hasNotation(index, DECIMALS)) {
                 throw InputFileException.createForLine(
                         firstLines[index],
                         "field " + column.field() + ": the point may separate thousands or decimals, as in 1.250;"
                                 + " export the column without thousands separators, or with four decimals");
             }
-            if (column.hasSpellings() && notations[index] == POINT_ZERO) {
+            if (column.hasSpellings() && firstLines[index] != Long.MAX_VALUE && !hasNotation(index, FRACTION | TEXT)) {
                 throw InputFileException.createForLine(
                         firstLines[index],
-                        "field " + column.field() + ": every value ends in .0, so 1001.0 may stand for the key 1001;"
+                        "field " + column.field() + ": all values are integers, so 1001.0 may stand for the key 1001;"
                                 + " export the column as integers, or use JSON Lines to keep it as text");
             }
         }

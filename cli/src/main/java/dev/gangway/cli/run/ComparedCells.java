@@ -170,7 +170,9 @@ final class ComparedCells {
     private static boolean isMisordered(String cell, String operand, Comparison comparison) {
         String amount = removeUnit(cell);
         if (!Expression.isNumber(amount)) {
-            return FORMATTED_NUMBER.matcher(amount).matches();
+            // As text, a word such as n/a is above every number.
+            return FORMATTED_NUMBER.matcher(amount).matches()
+                    || (Expression.isNumber(operand) && cell.chars().noneMatch(Character::isDigit));
         }
         String otherAmount = removeUnit(operand);
         return Expression.isNumber(otherAmount)

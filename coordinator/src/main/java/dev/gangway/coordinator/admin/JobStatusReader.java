@@ -100,6 +100,7 @@ final class JobStatusReader {
                 copies.size() > 1 ? mergeRestarts(copies) : job.history().recentRestarts(),
                 listIncidents(job),
                 store.getCommitted().findNewestCopy(job).progress().counts(),
+                store.getCommitted().findNewestCopy(job).listAbsentFields(),
                 metrics == null ? null : metrics.findWatermarkHolder(),
                 metrics == null ? null : metrics.summarizeMetrics(job, timelinessReader.isInputAvailable(job)),
                 copyStatuses,

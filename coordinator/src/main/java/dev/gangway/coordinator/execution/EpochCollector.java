@@ -81,6 +81,8 @@ final class EpochCollector {
         List<SourceCheckpoint> checkpoints = new ArrayList<>();
         List<EmitPosition> emitPositions = new ArrayList<>();
         RecordCounts counts = RecordCounts.ZERO;
+        List<String> absentFields =
+                new ArrayList<>(getReports().iterator().next().absentFields());
         long inputDeletedThroughMs = Watermarks.MIN;
         for (EpochPrepared report : getReports()) {
             if (report.watermark() != watermark) {
@@ -89,6 +91,7 @@ final class EpochCollector {
             checkpoints.addAll(report.checkpoints());
             emitPositions.addAll(report.emitPositions());
             counts = counts.addCounts(report.counts());
+            absentFields.retainAll(report.absentFields());
             inputDeletedThroughMs = Math.max(inputDeletedThroughMs, report.inputDeletedThroughMs());
         }
         if (job.committed().epoch() == 0
@@ -107,6 +110,7 @@ final class EpochCollector {
                 checkpoints,
                 emitPositions,
                 counts,
+                absentFields,
                 inputDeletedThroughMs,
                 timeMs);
     }

@@ -310,6 +310,7 @@ public sealed interface Change {
      *
      * @param checkpoints only the renewed ones
      * @param counts of the attempt
+     * @param absentFields the input fields in which no record of the attempt has a value; null if an earlier release wrote the change
      */
     record CommitEpoch(
             long jobId,
@@ -319,6 +320,7 @@ public sealed interface Change {
             List<SourceCheckpoint> checkpoints,
             List<EmitPosition> emitPositions,
             RecordCounts counts,
+            @Nullable List<String> absentFields,
             long inputDeletedThroughMs,
             long timeMs)
             implements Change {

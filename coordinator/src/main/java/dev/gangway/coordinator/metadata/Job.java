@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,7 @@ public record Job(
      *
      * @param visibleWatermark consumers see every row up to it
      * @param counts the job's records below the committed watermark
+     * @param hasValueByField whether any record has had a value; only of the input fields that the job has read in some record
      * @param inputDeletedThroughMs the largest append time of input that the job would have read when it started, but
      *     that retention had deleted; or {@link Watermarks#MIN}
      */
@@ -83,9 +85,11 @@ public record Job(
             long commitTimeMs,
             long visibleWatermark,
             RecordCounts counts,
+            Map<String, Boolean> hasValueByField,
             long inputDeletedThroughMs) {
         Progress replaceCommit(CommittedEpoch newCommitted, long newVisibleWatermark) {
-            return new Progress(newCommitted, commitTimeMs, newVisibleWatermark, counts, inputDeletedThroughMs);
+            return new Progress(
+                    newCommitted, commitTimeMs, newVisibleWatermark, counts, hasValueByField, inputDeletedThroughMs);
         }
     }
 
@@ -118,6 +122,7 @@ public record Job(
                         timeMs,
                         Watermarks.MIN,
                         RecordCounts.ZERO,
+                        Map.of(),
                         Watermarks.MIN),
                 new History(0, 0, List.of()),
                 Fence.NONE,
@@ -275,6 +280,7 @@ public record Job(
                 progress.commitTimeMs(),
                 progress.visibleWatermark(),
                 newer.counts(),
+                newer.hasValueByField(),
                 newer.inputDeletedThroughMs());
         return new Job(id, firstCopyId, submittedAtMs, definition, attempt, adopted, history, fence, lineage);
     }
@@ -362,6 +368,7 @@ public record Job(
                 change.timeMs(),
                 progress.visibleWatermark(),
                 attempt.baseCounts().addCounts(change.counts()),
+                mergeFieldValues(change),
                 Math.max(progress.inputDeletedThroughMs(), change.inputDeletedThroughMs()));
         if (state() == JobState.RUNNING) {
             return new Job(id, firstCopyId, submittedAtMs, definition, attempt, newProgress, history, fence, lineage);
@@ -378,6 +385,27 @@ public record Job(
                 recordStall(change.timeMs()),
                 fence,
                 lineage);
+    }
+
+    private Map<String, Boolean> mergeFieldValues(Change.CommitEpoch change) {
+        List<String> absentFields = change.absentFields();
+        if (absentFields == null || change.counts().valid() == 0) {
+            return progress.hasValueByField();
+        }
+        Map<String, Boolean> merged = new TreeMap<>();
+        for (String field : findRunningDefinition().spec().listInputFields()) {
+            merged.put(
+                    field,
+                    !absentFields.contains(field) || progress.hasValueByField().getOrDefault(field, false));
+        }
+        return merged;
+    }
+
+    /** The fields that the job reads, and in which none of its records has had a value. */
+    public List<String> listAbsentFields() {
+        return spec().listInputFields().stream()
+                .filter(field -> !progress.hasValueByField().getOrDefault(field, true))
+                .toList();
     }
 
     Job withoutCheckpoints() {

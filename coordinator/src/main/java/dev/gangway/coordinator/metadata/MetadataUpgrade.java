@@ -114,6 +114,15 @@ final class MetadataUpgrade {
                     .filter(rules -> !rules.has("legacyStages"))
                     .forEach(rules -> ((ObjectNode) rules).putArray("legacyStages"));
         }
+        if (version < 9) {
+            for (JsonNode commit : record.findParents("inputDeletedThroughMs")) {
+                if (commit.has("commitTimeMs")) {
+                    ((ObjectNode) commit).putObject("hasValueByField");
+                } else {
+                    ((ObjectNode) commit).putNull("absentFields");
+                }
+            }
+        }
     }
 
     private static void convertOrigin(JsonNode stored) {

@@ -51,7 +51,8 @@ function renderTimeliness(job, ...extras) {
   const coverage = job.coverage.map(limit => createElement('p', {class: 'warning'}, `Coverage: ${limit.detail}.`));
   // A healthy job has short holds all the time.
   const detail = cause === '' ? lag : `Cause: ${cause}. ${lag} ${describeHold(job.watermark_holder)}`;
-  renderVerdict(SEVERITY_BY_TIMELINESS[state], headline, detail, ...coverage, ...extras);
+  const absentFields = job.absent_fields.map(field => createElement('p', {class: 'warning'}, `No record has had a value in ${field}.`));
+  renderVerdict(SEVERITY_BY_TIMELINESS[state], headline, detail, ...coverage, ...absentFields, ...extras);
 }
 
 /** What is wrong beyond the selected job. */

@@ -179,6 +179,7 @@ final class StatusFixtures {
                 List.of(new JobStatus.Restart(restartTimeMs, "worker-37", "connection closed", false, 640L, null)),
                 incidents,
                 new RecordCounts(recordCount + 12, 12, recordCount / 100, 0, 0, 3),
+                List.of(),
                 new JobStatus.WatermarkHolder(
                         17,
                         1_800_000_000_000L,

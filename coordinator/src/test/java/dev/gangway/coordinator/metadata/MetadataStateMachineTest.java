@@ -81,6 +81,7 @@ class MetadataStateMachineTest {
                 List.of(new SourceCheckpoint(0, epoch, new byte[] {1})),
                 List.of(),
                 RecordCounts.ZERO,
+                List.of(),
                 Watermarks.MIN,
                 0);
     }
@@ -215,6 +216,7 @@ class MetadataStateMachineTest {
                 List.of(new SourceCheckpoint(0, 10, state)),
                 List.of(),
                 RecordCounts.ZERO,
+                List.of(),
                 Watermarks.MIN,
                 0));
         return transaction;
@@ -232,7 +234,7 @@ class MetadataStateMachineTest {
         appended.clear();
         List<SourceCheckpoint> checkpoints = List.of(new SourceCheckpoint(0, epoch, new byte[5 << 20]));
         proposeChanges(new Change.CommitEpoch(
-                1, 1, epoch, epoch, checkpoints, List.of(), RecordCounts.ZERO, Watermarks.MIN, 0));
+                1, 1, epoch, epoch, checkpoints, List.of(), RecordCounts.ZERO, List.of(), Watermarks.MIN, 0));
         assertThat(appended).allMatch(entry -> entry.length <= MetadataLog.MAX_ENTRY_BYTES);
         return List.copyOf(appended);
     }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param recentRestarts oldest first
  * @param incidents the job's delays, and the cluster's incidents since its submission
  * @param totals of the job's whole life, up to its committed watermark
+ * @param absentFields the input fields that the job reads, and in which no record has had a value
  * @param metrics null unless the job has tasks
  * @param copies as many as {@code replicas}
  * @param predecessor how this job replaced another
@@ -50,6 +51,7 @@ public record JobStatus(
         List<Restart> recentRestarts,
         List<Incident> incidents,
         RecordCounts totals,
+        List<String> absentFields,
         @Nullable WatermarkHolder watermarkHolder,
         @Nullable JobMetrics metrics,
         List<Copy> copies,

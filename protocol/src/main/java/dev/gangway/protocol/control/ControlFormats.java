@@ -2,8 +2,10 @@ package dev.gangway.protocol.control;
 
 import static dev.gangway.protocol.wire.BinaryFormat.readBytes;
 import static dev.gangway.protocol.wire.BinaryFormat.readInts;
+import static dev.gangway.protocol.wire.BinaryFormat.readStrings;
 import static dev.gangway.protocol.wire.BinaryFormat.writeBytes;
 import static dev.gangway.protocol.wire.BinaryFormat.writeInts;
+import static dev.gangway.protocol.wire.BinaryFormat.writeStrings;
 
 import dev.gangway.protocol.cluster.BarrierTrace;
 import dev.gangway.protocol.cluster.EmitPosition;
@@ -18,8 +20,6 @@ import dev.gangway.protocol.control.NodeMessage.ProbeReply;
 import dev.gangway.protocol.control.NodeMessage.WorkerHeartbeat;
 import dev.gangway.protocol.wire.BinaryFormat;
 import dev.gangway.protocol.wire.MessageCodec;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
 
 /**
  * The formats of the messages that every worker exchanges in every epoch, or while it is idle. A change needs a new
@@ -79,6 +79,7 @@ final class ControlFormats {
                         .writeLong(counts.expired())
                         .writeLong(counts.future())
                         .writeLong(counts.malformed());
+                writeStrings(out, report.absentFields());
                 BarrierTrace trace = report.slowestBarrier();
                 out.writeLong(report.inputDeletedThroughMs())
                         .writeBoolean(report.ambiguousStart())
@@ -99,6 +100,7 @@ final class ControlFormats {
                     EMIT_POSITION.readList(in),
                     new RecordCounts(
                             in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readLong()),
+                    readStrings(in),
                     in.readLong(),
                     in.readBoolean(),
                     in.readBoolean() ? new BarrierTrace(in.readLong(), readInts(in)) : null));
@@ -111,11 +113,8 @@ final class ControlFormats {
                 out.writeLong(progress.attempt())
                         .writeInt(progress.memberIndex())
                         .writeLong(progress.durableWatermark())
-                        .writeLong(progress.stalledMs())
-                        .writeShort(progress.waitingFor().size());
-                for (String nodeId : progress.waitingFor()) {
-                    writeBytes(out, nodeId.getBytes(StandardCharsets.UTF_8));
-                }
+                        .writeLong(progress.stalledMs());
+                writeStrings(out, progress.waitingFor());
                 MemberMetrics metrics = progress.metrics();
                 out.writeInt(progress.shuffleStep())
                         .writeBoolean(progress.restoring())
@@ -130,9 +129,7 @@ final class ControlFormats {
                     in.readInt(),
                     in.readLong(),
                     in.readLong(),
-                    Stream.generate(() -> new String(readBytes(in), StandardCharsets.UTF_8))
-                            .limit(in.readUnsignedShort())
-                            .toList(),
+                    readStrings(in),
                     in.readInt(),
                     in.readBoolean(),
                     in.readLong(),

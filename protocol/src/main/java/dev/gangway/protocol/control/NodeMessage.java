@@ -197,6 +197,7 @@ public sealed interface NodeMessage {
      * @param checkpoints valid at {@code watermark}; of some of its partitions, and of all before the job's first commit
      * @param emitPositions all of its window key groups whose durable rows are behind {@code watermark}
      * @param counts the attempt's records below {@code watermark}
+     * @param absentFields the input fields in which no record that the member has read in this attempt has a value
      * @param inputDeletedThroughMs before the job's first commit, the largest append time of the input that the member
      *     would have read if retention had not deleted it; otherwise {@link dev.gangway.protocol.job.Watermarks#MIN}
      * @param ambiguousStart whether its input before {@code checkUntilMs} depends on input that the job has not read
@@ -213,6 +214,7 @@ public sealed interface NodeMessage {
             List<SourceCheckpoint> checkpoints,
             List<EmitPosition> emitPositions,
             RecordCounts counts,
+            List<String> absentFields,
             long inputDeletedThroughMs,
             boolean ambiguousStart,
             @Nullable BarrierTrace slowestBarrier)

@@ -2,6 +2,7 @@ package dev.gangway.protocol.wire;
 
 import dev.gangway.runtime.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -56,6 +57,21 @@ public record BinaryFormat<T>(Class<T> type, BiConsumer<ByteBuf, T> writer, Func
         byte[] bytes = new byte[readCount(buffer, 1)];
         buffer.readBytes(bytes);
         return bytes;
+    }
+
+    public static void writeStrings(ByteBuf buffer, List<String> values) {
+        buffer.writeInt(values.size());
+        for (String value : values) {
+            writeBytes(buffer, value.getBytes(StandardCharsets.UTF_8));
+        }
+    }
+
+    public static List<String> readStrings(ByteBuf buffer) {
+        List<String> values = new ArrayList<>();
+        for (int count = readCount(buffer, Integer.BYTES); count > 0; count--) {
+            values.add(new String(readBytes(buffer), StandardCharsets.UTF_8));
+        }
+        return values;
     }
 
     void writeValue(ByteBuf buffer, Object value) {

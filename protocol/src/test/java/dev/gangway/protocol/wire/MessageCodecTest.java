@@ -78,6 +78,7 @@ final class MessageCodecTest {
                                 List.of(new SourceCheckpoint(5, 6, new byte[] {7})),
                                 List.of(new EmitPosition(8, 9, 10)),
                                 new RecordCounts(14, 15, 16, 17, 18, 19),
+                                List.of("amount", "café"),
                                 20,
                                 true,
                                 new BarrierTrace(21, new int[] {11, 12}))));

@@ -32,6 +32,7 @@ public final class EpochJump {
                         List.of(),
                         last.emitPositions(),
                         RecordCounts.ZERO,
+                        List.of(),
                         Watermarks.MIN,
                         job.progress().commitTimeMs()),
                 new Change.BeginAttempt(job.id(), JobState.WAITING_FOR_SLOTS, "aged", null, null));

@@ -35,7 +35,7 @@ public final class Condition {
         Result evaluateTerm(Function<String, @Nullable Object> fields);
     }
 
-    /** @param hasUnusableValue whether the result may depend on a value that is not null, and does not fit its operator */
+    /** A value, and whether it may depend on a field that is not null and does not fit its operator. */
     public record Result(@Nullable Object value, boolean hasUnusableValue) {
         public boolean isSatisfied() {
             return "true".equals(value);

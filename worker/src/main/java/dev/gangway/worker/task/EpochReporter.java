@@ -48,6 +48,7 @@ final class EpochReporter {
                 source.takeCheckpoints(preparedWatermark, request.epoch()),
                 stages.listEmitPositions(preparedWatermark),
                 counts.addCounts(stages.getCounts().sumCountsBelow(preparedWatermark)),
+                source.listAbsentFields(),
                 source.getDeletedThroughMs(),
                 source.getOperator().getStartCheck().isAmbiguous()
                         || stages.getStartCheck().isAmbiguous(),

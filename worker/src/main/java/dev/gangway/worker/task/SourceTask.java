@@ -247,6 +247,10 @@ final class SourceTask {
         return barriers.getSentWatermark();
     }
 
+    List<String> listAbsentFields() {
+        return router.listAbsentFields();
+    }
+
     long getMaxLatenessMs() {
         return router.getMaxLatenessMs();
     }
