@@ -3,6 +3,7 @@ package dev.gangway.operators.format;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.UpdatedDuration;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,8 @@ public final class ExceptionRows {
     private static final byte[] DETAIL_PREFIX = JsonText.encodeFieldPrefix(',', "detail");
     private static final byte[] NULL = "null".getBytes(US_ASCII);
     private static final byte[] LATE_DETAIL_SUFFIX = JsonText.escapeText(" ms late");
+    private static final byte[] UNCORRECTED_DETAIL_SUFFIX =
+            JsonText.escapeText(" ms late; not corrected, because it is later than corrections.max_lateness");
 
     public enum Reason {
         MALFORMED,
@@ -32,11 +35,15 @@ public final class ExceptionRows {
 
     private final ByteWriter row = new ByteWriter(256);
     private final byte[] lateDetailPrefix;
+    /** Null for a job without windows, which has no row to correct. */
+    private final @Nullable UpdatedDuration correctedLateness;
+
     private final long idHiddenFromMs;
     private long maxLatenessMs;
 
     public ExceptionRows(JobSpec job) {
         lateDetailPrefix = JsonText.escapeText(job.source().describeEventTime() + " is ");
+        correctedLateness = job.windows().isEmpty() ? null : job.buildMaxLateness();
         JobSpec.Deduplicate deduplicate = job.deduplicate();
         boolean isWindowKey = deduplicate != null
                 && job.windows().stream()
@@ -55,7 +62,8 @@ public final class ExceptionRows {
         row.writeBytes(lateDetailPrefix);
         row.writeDecimal(watermark - eventTimeMs);
         maxLatenessMs = Math.max(maxLatenessMs, watermark - eventTimeMs);
-        return endRow(LATE_DETAIL_SUFFIX);
+        boolean isUncorrected = correctedLateness != null && eventTimeMs < correctedLateness.subtractFrom(watermark);
+        return endRow(isUncorrected ? UNCORRECTED_DETAIL_SUFFIX : LATE_DETAIL_SUFFIX);
     }
 
     /** The largest distance behind the watermark that {@link #encodeLateRow} has reported, or 0. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.gangway.protocol.job.RowLayout;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.avro.Schema;
 
 /** Writes one flat object. A number has exactly the decimal places of its scale, and no exponent. */
 final class JsonRuleRowEncoder extends RuleRowEncoder {
@@ -13,10 +14,12 @@ final class JsonRuleRowEncoder extends RuleRowEncoder {
     private final byte[][] prefixes;
     private final boolean legacyRules;
 
-    JsonRuleRowEncoder(RowLayout layout, boolean legacyRules) {
+    JsonRuleRowEncoder(RowLayout layout, List<String> reservedNames, boolean legacyRules) {
         super(layout);
         this.legacyRules = legacyRules;
-        List<String> names = layout.listNames();
+        List<String> names = layout.listNames().stream()
+                .map(name -> reservedNames.contains(name) ? "value_" + name : name)
+                .toList();
         prefixes = new byte[names.size()][];
         Arrays.setAll(prefixes, index -> JsonText.encodeFieldPrefix(index == 0 ? '{' : ',', names.get(index)));
     }
@@ -24,7 +27,12 @@ final class JsonRuleRowEncoder extends RuleRowEncoder {
     @Override
     void writeKeyPart(int fieldIndex, Key part, ByteWriter row) {
         row.writeBytes(prefixes[fieldIndex]);
-        JsonText.writeKey(part, legacyRules, row);
+        Schema type = getLayout().keyFields().get(fieldIndex).schema();
+        if (type != null && type.getType() == Schema.Type.STRING) {
+            JsonText.writeString(part, row);
+        } else {
+            JsonText.writeKey(part, legacyRules, row);
+        }
     }
 
     @Override

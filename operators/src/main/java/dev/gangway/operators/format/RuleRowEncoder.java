@@ -2,23 +2,38 @@ package dev.gangway.operators.format;
 
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.RowLayout;
+import java.util.List;
 
 /** Encodes the rows of a window stage with {@link WindowRules}, as its {@link RowLayout} defines them. */
 public abstract sealed class RuleRowEncoder permits AvroRuleRowEncoder, JsonRuleRowEncoder {
+    private final RowLayout layout;
     private final Key[] keyParts;
     private final int includedCount;
     private final ByteWriter compositeContent = new ByteWriter(32);
 
     RuleRowEncoder(RowLayout layout) {
+        this.layout = layout;
         keyParts = layout.keyFields().stream().map(field -> new Key()).toArray(Key[]::new);
         includedCount = layout.includedFields().size();
     }
 
-    public static RuleRowEncoder createEncoder(JobSpec job, JobSpec.Window window, RowLayout layout) {
+    public static RuleRowEncoder createEncoder(JobSpec job, JobSpec.Window window) {
+        RowLayout layout = RowLayout.createLayout(job, window);
         return switch (job.source().format()) {
             case AVRO -> new AvroRuleRowEncoder(layout, AvroCountRowEncoder.createPrefix(job, window));
-            case JSON -> new JsonRuleRowEncoder(layout, job.source().decoding().legacyRules());
+            case JSON ->
+                new JsonRuleRowEncoder(
+                        layout, List.of(), job.source().decoding().legacyRules());
         };
+    }
+
+    /** Writes JSON whatever the job's format. A field with one of {@code reservedNames} gets the prefix {@code value_}. */
+    public static RuleRowEncoder createJsonEncoder(RowLayout layout, List<String> reservedNames) {
+        return new JsonRuleRowEncoder(layout, reservedNames, false);
+    }
+
+    public final RowLayout getLayout() {
+        return layout;
     }
 
     /**

@@ -12,9 +12,9 @@ import java.util.Arrays;
  * <p>The state tables evict this one from the CPU cache between barriers. So the index is only as large as the previous
  * round needed, and is cleared when a round starts, which loads it sequentially.
  */
-final class CountCombiner {
+public final class CountCombiner {
     /** Receives the sums. */
-    interface Sink {
+    public interface Sink {
         void acceptIncrement(long time, long increment, long keyHash, byte[] key, int keyOffset, int keyLength);
     }
 
@@ -46,7 +46,7 @@ final class CountCombiner {
     private int slotCount = MIN_SLOT_COUNT;
     private int entryCount;
 
-    CountCombiner(TupleLayout tuples, Sink sink) {
+    public CountCombiner(TupleLayout tuples, Sink sink) {
         this.tuples = tuples;
         numberBytes = tuples.getNumberBytes();
         this.sink = sink;
@@ -57,7 +57,8 @@ final class CountCombiner {
      *
      * @return whether the increment was added to an earlier one
      */
-    boolean addIncrement(long intervalStart, long time, long increment, byte[] key, int keyOffset, int keyLength) {
+    public boolean addIncrement(
+            long intervalStart, long time, long increment, byte[] key, int keyOffset, int keyLength) {
         if (entryCount == 0 || entryCount * SLOTS_PER_ENTRY > slotCount) {
             rebuildIndex();
         }
@@ -95,7 +96,7 @@ final class CountCombiner {
     }
 
     /** Passes all sums to the sink and empties the table. */
-    void drainIncrements() {
+    public void drainIncrements() {
         if (entryCount == 0) {
             return;
         }

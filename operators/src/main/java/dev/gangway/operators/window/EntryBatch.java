@@ -36,13 +36,27 @@ final class EntryBatch {
         return values;
     }
 
-    /** Replaces the content with the next entries of {@code changelogBatch}. Returns false if there are none. */
-    boolean readEntries(ChangelogReader entry, byte[] changelogBatch, boolean hasTuples) {
+    /**
+     * Replaces the content with the next entries of {@code changelogBatch}. Returns false if there are none.
+     * It skips the events that are too late for every window, which only corrections need, and rounds the event time of
+     * the other late ones down to their slide.
+     */
+    boolean readEntries(
+            ChangelogReader entry, byte[] changelogBatch, boolean hasTuples, Slide slide, long largestSizeMs) {
         int count = 0;
         int keyStart = 0;
-        for (; count < CAPACITY && entry.readNextEntry(); count++) {
-            times[count] = entry.getTime();
-            increments[count] = entry.getValue();
+        while (count < CAPACITY && entry.readNextEntry()) {
+            long time = entry.getTime();
+            long increment = entry.getValue();
+            if (Increments.isLate(increment)) {
+                long eventTime = time - Increments.getLatenessMs(increment);
+                if (slide.isTooLate(eventTime, time, largestSizeMs)) {
+                    continue;
+                }
+                increment = Increments.encodeLate(time - slide.findStart(eventTime));
+            }
+            times[count] = time;
+            increments[count] = increment;
             int keyOffset = entry.getKeyOffset();
             int keyLength = entry.getKeyLength();
             if (hasTuples) {
@@ -53,7 +67,7 @@ final class EntryBatch {
             }
             int keyEnd = Key.copyToWords(changelogBatch, keyOffset, keyLength, keyWords, keyStart);
             hashes[count] = KeyIndex.computeHash(keyWords, keyStart, keyEnd);
-            keyStarts[count + 1] = keyEnd;
+            keyStarts[++count] = keyEnd;
             keyStart = keyEnd;
         }
         entryCount = count;

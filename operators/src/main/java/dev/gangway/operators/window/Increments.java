@@ -5,10 +5,11 @@ package dev.gangway.operators.window;
  * ({@code (count - 1) << 1}), or one late event ({@code latenessMs << 1 | 1}).
  *
  * <p>Here an event is late only if its event time is in an earlier slide than its effective time. Otherwise it counts
- * in the same windows as an on-time event. {@code latenessMs} runs from the start of that earlier slide.
+ * in the same windows as an on-time event. {@code latenessMs} runs from the event time; in entries of
+ * formats 1 to 6, from the start of its slide.
  */
-final class Increments {
-    static final long ONE_ON_TIME = 0;
+public final class Increments {
+    public static final long ONE_ON_TIME = 0;
 
     private Increments() {}
 
@@ -16,7 +17,7 @@ final class Increments {
         return latenessMs << 1 | 1;
     }
 
-    static boolean isLate(long increment) {
+    public static boolean isLate(long increment) {
         return (increment & 1) != 0;
     }
 
@@ -29,7 +30,7 @@ final class Increments {
         return (onTimeIncrement >>> 1) + 1;
     }
 
-    static long getLatenessMs(long lateIncrement) {
+    public static long getLatenessMs(long lateIncrement) {
         return lateIncrement >>> 1;
     }
 }

@@ -28,9 +28,10 @@ final class RuleRows implements RecordBatchWriter.RowContent {
     /** The included fields of the next row. */
     final ByteReader includedFields = new ByteReader();
 
-    RuleRows(JobSpec job, JobSpec.Window window, RowLayout layout, AggregateTable aggregates) {
+    RuleRows(JobSpec.Window window, RuleRowEncoder encoder, AggregateTable aggregates) {
         this.aggregates = aggregates;
-        encoder = RuleRowEncoder.createEncoder(job, window, layout);
+        this.encoder = encoder;
+        RowLayout layout = encoder.getLayout();
         having = new Condition(
                 window.rules().having(),
                 layout.results().stream().map(RowLayout.Result::name).toList());

@@ -27,6 +27,11 @@ final class Slide {
         return findStart(time) + slideMs;
     }
 
+    /** Whether every window of {@code sizeMs} that contains {@code eventTime} has ended at {@code effectiveTime}. */
+    boolean isTooLate(long eventTime, long effectiveTime, long sizeMs) {
+        return eventTime < findEnd(effectiveTime) - sizeMs;
+    }
+
     /** The start of the interval around {@code time} that no window end and no barrier divides, so its counts may be summed. */
     long findSummingStart(long time) {
         return Math.max(findStart(time), Watermarks.roundDownToStep(time));

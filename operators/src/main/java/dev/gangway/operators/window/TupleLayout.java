@@ -1,6 +1,8 @@
 package dev.gangway.operators.window;
 
+import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.operators.format.Bytes;
+import dev.gangway.operators.format.Key;
 import dev.gangway.protocol.job.WindowRules;
 import java.util.List;
 
@@ -13,14 +15,15 @@ import java.util.List;
  * can be merged. The long of a count or a sum is an addend. That of a maximum is the value, and that of a minimum the
  * negated value; both use {@link FieldValue#NO_NUMBER}, the lowest long, for none.
  */
-final class TupleLayout {
+public final class TupleLayout {
     /** For each long, whether it is an addend. */
     private final boolean[] isAddend;
 
+    private final int distinctCount;
     private final boolean hasTuples;
     private final boolean includesFields;
 
-    TupleLayout(WindowRules rules) {
+    public TupleLayout(WindowRules rules) {
         List<WindowRules.Function> functions = rules.aggregates().stream()
                 .map(WindowRules.Aggregate::function)
                 .filter(function -> function != WindowRules.Function.COUNT_DISTINCT)
@@ -29,6 +32,7 @@ final class TupleLayout {
         for (int index = 0; index < isAddend.length; index++) {
             isAddend[index] = isAddend(functions.get(index));
         }
+        distinctCount = rules.aggregates().size() - functions.size();
         includesFields = !rules.includedFields().isEmpty();
         hasTuples = includesFields || !rules.aggregates().isEmpty();
     }
@@ -50,6 +54,28 @@ final class TupleLayout {
     /** The size of the longs at the end of a tuple. */
     int getNumberBytes() {
         return isAddend.length * Long.BYTES;
+    }
+
+    /** Appends the key or tuple at {@code offset} in the layout that the stage would have without included fields. */
+    public void copyWithoutIncludedFields(byte[] array, int offset, ByteWriter target) {
+        int end = offset + Key.getEncodedLength(array, offset);
+        if (!includesFields) {
+            target.writeBytes(array, offset, end - offset);
+            return;
+        }
+        int keyOffset = offset + Key.TUPLE_HEADER_BYTES;
+        int includedOffset = keyOffset;
+        for (int index = 0; index <= distinctCount; index++) {
+            includedOffset += Key.getEncodedLength(array, includedOffset);
+        }
+        if (distinctCount == 0 && isAddend.length == 0) {
+            target.writeBytes(array, keyOffset, includedOffset - keyOffset);
+            return;
+        }
+        int start = target.getLength();
+        target.writeBytes(array, offset, includedOffset - offset);
+        target.writeBytes(array, end - getNumberBytes(), getNumberBytes());
+        Key.putTupleHeader(target.getArray(), start, target.getLength() - start);
     }
 
     /** Merges the longs of {@code source} into those of {@code target}. If a sum overflows, it changes nothing and returns false. */

@@ -7,7 +7,6 @@ import dev.gangway.operators.stage.DeferredState;
 import dev.gangway.operators.state.ChangelogReader;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.job.JobSpec;
-import dev.gangway.protocol.job.RowLayout;
 import dev.gangway.protocol.job.Watermarks;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +62,7 @@ public final class WindowKeyGroup implements DeferredState {
     private final long incompleteThrough;
 
     /** The source whose schema and output ids the row encoder has. */
-    private JobSpec.Source encodingSource;
+    private JobSpec.@Nullable Source encodingSource;
 
     private long emittedThrough = Watermarks.MIN;
 
@@ -76,6 +75,23 @@ public final class WindowKeyGroup implements DeferredState {
     /** {@code historyStart} is the lowest window start for which the stage receives all events. */
     public WindowKeyGroup(
             JobSpec job, JobSpec.Window window, int keyGroup, long historyStart, MemoryAccount parentMemory) {
+        this(
+                window,
+                window.hasRules() ? RuleRowEncoder.createEncoder(job, window) : null,
+                keyGroup,
+                historyStart,
+                parentMemory);
+        rowEncoder = window.hasRules() ? null : CountRowEncoder.createEncoder(job, window);
+        encodingSource = job.source();
+    }
+
+    /** A state whose rows {@code ruleEncoder} writes, also if the stage only counts. */
+    public WindowKeyGroup(
+            JobSpec.Window window,
+            @Nullable RuleRowEncoder ruleEncoder,
+            int keyGroup,
+            long historyStart,
+            MemoryAccount parentMemory) {
         long[] sizesMs = window.sizesMs().stream().mapToLong(Long::longValue).toArray();
         for (long sizeMs : sizesMs) {
             if (sizeMs <= 0 || sizeMs % window.slideMs() != 0) {
@@ -85,7 +101,6 @@ public final class WindowKeyGroup implements DeferredState {
         }
         this.keyGroup = keyGroup;
         this.window = window;
-        encodingSource = job.source();
         largestSizeMs = window.findLargestSizeMs();
         historyMs = window.computeHistoryMs();
         emitsEveryWindow = window.emit() == JobSpec.Emit.EVERY_WINDOW;
@@ -95,16 +110,13 @@ public final class WindowKeyGroup implements DeferredState {
         memory = parentMemory.createChild();
         pendingBatches = new PendingBatches(memory);
         CountRecords records;
-        if (window.hasRules()) {
-            RowLayout layout = RowLayout.createLayout(job, window);
+        if (ruleEncoder != null) {
             AggregateTable table = new AggregateTable(window, sizesMs, memory);
             records = table.getRecords();
-            rowEncoder = null;
-            ruleRows = new RuleRows(job, window, layout, table);
+            ruleRows = new RuleRows(window, ruleEncoder, table);
             aggregates = new TupleLayout(window.rules()).hasTuples() ? table : null;
         } else {
             records = new CountRecords(sizesMs.length, memory);
-            rowEncoder = CountRowEncoder.createEncoder(job, window);
             ruleRows = null;
             aggregates = null;
         }
@@ -136,7 +148,7 @@ public final class WindowKeyGroup implements DeferredState {
         if (ruleRows == null) {
             rowEncoder = CountRowEncoder.createEncoder(job, window);
         } else {
-            ruleRows.replaceEncoder(RuleRowEncoder.createEncoder(job, window, RowLayout.createLayout(job, window)));
+            ruleRows.replaceEncoder(RuleRowEncoder.createEncoder(job, window));
         }
     }
 
@@ -304,7 +316,7 @@ public final class WindowKeyGroup implements DeferredState {
     /** Appends the entries of {@code batch}, which the scratch reader has wrapped, to the logs. */
     private void appendEntries(byte[] batch) {
         EntryBatch entries = scratch.batch;
-        while (entries.readEntries(scratch.entry, batch, aggregates != null)) {
+        while (entries.readEntries(scratch.entry, batch, aggregates != null, slide, largestSizeMs)) {
             keys.acquireRecords(entries);
             if (aggregates != null) {
                 aggregates.acquireValues(entries, batch);

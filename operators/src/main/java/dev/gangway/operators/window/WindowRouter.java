@@ -4,6 +4,7 @@ import dev.gangway.operators.RecordRouter;
 import dev.gangway.operators.format.Bytes;
 import dev.gangway.operators.format.Key;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.UpdatedDuration;
 
 /**
  * Routes events to the key groups of one window stage. Combining keeps a hot key from overloading its owner.
@@ -20,6 +21,7 @@ final class WindowRouter {
     private final int stageId;
     private final int keyGroupCount;
     private final long largestSizeMs;
+    private final UpdatedDuration maxLateness;
     private final Slide slide;
     private final CountCombiner combiner;
     private final boolean hasTuples;
@@ -35,19 +37,19 @@ final class WindowRouter {
         stageId = window.stageId();
         keyGroupCount = job.maxParallelism();
         largestSizeMs = window.findLargestSizeMs();
+        maxLateness = job.buildMaxLateness();
         slide = new Slide(window.slideMs());
     }
 
-    /** Drops an event that is too late for every window. */
+    /** Drops an event that is too late for every window and for a correction. */
     void routeEvent(byte[] key, int keyOffset, int keyLength, long eventTime, long effectiveTime) {
-        long slideStart = slide.findStart(effectiveTime);
         long increment = Increments.ONE_ON_TIME;
-        if (eventTime < slideStart) {
-            long eventSlideStart = slide.findStart(eventTime);
-            if (slideStart - eventSlideStart >= largestSizeMs) {
+        if (eventTime < slide.findStart(effectiveTime)) {
+            if (slide.isTooLate(eventTime, effectiveTime, largestSizeMs)
+                    && eventTime < maxLateness.subtractFrom(effectiveTime)) {
                 return;
             }
-            increment = Increments.encodeLate(effectiveTime - eventSlideStart);
+            increment = Increments.encodeLate(effectiveTime - eventTime);
         }
         if (!combine || sampler.takeBypass()) {
             long keyHash = hasTuples ? 0 : Key.computeHash(key, keyOffset, keyLength);

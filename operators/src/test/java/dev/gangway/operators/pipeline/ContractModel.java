@@ -40,6 +40,10 @@ final class ContractModel {
         }
     }
 
+    List<Event> getCanonicalCopies() {
+        return canonicalCopies;
+    }
+
     List<String> listUniqueRows() {
         return job.deduplicate() == null
                 ? List.of()

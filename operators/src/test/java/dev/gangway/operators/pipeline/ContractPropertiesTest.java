@@ -38,9 +38,12 @@ class ContractPropertiesTest {
     }
 
     private static void verifyWorkload(Workload workload, Random random) {
+        verifyWorkload(workload, workload.chooseHistoryStart(random), random);
+    }
+
+    /** Returns the pipeline, which has processed all events. */
+    static Pipeline verifyWorkload(Workload workload, long historyStart, Random random) {
         List<Event> events = workload.events();
-        long historyStart =
-                random.nextInt(5) == 0 ? events.get(events.size() / 3).effectiveTime() : Watermarks.MIN;
         Pipeline pipeline = new Pipeline(workload.job(), random.nextBoolean(), historyStart);
         int maxBarrierEvents = 2 + random.nextInt(events.size() / 8 + 1) + events.size() / 100;
         long watermark = Watermarks.MIN;
@@ -74,6 +77,7 @@ class ContractPropertiesTest {
                     .allSatisfy(group ->
                             assertThat(group.getMemory().getUsedBytes()).isZero());
         }
+        return pipeline;
     }
 
     private static void runBarrier(Pipeline pipeline, long watermark, int maxBarrierEvents, Random random) {

@@ -1,7 +1,9 @@
 package dev.gangway.operators.pipeline;
 
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
@@ -46,11 +48,48 @@ record Workload(JobSpec job, List<Event> events) {
         return new Workload(job, events);
     }
 
+    long chooseHistoryStart(Random random) {
+        return random.nextInt(5) == 0 ? events.get(events.size() / 3).effectiveTime() : Watermarks.MIN;
+    }
+
     Workload addRules(Random random) {
         List<JobSpec.Window> windows = job.windows().stream()
                 .map(window -> RuleModel.addRules(window, random))
                 .toList();
         return new Workload(job.replaceStages(job.name(), job.deduplicate(), windows), events);
+    }
+
+    /** Multiplies all durations, so that the events span many rounds of corrections. */
+    Workload stretchTimes(int factor, Random random) {
+        long originMs = events.get(0).effectiveTime();
+        List<Event> stretched = events.stream()
+                .map(event -> {
+                    long time = originMs + (event.effectiveTime() - originMs) * factor + random.nextInt(factor);
+                    long latenessMs = event.isLate()
+                            ? (event.effectiveTime() - event.eventTime()) * factor - random.nextInt(factor)
+                            : 0;
+                    return new Event(
+                            event.id(),
+                            event.key(),
+                            time - latenessMs,
+                            time,
+                            event.partition(),
+                            event.offset(),
+                            event.malformed());
+                })
+                .sorted(Comparator.comparingLong(Event::effectiveTime))
+                .toList();
+        JobSpec.Window[] windows = job.windows().stream()
+                .map(window -> Jobs.createWindow(
+                        window.stageId(),
+                        window.emit(),
+                        window.slideMs() * factor,
+                        window.sizesMs().stream().map(sizeMs -> sizeMs * factor).toArray(Long[]::new)))
+                .toArray(JobSpec.Window[]::new);
+        long retentionMs = job.deduplicate() == null
+                ? Jobs.NO_DEDUPLICATION
+                : job.deduplicate().retentionMs() * factor;
+        return new Workload(Jobs.createJob(job.maxParallelism(), retentionMs, windows), stretched);
     }
 
     private static JobSpec.Window generateWindow(Random random, int stageId, int maxSlidesPerWindow) {

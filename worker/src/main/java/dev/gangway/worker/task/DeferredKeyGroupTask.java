@@ -16,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -55,6 +56,7 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
     private final IntUnaryOperator workLimiter;
     private final PartitionWriter changelogWriter;
     private final PartitionWriter rows;
+    private final Consumer<byte[]> batchObserver;
     private final long maxBufferedBytes;
     private final long workPerMs;
     private final int maxGrantMs;
@@ -93,6 +95,7 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
             KeyGroupProcessor processor,
             KeyGroupReplica replica,
             DeferredState state,
+            CorrectionScheduler corrections,
             MemberBudget budget) {
         this.context = context;
         this.changelog = changelog;
@@ -124,6 +127,7 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
                 placement.changelogTopicId(), keyGroup, ChangelogBatches::cutRange, base.watermark(), Watermarks.MIN);
         rows = appender.createWriter(
                 placement.outputTopicId(), keyGroup, stage.getRowCutter(), committedPosition, Watermarks.MIN);
+        batchObserver = corrections.addKeyGroup(replica.getId(), changelogWriter::getDurableTime);
         queueStart = base.watermark();
         inputWatermark = base.watermark();
     }
@@ -234,6 +238,7 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
     private void queueBatch(int keyGroup, byte[] batch, int offset, int length) {
         byte[] copy = Arrays.copyOfRange(batch, offset, offset + length);
         changelogWriter.addBatch(copy);
+        batchObserver.accept(copy);
         queue.add(copy);
         queuedBytes += length;
         grantedWork += (long) WORK_PER_INPUT_BYTE * length;

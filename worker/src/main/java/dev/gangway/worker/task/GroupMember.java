@@ -378,6 +378,8 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         if (state == State.RUNNING && progress == PlanTasks.Progress.ROWS) {
             appender.flushRanges();
             timeDurableRows();
+        } else if (state == State.RUNNING && progress == PlanTasks.Progress.CORRECTIONS) {
+            appender.flushRanges();
         } else if (state == State.RUNNING && progress == PlanTasks.Progress.PARTIAL) {
             appender.flushFullRequests();
         }

@@ -30,6 +30,11 @@ record MemberBudget(long memoryLimitBytes, int memberCount) {
         return Math.min(memoryLimitBytes / 256, MIB);
     }
 
+    /** The changelog entries that corrections keep in memory. */
+    long computeCorrectionBytes() {
+        return memoryLimitBytes / 16;
+    }
+
     /** The input that the source pushes beyond the job's watermark before it leaves records in the log. */
     long computePushedInputBytes() {
         return memoryLimitBytes / 16;

@@ -36,6 +36,7 @@ final class PlanTasks {
     private final ChangelogFetcher changelog;
     private final BarrierStopwatch stopwatch;
     private final MemberBudget budget;
+    private final CorrectionScheduler corrections;
     private final StepCounts counts = new StepCounts();
     private final StartCheck startCheck = new StartCheck();
     private final List<Round> rounds = new ArrayList<>();
@@ -66,6 +67,7 @@ final class PlanTasks {
         this.context = context;
         this.changelog = changelog;
         this.stopwatch = stopwatch;
+        corrections = new CorrectionScheduler(context, changelog, budget);
         counts.setStartMs(context.getDeployment().bounds().startMs());
         startCheck.setUntilMs(context.getDeployment().bounds().checkUntilMs());
         Map<KeyGroupId, KeyGroupReplica> replicas = new HashMap<>();
@@ -140,7 +142,7 @@ final class PlanTasks {
         processorsByStageId[stage.getStageId()][keyGroup] = processor;
         if (replica != null && replica.getState() instanceof DeferredState state) {
             DeferredKeyGroupTask task =
-                    new DeferredKeyGroupTask(context, changelog, stage, processor, replica, state, budget);
+                    new DeferredKeyGroupTask(context, changelog, stage, processor, replica, state, corrections, budget);
             deferredTasks.add(task);
             return task;
         } else if (replica != null) {
@@ -187,10 +189,12 @@ final class PlanTasks {
         NONE,
         PARTIAL,
         /** A barrier has passed the last round, or a lagging key group has written rows. */
-        ROWS
+        ROWS,
+        /** Corrections have advanced, and may have been written. */
+        CORRECTIONS
     }
 
-    /** The oldest barrier comes first, with its rows. Lagging key groups also get the time that remains. */
+    /** The oldest barrier comes first, with its rows. Lagging key groups and then corrections get the time that remains. */
     Progress runSlice() {
         if (!unindexedReplicas.isEmpty()) {
             unindexedReplicas.remove().getState().completeIndex();
@@ -202,6 +206,9 @@ final class PlanTasks {
             return Progress.PARTIAL;
         }
         unfinishedTask = null;
+        if (corrections.hasGrantedTime() && corrections.runSlice()) {
+            return Progress.CORRECTIONS;
+        }
         for (int round = rounds.size() - 1; round >= 0 && !isRestoring(); round--) {
             if (rounds.get(round).pass.hasWork()
                     && (!hasNextRound(round) || context.getShuffle().isWritable(round + 1))) {
@@ -214,7 +221,7 @@ final class PlanTasks {
                 return Progress.ROWS;
             }
         }
-        return Progress.NONE;
+        return corrections.runSlice() ? Progress.CORRECTIONS : Progress.NONE;
     }
 
     private Progress advanceRound(int roundIndex) {
@@ -226,6 +233,7 @@ final class PlanTasks {
             long startNs = context.getServices().loop().getNanoTime();
             task.advanceWatermark(watermark);
             long sliceNs = context.getServices().loop().getNanoTime() - startNs;
+            corrections.addBusyTime(sliceNs);
             longestPassNs = Math.max(longestPassNs, round.pass.addRunningTime(sliceNs));
             unfinishedTask = task instanceof DeferredKeyGroupTask deferredTask ? deferredTask : null;
             return Progress.PARTIAL;
@@ -238,6 +246,7 @@ final class PlanTasks {
             }
             return Progress.PARTIAL;
         }
+        corrections.grantTime();
         return Progress.ROWS;
     }
 
@@ -281,9 +290,9 @@ final class PlanTasks {
         return time;
     }
 
-    /** Returns the key groups whose durable rows are behind {@code watermark}. */
+    /** Returns the key groups whose durable rows or corrections are behind {@code watermark}. */
     List<EmitPosition> listEmitPositions(long watermark) {
-        List<EmitPosition> positions = new ArrayList<>();
+        List<EmitPosition> positions = new ArrayList<>(corrections.listEmitPositions(watermark));
         for (DeferredKeyGroupTask task : deferredTasks) {
             if (task.getDurableRowTime() < watermark) {
                 KeyGroupId id = task.getId();

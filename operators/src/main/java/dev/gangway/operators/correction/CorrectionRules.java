@@ -1,0 +1,149 @@
+package dev.gangway.operators.correction;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.gangway.operators.format.ByteWriter;
+import dev.gangway.operators.format.JsonText;
+import dev.gangway.operators.format.Key;
+import dev.gangway.operators.format.RuleRowEncoder;
+import dev.gangway.operators.stage.DeferredState;
+import dev.gangway.operators.state.MemoryAccount;
+import dev.gangway.operators.state.StateEntry;
+import dev.gangway.operators.window.Increments;
+import dev.gangway.operators.window.TupleLayout;
+import dev.gangway.operators.window.WindowKeyGroup;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.RowLayout;
+import dev.gangway.protocol.job.UpdatedDuration;
+import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.job.WindowRules;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * What the corrections of one window stage depend on besides its changelog. The key groups of a member share it.
+ *
+ * <p>A <b>round</b> covers the effective times between two multiples of the stage's correction interval, and is named by
+ * its end. Its corrections have the row time {@code roundEnd - 1}.
+ */
+public final class CorrectionRules {
+    private static final String TOPIC_FIELD = "topic";
+    private static final String DELETED_FIELD = "deleted";
+
+    /** The stage without its included fields, since one correction applies to all rows of a key and window end. */
+    private final JobSpec.Window window;
+
+    private final TupleLayout storedTuples;
+    private final UpdatedDuration maxLateness;
+    private final RuleRowEncoder encoder;
+    private final long intervalMs;
+    private final long largestSizeMs;
+    private final long minWindowEnd;
+    private final byte[] valuePrefix;
+    private final byte[] deletionPrefix;
+
+    /** No row of a window that starts before {@code minWindowStart} is corrected. */
+    public CorrectionRules(JobSpec job, JobSpec.Window stage, long minWindowStart) {
+        WindowRules rules = stage.rules();
+        window = stage.replaceRules(
+                new WindowRules(rules.extraKeyFields(), rules.where(), rules.aggregates(), rules.having(), List.of()));
+        storedTuples = new TupleLayout(rules);
+        maxLateness = job.buildMaxLateness();
+        encoder = RuleRowEncoder.createJsonEncoder(
+                RowLayout.createLayout(job, window), List.of(TOPIC_FIELD, DELETED_FIELD));
+        intervalMs = window.computeCorrectionIntervalMs();
+        largestSizeMs = window.findLargestSizeMs();
+        minWindowEnd = findSlideEnd(window.findRowTime(minWindowStart));
+        valuePrefix = encodePrefix(false);
+        deletionPrefix = encodePrefix(true);
+    }
+
+    private byte[] encodePrefix(boolean deleted) {
+        ByteWriter prefix = new ByteWriter(64);
+        prefix.writeBytes(JsonText.encodeFieldPrefix('{', TOPIC_FIELD));
+        byte[] topic = window.outputTopic().getBytes(UTF_8);
+        JsonText.writeString(topic, 0, topic.length, prefix);
+        prefix.writeBytes(JsonText.encodeFieldPrefix(',', DELETED_FIELD));
+        prefix.writeBytes((deleted + ",").getBytes(UTF_8));
+        return prefix.toByteArray();
+    }
+
+    long getIntervalMs() {
+        return intervalMs;
+    }
+
+    long findRoundStart(long effectiveTime) {
+        return Watermarks.roundDown(effectiveTime, intervalMs);
+    }
+
+    long findRoundEnd(long effectiveTime) {
+        return effectiveTime - Math.floorMod(effectiveTime, intervalMs) + intervalMs;
+    }
+
+    /** Whether {@code entry} is a late event within {@code corrections.max_lateness}. */
+    boolean isCorrectable(StateEntry entry) {
+        return Increments.isLate(entry.getValue())
+                && entry.getTime() - Increments.getLatenessMs(entry.getValue())
+                        >= maxLateness.subtractFrom(entry.getTime());
+    }
+
+    /** The start of the slide that contains the event time of a late entry. */
+    long findEventSlideStart(StateEntry lateEntry) {
+        return findSlideEnd(lateEntry.getTime() - Increments.getLatenessMs(lateEntry.getValue())) - window.slideMs();
+    }
+
+    /** The first window end whose row a late entry may have made wrong. */
+    long findFirstWindowEnd(StateEntry lateEntry) {
+        return Math.max(minWindowEnd, findEventSlideStart(lateEntry) + window.slideMs());
+    }
+
+    /** The last such window end: that of the entry's own row, or of the last window that contains the event. */
+    long findLastWindowEnd(StateEntry lateEntry) {
+        return Math.min(findSlideEnd(lateEntry.getTime()), findEventSlideStart(lateEntry) + largestSizeMs);
+    }
+
+    long findWindowStart(long windowEnd) {
+        return windowEnd - largestSizeMs;
+    }
+
+    private long findSlideEnd(long time) {
+        return time - Math.floorMod(time, window.slideMs()) + window.slideMs();
+    }
+
+    /** The offset of the key within the key or tuple at {@code offset}. */
+    static int findKeyOffset(byte[] array, int offset) {
+        return array[offset] == Key.TUPLE_TAG ? offset + Key.TUPLE_HEADER_BYTES : offset;
+    }
+
+    /** A view of the key of the key or tuple at {@code offset}. */
+    static ByteBuffer wrapKey(byte[] array, int offset) {
+        int keyOffset = findKeyOffset(array, offset);
+        return ByteBuffer.wrap(array, keyOffset, Key.getEncodedLength(array, keyOffset));
+    }
+
+    /** Replaces the content of {@code target} with what {@link #createWindow} expects as the key of {@code entry}. */
+    void copyTuple(StateEntry entry, byte[] array, ByteWriter target) {
+        target.clear();
+        storedTuples.copyWithoutIncludedFields(array, entry.getKeyOffset(), target);
+    }
+
+    /** The layout of the results of {@link #copyTuple}. */
+    TupleLayout createTupleLayout() {
+        return new TupleLayout(window.rules());
+    }
+
+    /** An empty window state, which writes JSON rows from {@code firstWindowEnd} on. */
+    DeferredState createWindow(long firstWindowEnd, MemoryAccount memory) {
+        return new WindowKeyGroup(window, encoder, 0, findWindowStart(firstWindowEnd), memory);
+    }
+
+    void writeRecordKey(Key key, ByteWriter output) {
+        encoder.writeRecordKey(key, output);
+    }
+
+    /** {@code row} is a value that a state of {@link #createWindow} has written. */
+    void writeValue(byte[] row, boolean deleted, ByteWriter output) {
+        output.writeBytes(deleted ? deletionPrefix : valuePrefix);
+        output.writeBytes(row, 1, row.length - 1);
+    }
+}

@@ -1,0 +1,152 @@
+package dev.gangway.operators.correction;
+
+import dev.gangway.operators.format.ByteWriter;
+import dev.gangway.operators.state.ChangelogRange;
+import dev.gangway.operators.state.MemoryAccount;
+import dev.gangway.operators.state.StateEntry;
+import dev.gangway.protocol.job.Watermarks;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Computes the corrections of one {@link LateKey}, by increasing window end. It replays the key's entries through two
+ * window states, and writes the rows in which they differ.
+ *
+ * <p>Both get the correctable events of earlier rounds at their event times. The first gets those of this round as the
+ * late events that they were, so its rows are the current values: the earlier rounds' result before this round's start,
+ * and the first rows after it. The second gets them at their event times too, so its rows are the plain recount.
+ */
+final class KeyReplay {
+    /** About the work of creating the window states. */
+    private static final int SETUP_WORK = 64;
+
+    /** The windows count their entries, and free the expired ones, after about this many. */
+    private static final int CHUNK_ENTRY_COUNT = 1024;
+
+    private final CorrectionRules rules;
+    private final LateKey lateKey;
+    private final long startTime;
+    private final EntrySource entries;
+    private final List<KeyHistory.MovedEntry> movedEntries;
+    private final ReplayedWindow current;
+    private final ReplayedWindow recounted;
+    private final ByteWriter tuple = new ByteWriter(64);
+    private int movedIndex;
+
+    /** The windows have exactly the entries below this time, while they write rows. */
+    private long inputWatermark = Watermarks.MIN;
+
+    private long lastEntryTime;
+    private int chunkEntryCount;
+
+    KeyReplay(
+            CorrectionRules rules,
+            LateKey lateKey,
+            KeyHistory history,
+            ChangelogRange.Source changelog,
+            MemoryAccount memory,
+            WorkBudget work) {
+        this.rules = rules;
+        this.lateKey = lateKey;
+        startTime = rules.findWindowStart(lateKey.firstWindowEnd());
+        entries = Objects.requireNonNullElseGet(
+                history.openEntries(), () -> new FetchedEntries(changelog, startTime, lateKey.lastWindowEnd()));
+        movedEntries = history.sortMovedEntries();
+        current = new ReplayedWindow(rules.createWindow(lateKey.firstWindowEnd(), memory));
+        recounted = new ReplayedWindow(rules.createWindow(lateKey.firstWindowEnd(), memory));
+        work.chargeEntries(SETUP_WORK);
+    }
+
+    /** Returns whether all corrections are written. */
+    boolean writeCorrections(WorkBudget work, CorrectionWriter corrections) {
+        while (work.isAvailable()) {
+            ReplayedWindow lagging = current.getEmittedThrough() <= recounted.getEmittedThrough() ? current : recounted;
+            if (lagging.getEmittedThrough() < inputWatermark) {
+                lagging.emitRows(inputWatermark, work);
+                compareRows(corrections);
+            } else if (inputWatermark == lateKey.lastWindowEnd()) {
+                current.releaseMemory();
+                recounted.releaseMemory();
+                return true;
+            } else if (!addEntries(work)) {
+                break;
+            }
+        }
+        return false;
+    }
+
+    /** Merges the next entries into the windows. Returns false unless it has raised {@link #inputWatermark}. */
+    private boolean addEntries(WorkBudget work) {
+        while (work.isAvailable()) {
+            StateEntry entry = entries.peekEntry();
+            if (entry == null && !entries.isFinished()) {
+                return false;
+            }
+            long entryTime = entry == null ? Long.MAX_VALUE : entry.getTime();
+            long movedTime = movedIndex < movedEntries.size()
+                    ? movedEntries.get(movedIndex).time()
+                    : Long.MAX_VALUE;
+            long time = Math.min(Math.min(entryTime, movedTime), lateKey.lastWindowEnd());
+            if (time == lateKey.lastWindowEnd() || (chunkEntryCount >= CHUNK_ENTRY_COUNT && time > lastEntryTime)) {
+                inputWatermark = time;
+                chunkEntryCount = 0;
+                return true;
+            }
+            chunkEntryCount++;
+            lastEntryTime = time;
+            work.chargeScan();
+            if (entry != null && entryTime == time) {
+                addEntry(entry, work);
+                entries.removeEntry();
+            } else {
+                addMovedEntry(movedEntries.get(movedIndex++), work);
+            }
+        }
+        return false;
+    }
+
+    private void addEntry(StateEntry entry, WorkBudget work) {
+        byte[] array = entries.getArray();
+        boolean isCorrectable = rules.isCorrectable(entry);
+        if (entry.getTime() < startTime
+                || (isCorrectable && rules.findRoundEnd(entry.getTime()) < lateKey.roundEnd())
+                || !CorrectionRules.wrapKey(array, entry.getKeyOffset()).equals(lateKey.key())) {
+            return;
+        }
+        work.chargeEntries(1);
+        rules.copyTuple(entry, array, tuple);
+        current.addEntry(entry.getTime(), entry.getValue(), tuple.getArray(), tuple.getLength());
+        if (!isCorrectable) {
+            recounted.addEntry(entry.getTime(), entry.getValue(), tuple.getArray(), tuple.getLength());
+        }
+    }
+
+    private void addMovedEntry(KeyHistory.MovedEntry entry, WorkBudget work) {
+        if (entry.time() < startTime || entry.roundEnd() > lateKey.roundEnd()) {
+            return;
+        }
+        work.chargeEntries(1);
+        recounted.addEntry(entry.time(), entry.increment(), entry.tuple(), entry.tuple().length);
+        if (entry.roundEnd() < lateKey.roundEnd()) {
+            current.addEntry(entry.time(), entry.increment(), entry.tuple(), entry.tuple().length);
+        }
+    }
+
+    private void compareRows(CorrectionWriter corrections) {
+        long emittedThrough = Math.min(current.getEmittedThrough(), recounted.getEmittedThrough());
+        while (true) {
+            long windowEnd = Math.min(current.peekWindowEnd(), recounted.peekWindowEnd());
+            if (windowEnd > emittedThrough) {
+                return;
+            }
+            byte[] currentRow = current.pollRow(windowEnd);
+            byte[] recountedRow = recounted.pollRow(windowEnd);
+            if (recountedRow == null) {
+                corrections.writeCorrection(lateKey, Objects.requireNonNull(currentRow), true);
+            } else if (!Arrays.equals(currentRow, recountedRow)) {
+                corrections.writeCorrection(lateKey, recountedRow, false);
+            }
+        }
+    }
+}

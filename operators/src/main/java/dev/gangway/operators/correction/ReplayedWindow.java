@@ -1,0 +1,68 @@
+package dev.gangway.operators.correction;
+
+import dev.gangway.operators.format.RecordBatchWriter;
+import dev.gangway.operators.format.RecordCursor;
+import dev.gangway.operators.stage.DeferredState;
+import dev.gangway.operators.state.ChangelogWriter;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Passes the entries of one key through a window state, and queues its rows. */
+final class ReplayedWindow {
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    private record Row(long windowEnd, byte[] value) {}
+
+    private final DeferredState state;
+    private final ChangelogWriter entries = new ChangelogWriter();
+    private final RecordCursor records = new RecordCursor();
+    private final ArrayDeque<Row> rows = new ArrayDeque<>();
+
+    ReplayedWindow(DeferredState state) {
+        this.state = state;
+        entries.start((partition, batch, offset, length) -> state.applyChangelog(batch, offset, length), 0);
+    }
+
+    /** Entries come in time order. */
+    void addEntry(long time, long increment, byte[] tuple, int tupleLength) {
+        entries.appendEntry(time, increment, tuple, 0, tupleLength);
+    }
+
+    /** Continues with the rows up to {@code watermark}. Exactly the entries below it have been added. */
+    void emitRows(long watermark, WorkBudget work) {
+        long startWork = state.countWork();
+        entries.finishBatch();
+        state.emitRows(watermark, work.getRemainingWork(), this::queueRows);
+        state.releaseUndoHistory(state.getEmittedThrough());
+        work.chargeEntries(1 + state.countWork() - startWork);
+    }
+
+    private void queueRows(int unusedPartition, byte[] batch, int offset, int length) {
+        long baseTimestampMs = RecordBatchWriter.readBaseTimestampMs(batch, offset);
+        for (records.wrapBatch(batch, offset, length); records.hasNextRecord(); ) {
+            long windowEnd = baseTimestampMs + records.peekTimestampDelta();
+            records.readNextRecord();
+            int start = records.getValueOffset();
+            rows.add(new Row(windowEnd, Arrays.copyOfRange(batch, start, start + records.getValueLength())));
+        }
+    }
+
+    /** Every row up to the returned window end has been queued. */
+    long getEmittedThrough() {
+        return state.getEmittedThrough();
+    }
+
+    /** The window end of the first queued row, or {@link Long#MAX_VALUE}. */
+    long peekWindowEnd() {
+        return rows.isEmpty() ? Long.MAX_VALUE : rows.element().windowEnd;
+    }
+
+    /** Removes the first queued row and returns its value, if it has {@code windowEnd}. */
+    byte @Nullable [] pollRow(long windowEnd) {
+        return peekWindowEnd() == windowEnd ? rows.remove().value : null;
+    }
+
+    void releaseMemory() {
+        state.getMemory().close();
+    }
+}

@@ -1,0 +1,90 @@
+package dev.gangway.worker.task;
+
+import dev.gangway.operators.correction.CorrectionRules;
+import dev.gangway.operators.correction.KeyGroupCorrector;
+import dev.gangway.operators.output.RowCutter;
+import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.cluster.EmitPosition;
+import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.worker.log.PartitionWriter;
+import dev.gangway.worker.state.ChangelogFetcher;
+import dev.gangway.worker.state.ChangelogRangeReader;
+import dev.gangway.worker.state.KeyGroupId;
+import java.util.function.LongSupplier;
+
+/** Connects the corrector of one window key group to its changelog, and to its stage's stream of the corrections topic. */
+final class CorrectionTask {
+    private static final int SLICE_WORK = 1 << 12;
+
+    private final KeyGroupId id;
+    private final LongSupplier durableTime;
+    private final PartitionWriter writer;
+    private final KeyGroupCorrector corrector;
+
+    /**
+     * @param committedPosition the row time below which the corrections are committed
+     * @param durableTime the changelog has every entry below it
+     */
+    CorrectionTask(
+            TaskContext context,
+            ChangelogFetcher changelog,
+            CorrectionRules rules,
+            KeyGroupId id,
+            long committedPosition,
+            LongSupplier durableTime,
+            long maxBytes) {
+        this.id = id;
+        this.durableTime = durableTime;
+        Deployment deployment = context.getDeployment();
+        writer = context.getAppender()
+                .createWriter(
+                        deployment.correctionsTopicId(),
+                        id.keyGroup(),
+                        id.stageId(),
+                        RowCutter.CORRECTIONS,
+                        committedPosition,
+                        Watermarks.MIN);
+        corrector = new KeyGroupCorrector(
+                rules,
+                id.keyGroup(),
+                Math.max(committedPosition, deployment.bounds().startMs()),
+                deployment.base().watermark(),
+                (fromTime, toTime) -> new ChangelogRangeReader(changelog, id, fromTime, toTime, result -> {
+                    if (result == ChangelogFetcher.Result.DELETED) {
+                        context.failForDeletedChangelog(id);
+                    }
+                    context.scheduleDecoding();
+                }),
+                writer,
+                context.getMemory(),
+                maxBytes);
+    }
+
+    KeyGroupCorrector getCorrector() {
+        return corrector;
+    }
+
+    boolean isDue() {
+        return corrector.isDue(durableTime.getAsLong());
+    }
+
+    /** Requires {@link #isDue}. Returns false if it could only wait for the changelog. */
+    boolean runSlice() {
+        writer.sealRange(corrector.getPosition());
+        boolean hasAdvanced = corrector.writeCorrections(durableTime.getAsLong(), SLICE_WORK);
+        writer.sealRange(corrector.getWrittenPosition());
+        return hasAdvanced;
+    }
+
+    /** The size of the corrections that are written, but not durable. */
+    long countPendingBytes() {
+        return writer.countPendingBytes();
+    }
+
+    /** The log has every correction below the returned position that the observed entries need. */
+    EmitPosition findDurablePosition() {
+        long time = corrector.hasPendingRounds() ? corrector.getPosition().time() : Watermarks.MAX;
+        return new EmitPosition(
+                id.stageId(), id.keyGroup(), countPendingBytes() > 0 ? writer.getDurableTime() : time, true);
+    }
+}
