@@ -40,7 +40,7 @@ public final class RetentionPins {
                     ? job.spec().buildRetention().subtractFrom(restoreWatermark)
                     : restoreWatermark - stage.historyMs();
             long afterTimestampMs = historyStart - CHANGELOG_SLACK_MS;
-            pins.add(new RetentionPin(name, stage.changelogTopicId(), new long[0], afterTimestampMs));
+            pins.add(new RetentionPin(name, stage.changelogTopicId(), new long[0], afterTimestampMs, restoreWatermark));
         }
         return pins;
     }

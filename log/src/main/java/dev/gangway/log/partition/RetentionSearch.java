@@ -144,6 +144,19 @@ public final class RetentionSearch {
                 : segments.get(index).getBasePosition();
     }
 
+    /** The size of the segments after the first one with a timestamp above {@code timestampMs}. */
+    public long countBytesAfter(long timestampMs) {
+        List<SegmentIndex> segments = store.getIndex().getSegments();
+        int index = BinarySearch.findFirstIndex(0, segments.size() - 1, segmentIndex -> {
+            PartitionBounds bounds = segments.get(segmentIndex).getEndBounds();
+            return IntStream.range(0, bounds.getOrdinalCount())
+                    .anyMatch(ordinal -> bounds.getMaxTimestampMs(ordinal) > timestampMs);
+        });
+        return index == segments.size() - 1
+                ? 0
+                : store.getLog().getEndPosition() - segments.get(index).getEndPosition();
+    }
+
     private void readRun(SegmentIndex segment, int ordinal, Consumer<@Nullable BatchRun> callback) {
         if (segment.getBatchCount(ordinal) == 0) {
             callback.accept(new BatchRun(ordinal, new long[0], 0));

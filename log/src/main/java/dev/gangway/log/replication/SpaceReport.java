@@ -6,14 +6,14 @@ import java.util.List;
  * What a node's disk allows.
  *
  * @param refusedTopicIds the input topics for which the node has no more space
- * @param refusedJobIds the jobs for whose rows and state it has none
+ * @param refusedShardIds the shards of jobs for whose rows or state it has none
  * @param topicSizes from the shards that the node leads, for the topics with a limit for the whole topic
  * @param availableBytes the free space above the reserve
  * @param refusedAppends of each job, the last one that the node's leaders have lately refused for its size
  */
 public record SpaceReport(
         List<Integer> refusedTopicIds,
-        List<Long> refusedJobIds,
+        List<Integer> refusedShardIds,
         List<TopicSize> topicSizes,
         long availableBytes,
         List<RefusedAppend> refusedAppends) {

@@ -1,9 +1,11 @@
 package dev.gangway.log.service;
 
 import dev.gangway.log.replication.SpaceReport;
+import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.DiskForecast;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.RetentionPin;
+import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.runtime.Disk;
@@ -20,11 +22,11 @@ import java.util.TreeSet;
  * Decides which input topics and jobs the node's disk has space for. It deletes nothing.
  *
  * <p>A topic's claim is its own bytes, those of its {@linkplain JobInputs jobs}, and what these jobs will write for the
- * input that they have not processed yet. Its producers are refused while its claim exceeds {@link #CLAIM_PER_FREE_BYTE}
+ * input and changelog batches that they have not processed yet. Its producers are refused while its claim exceeds {@link #CLAIM_PER_FREE_BYTE}
  * times the space that would remain. So the largest topic is refused first, and leaves space for the others.
  *
  * <p>A job's claim is its own bytes and those of its topic. Its limit is higher, so that it can process the backlog of a
- * refused topic. Neither may use the reserve.
+ * refused topic. Its rows do not count its changelogs, which only they release. Nothing may use the reserve.
  */
 final class DiskBudget {
     private static final int CLAIM_PER_FREE_BYTE = 8;
@@ -65,6 +67,7 @@ final class DiskBudget {
         Map<Integer, Long> bytesByTopicId = new HashMap<>();
         Map<Integer, Long> promisedBytesByTopicId = new HashMap<>();
         Map<Long, Long> bytesByJobId = new TreeMap<>();
+        Map<Long, Long> rowBytesByJobId = new HashMap<>();
         List<GrowthRate.ReplicaSize> replicaSizes = new ArrayList<>();
         long usedBytes = 0;
         for (Shard shard : shards) {
@@ -77,7 +80,10 @@ final class DiskBudget {
                     sizeBytes + promisedBytes,
                     shard.getReplica().isCatchingUp()));
             if (shard.getInfo().kind() != TopicKind.INPUT) {
-                bytesByJobId.merge(shard.getInfo().jobId(), sizeBytes, Long::sum);
+                long jobId = shard.getInfo().jobId();
+                bytesByJobId.merge(jobId, sizeBytes, Long::sum);
+                rowBytesByJobId.merge(jobId, shard.getInfo().kind() == TopicKind.OUTPUT ? sizeBytes : 0, Long::sum);
+                promisedBytesByTopicId.merge(getInputTopicId(jobId), promisedBytes, Long::sum);
             } else if (!shard.getTopics().isEmpty()) {
                 bytesByTopicId.merge(shard.getTopics().get(0).id(), sizeBytes, Long::sum);
                 promisedBytesByTopicId.merge(shard.getTopics().get(0).id(), promisedBytes, Long::sum);
@@ -89,18 +95,22 @@ final class DiskBudget {
         appendLimiter.handleTick(Math.max(availableBytes, reserveBytes) / MIN_TICKS_TO_FILL);
 
         Map<Integer, Long> storedBytesByTopicId = new HashMap<>(bytesByTopicId);
-        List<Long> refusedJobIds = new ArrayList<>();
         bytesByJobId.forEach((jobId, jobBytes) -> {
-            Integer topicId = inputTopicIdByJobId.get(jobId);
-            long claimBytes = jobBytes;
-            if (topicId != null) {
-                storedBytesByTopicId.merge(topicId, jobBytes, Long::sum);
-                claimBytes += bytesByTopicId.getOrDefault(topicId, 0L);
-            }
-            if (claimBytes / JOB_CLAIM_PER_FREE_BYTE >= availableBytes) {
-                refusedJobIds.add(jobId);
+            if (inputTopicIdByJobId.containsKey(jobId)) {
+                storedBytesByTopicId.merge(getInputTopicId(jobId), jobBytes, Long::sum);
             }
         });
+        List<Integer> refusedShardIds = new ArrayList<>();
+        Set<Long> waitingJobIds = new TreeSet<>();
+        for (Shard shard : shards) {
+            ShardInfo info = shard.getInfo();
+            long claimBytes = bytesByTopicId.getOrDefault(getInputTopicId(info.jobId()), 0L)
+                    + (info.kind() == TopicKind.OUTPUT ? rowBytesByJobId : bytesByJobId).getOrDefault(info.jobId(), 0L);
+            if (info.kind() != TopicKind.INPUT && claimBytes / JOB_CLAIM_PER_FREE_BYTE >= availableBytes) {
+                refusedShardIds.add(info.id());
+                waitingJobIds.add(info.jobId());
+            }
+        }
         List<Integer> refusedTopicIds = new ArrayList<>();
         double minRemainingBytes = Math.max(0, availableBytes);
         for (TopicInfo topic : inputTopics) {
@@ -115,13 +125,13 @@ final class DiskBudget {
         }
         report = new SpaceReport(
                 refusedTopicIds,
-                refusedJobIds,
+                refusedShardIds,
                 shards.stream()
                         .flatMap(shard -> shard.getRetention().getTopicSizes().stream())
                         .toList(),
                 availableBytes,
                 appendLimiter.listRefusedAppends());
-        Set<Long> waitingJobIds = new TreeSet<>(refusedJobIds);
+
         nodeReports.stream()
                 .flatMap(nodeReport -> nodeReport.refusedAppends().stream())
                 .filter(append -> append.requiredBytes() > availableBytes)
@@ -132,6 +142,10 @@ final class DiskBudget {
                 refusedTopicIds,
                 List.copyOf(waitingJobIds),
                 computeSpareBytes(storedBytesByTopicId.values(), availableBytes, reserveBytes));
+    }
+
+    private int getInputTopicId(long jobId) {
+        return inputTopicIdByJobId.getOrDefault(jobId, Deployment.NO_TOPIC);
     }
 
     /** A topic at its retention grows and shrinks by whole segments, so copies leave it one more reserve. */

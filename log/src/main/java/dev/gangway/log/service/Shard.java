@@ -153,7 +153,7 @@ final class Shard {
                         report -> getInfo().kind() == TopicKind.INPUT
                                 ? report.refusedTopicIds()
                                         .contains(topics.get(0).id())
-                                : report.refusedJobIds().contains(getInfo().jobId()));
+                                : report.refusedShardIds().contains(getInfo().id()));
     }
 
     /** See {@link LogClock#admitTimestamp}. */

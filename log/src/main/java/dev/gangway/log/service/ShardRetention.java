@@ -5,6 +5,7 @@ import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.replication.Leader;
 import dev.gangway.log.replication.Replica;
 import dev.gangway.log.replication.SpaceReport;
+import dev.gangway.protocol.cluster.RetentionPin;
 import dev.gangway.protocol.cluster.TopicKind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,11 @@ final class ShardRetention {
             long[] pinnedOffsets = policy.findPinnedOffsets(store.getState().getPartitions());
             unprocessedBytes =
                     store.getLog().getEndPosition() - new RetentionSearch(store).findFirstPosition(pinnedOffsets);
+        } else if (policy.shard().kind() == TopicKind.CHANGELOG) {
+            long processedThroughMs = policy.pins().stream()
+                    .mapToLong(RetentionPin::processedThroughMs)
+                    .reduce(Long.MAX_VALUE, Math::min);
+            unprocessedBytes = new RetentionSearch(store).countBytesAfter(processedThroughMs);
         }
         if (leader == null) {
             trimmer = replica.getLeader() == null ? null : trimmer;
@@ -62,7 +68,7 @@ final class ShardRetention {
         trimmer.enforceRetention(erasure.isOpenSegmentErasable());
     }
 
-    /** The size of the segments from the first batch that a job has not processed. */
+    /** The size of the segments from the first batch that a job has not processed. A changelog batch is processed with its rows. */
     long getUnprocessedBytes() {
         return unprocessedBytes;
     }

@@ -6,5 +6,11 @@ package dev.gangway.protocol.cluster;
  *
  * @param offsets for an input topic, the first needed offset of each partition; empty for a changelog
  * @param afterTimestampMs for a changelog, batches with a larger timestamp are needed
+ * @param processedThroughMs for a changelog, the rows of batches with a larger timestamp are still to be written
  */
-public record RetentionPin(String jobName, int topicId, long[] offsets, long afterTimestampMs) {}
+public record RetentionPin(
+        String jobName, int topicId, long[] offsets, long afterTimestampMs, long processedThroughMs) {
+    public RetentionPin(String jobName, int topicId, long[] offsets, long afterTimestampMs) {
+        this(jobName, topicId, offsets, afterTimestampMs, Long.MAX_VALUE);
+    }
+}

@@ -43,6 +43,8 @@ public final class OutputAppender {
     /** Sealed and not durable. */
     private long pendingBytes;
 
+    private long pendingRowBytes;
+
     private long changelogDueNs;
 
     /** Sends the changelog if no further pass does. */
@@ -161,6 +163,11 @@ public final class OutputAppender {
         return pendingBytes < maxPendingBytes;
     }
 
+    /** Lagging rows do not wait for a changelog: on a full disk, only they make space for it. */
+    public boolean canWriteRows() {
+        return pendingRowBytes < maxPendingBytes;
+    }
+
     public void close() {
         log.cancelRequests(this);
         if (changelogTimer != null) {
@@ -191,7 +198,7 @@ public final class OutputAppender {
         void addUnsentRange(PartitionWriter writer, long byteCount) {
             writersWithRanges.add(writer);
             unsentBytes += byteCount;
-            pendingBytes += byteCount;
+            addPendingBytes(byteCount);
         }
 
         MemoryAccount getLoopMemory() {
@@ -199,6 +206,7 @@ public final class OutputAppender {
         }
 
         void addPendingBytes(long byteCount) {
+            pendingRowBytes += isChangelog ? 0 : byteCount;
             pendingBytes += byteCount;
         }
 

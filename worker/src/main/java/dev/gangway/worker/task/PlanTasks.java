@@ -199,7 +199,7 @@ final class PlanTasks {
         if (!unindexedReplicas.isEmpty()) {
             unindexedReplicas.remove().getState().completeIndex();
             return Progress.PARTIAL;
-        } else if (!context.getAppender().isWritable()) {
+        } else if (!context.getAppender().canWriteRows()) {
             return Progress.NONE;
         }
         if (unfinishedTask != null && unfinishedTask.continueBarrier()) {
@@ -209,7 +209,9 @@ final class PlanTasks {
         if (corrections.hasGrantedTime() && corrections.runSlice()) {
             return Progress.CORRECTIONS;
         }
-        for (int round = rounds.size() - 1; round >= 0 && !isRestoring(); round--) {
+        for (int round = rounds.size() - 1;
+                round >= 0 && !isRestoring() && context.getAppender().isWritable();
+                round--) {
             if (rounds.get(round).pass.hasWork()
                     && (!hasNextRound(round) || context.getShuffle().isWritable(round + 1))) {
                 return advanceRound(round);

@@ -1,9 +1,11 @@
 package dev.gangway.worker.task;
 
+import static dev.gangway.worker.task.MemberFixture.CHANGELOG_TOPIC_ID;
 import static dev.gangway.worker.task.MemberFixture.OUTPUT_TOPIC_ID;
 import static dev.gangway.worker.task.MemberFixture.encodeResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.operators.state.ChangelogBatches;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.EmitPosition;
 import dev.gangway.protocol.control.CoordinatorMessage;
@@ -14,7 +16,7 @@ import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.runtime.Connection;
 import dev.gangway.simulatedruntime.Simulator;
-import dev.gangway.testsupport.KnownIssue;
+import dev.gangway.worker.log.PartitionWriter;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -71,31 +73,39 @@ final class LongBarrierTest {
         assertThat(rowTime).as("row time when the backlog is durable").isGreaterThanOrEqualTo(GAP_END_MS);
     }
 
-    /** The log retains the changelog from the rows' position, so their lag determines its size. */
+    /** The log retains the changelog from the rows' position, so on a full disk only rows make space for it. */
     @Test
-    void liveJobWaitsForRowsThatAreSlowerThanWallTime() throws Exception {
+    void laggingRowsContinueWhileTheLogRefusesTheChangelog() {
+        boolean[] isDiskFull = {false};
         fixture.startLog((request, connection) -> {
-            if (request instanceof LogRequest.FetchInput fetch
-                    && fetch.positions().get(0).offset() > 0) {
-                fixture.simulator.scheduleAction(
-                        Duration.ofMillis(100), () -> sendGap(fetch, connection, fixture.simulator.getCurrentTimeMs()));
+            if (isDiskFull[0]
+                    && request instanceof LogRequest.Append append
+                    && append.shardId() == CHANGELOG_TOPIC_ID) {
+                connection.sendFrame(encodeResponse(
+                        new LogResponse.Failure(request.requestId(), LogResponse.Code.RETRY, "no disk space")));
             } else {
                 answerRequest(request, connection);
             }
         });
-        GroupMember member = startMember(1);
-        long[] rowLagsMs = new long[41];
-        for (int epoch = 1; epoch < rowLagsMs.length; epoch++) {
-            rowLagsMs[epoch] = runEpoch(member, epoch) - rowTime;
+        GroupMember member = startMember(SLIDE_MS);
+        int epoch = 1;
+        while (runEpoch(member, epoch++) < GAP_END_MS) {
+            assertThat(epoch).isLessThan(1_000);
         }
+        isDiskFull[0] = true;
+        PartitionWriter changelog =
+                member.getAppender().createWriter(CHANGELOG_TOPIC_ID, 0, ChangelogBatches::cutRange, 0, 0);
+        for (long time = 10; time <= 160; time += 10) {
+            changelog.addBatch(new byte[1 << 20]);
+            changelog.sealRange(time);
+        }
+        assertThat(rowTime).isLessThan(GAP_END_MS - 50 * SLIDE_MS);
 
-        assertThat(rowTime).isGreaterThan(Simulator.START_TIME_MS);
-        KnownIssue.expectFailure(
-                "lagging-rows-changelog",
-                "growth of the row lag",
-                () -> assertThat(rowLagsMs[40] - rowLagsMs[20])
-                        .as("growth of the row lag in ms during 2 s")
-                        .isLessThan(500));
+        while (rowTime < GAP_END_MS) {
+            assertThat(epoch).as("rowTime=%d", rowTime).isLessThan(200);
+            runEpoch(member, epoch++);
+        }
+        assertThat(member.getAppender().isWritable()).isFalse();
     }
 
     @Test
