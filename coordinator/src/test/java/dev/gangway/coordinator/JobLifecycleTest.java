@@ -157,7 +157,7 @@ class JobLifecycleTest {
                 .hasSize(SimulatedCluster.INPUT_PARTITION_COUNT);
         assertThat(pins.subList(1, 4))
                 .extracting(pin -> restoreWatermark - pin.afterTimestampMs())
-                .containsExactly(JobSpecs.RETENTION_MS + 5_000, 65_000L, 65_000L);
+                .containsExactly(JobSpecs.RETENTION_MS + 5_000, 366_000L, 366_000L);
 
         cluster.submitJob("other", 4);
         assertRefused(() -> cluster.changeJob("job", AdminService::resumeJob), Kind.REFUSED_FOR_SLOTS, "at least 4");

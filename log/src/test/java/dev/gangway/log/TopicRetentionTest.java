@@ -53,7 +53,15 @@ class TopicRetentionTest {
     private void setInputLimits(long topicBytes, long partitionBytes) {
         cluster.getCoordinator()
                 .putTopic(new TopicInfo(
-                        INPUT_TOPIC, "input", TopicKind.INPUT, 4, List.of(1, 2), DAY_MS, topicBytes, partitionBytes));
+                        INPUT_TOPIC,
+                        "input",
+                        TopicKind.INPUT,
+                        4,
+                        List.of(1, 2),
+                        DAY_MS,
+                        topicBytes,
+                        partitionBytes,
+                        List.of()));
     }
 
     /** Each entry has a row of the other topic, whose value is its offset. */

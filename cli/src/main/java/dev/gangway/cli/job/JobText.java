@@ -10,6 +10,7 @@ import dev.gangway.protocol.admin.Timeliness;
 import dev.gangway.protocol.admin.UpdatePlan;
 import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.job.ByteSize;
+import dev.gangway.protocol.job.Corrections;
 import dev.gangway.protocol.job.Durations;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
@@ -34,9 +35,21 @@ final class JobText {
     /** The state after a command, and the limits of the job's rows. */
     static String formatOutcome(JobStatus job) {
         return "Job " + job.name() + " is " + formatState(job) + "."
+                + describeRenamedCorrections(job)
                 + job.coverage().stream()
                         .map(limit -> "\nCoverage: " + limit.detail() + ".")
                         .collect(Collectors.joining());
+    }
+
+    private static String describeRenamedCorrections(JobStatus job) {
+        Corrections corrections = job.corrections();
+        String defaultTopic = Corrections.createDefault(job.name(), null).outputTopic();
+        return corrections == null
+                        || corrections.explicitOutput()
+                        || corrections.outputTopic().equals(defaultTopic)
+                ? ""
+                : "\nIts corrections are in topic " + corrections.outputTopic() + ", because " + defaultTopic
+                        + " was in use.";
     }
 
     static String formatChanges(UpdatePlan plan) {
@@ -96,6 +109,9 @@ final class JobText {
                 .addRow("Attempt:", job.attempt())
                 .addRow("Committed epoch:", job.committedEpoch())
                 .addRow("Committed watermark:", formatWatermark(job.committedWatermark()));
+        if (job.corrections() != null) {
+            summary.addRow("Corrections topic:", job.corrections().outputTopic());
+        }
         if (job.startMs() != null) {
             summary.addRow("Rows from:", formatWatermark(job.startMs()));
         }

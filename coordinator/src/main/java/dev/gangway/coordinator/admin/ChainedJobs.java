@@ -14,6 +14,12 @@ final class ChainedJobs {
     private ChainedJobs() {}
 
     static void requireReadable(Metadata metadata, Topic input) {
+        if (input.info().hasCorrections()) {
+            throw new AdminException(
+                    AdminError.Kind.INVALID,
+                    "source.topic: " + input.info().name()
+                            + " has corrections, whose timestamps are not in order, so a job cannot read it");
+        }
         Job writer = metadata.findJob(input.jobId());
         if (writer != null
                 && !writer.state().hasEnded()

@@ -52,6 +52,17 @@ final class JobCoverage {
                             stage.historyStart() == JobDefinition.Stage.NEXT_SWITCH ? watermark : stage.historyStart())
                     + 1;
             String topic = window.outputTopic();
+            long firstCorrectedMs = window.findRowTime(stage.correctionsStart()) + 1;
+            if (job.definition().rebuilt()
+                    && deletedThroughMs != Watermarks.MIN
+                    && job.spec().findCorrectableMs(window, watermark) < firstCorrectedMs
+                    && firstCorrectedMs <= job.definition().startMs() + 1) {
+                limits.add(new JobStatus.Coverage(
+                        topic,
+                        firstCorrectedMs,
+                        "rows of " + topic + " before window_end " + formatTime(firstCorrectedMs)
+                                + " get no more corrections, because retention has deleted their input"));
+            }
             if (watermark == Watermarks.MAX && stage.historyStart() == JobDefinition.Stage.NEXT_SWITCH) {
                 limits.add(
                         new JobStatus.Coverage(

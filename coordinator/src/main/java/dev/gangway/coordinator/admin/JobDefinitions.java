@@ -9,6 +9,7 @@ import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.coordinator.scheduling.JobSwitches;
 import dev.gangway.coordinator.shard.ShardPlacer;
+import dev.gangway.coordinator.topic.CorrectionTopics;
 import dev.gangway.coordinator.topic.TopicOperations;
 import dev.gangway.protocol.admin.AdminError.Kind;
 import dev.gangway.protocol.admin.AdminException;
@@ -58,11 +59,12 @@ final class JobDefinitions {
         spec.windows()
                 .forEach(window -> stages.add(factory.createWindowStage(
                         window, factory.createCountTopic(window), window.findWindowStart(startMs))));
+        int exceptionsTopicId = factory.createOutputTopic(spec.exceptionsTopic(), OutputSchemas.JSON);
         return new JobDefinition(
-                spec,
+                CorrectionTopics.defineTopic(transaction, jobId, spec, factory.shards.outputShardIds()),
                 input.info().id(),
                 input.info().partitionCount(),
-                factory.createOutputTopic(spec.exceptionsTopic(), OutputSchemas.JSON),
+                exceptionsTopicId,
                 List.copyOf(stages),
                 findLastStageId(spec, 0),
                 factory.shards.outputShardIds(),
@@ -123,7 +125,7 @@ final class JobDefinitions {
         // These follow the new changelogs, because the deletion of a shard's last topic deletes the shard.
         changelogDeletions.forEach(transaction::addChange);
         return new JobDefinition(
-                spec,
+                CorrectionTopics.defineTopic(transaction, job.id(), spec, old.outputShardIds()),
                 old.inputTopicId(),
                 old.inputPartitionCount(),
                 old.exceptionsTopicId(),
@@ -216,19 +218,8 @@ final class JobDefinitions {
         return createOutputTopic(window.outputTopic(), OutputSchemas.buildCountSchema(spec, window));
     }
 
-    static void requireUnusedTopicName(Transaction transaction, long jobId, String name) {
-        Topic existing = transaction.getMetadata().findTopic(name);
-        if (existing != null) {
-            Job writer = transaction.getMetadata().findJob(existing.jobId());
-            String advice = writer == null || writer.state().hasEnded() || writer.id() == jobId
-                    ? "delete it with 'gangway topic delete', or choose another name"
-                    : "job " + writer.spec().name() + " writes it";
-            throw new AdminException(Kind.CONFLICT, "output topic " + name + " already exists; " + advice);
-        }
-    }
-
     private int createOutputTopic(String name, TopicSchema schema) {
-        requireUnusedTopicName(transaction, jobId, name);
+        TopicOperations.requireUnusedOutputName(transaction, jobId, name);
         return TopicOperations.addTopic(
                 transaction, name, TopicKind.OUTPUT, spec.maxParallelism(), shards.outputShardIds(), jobId, schema);
     }

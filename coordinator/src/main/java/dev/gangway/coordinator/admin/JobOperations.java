@@ -86,7 +86,8 @@ final class JobOperations {
         } catch (AdminException e) {
             if (e.getError().kind() == Kind.UNAVAILABLE) {
                 // A refusal must not wait for log nodes.
-                listOutputTopics(spec).forEach(name -> JobDefinitions.requireUnusedTopicName(transaction, jobId, name));
+                listOutputTopics(spec)
+                        .forEach(name -> TopicOperations.requireUnusedOutputName(transaction, jobId, name));
                 requireFreeSlots(metadata, spec, SlotAllocator.countFullSlots(spec), "");
             }
             throw e;
@@ -135,6 +136,7 @@ final class JobOperations {
         if (JobSwitches.hasStarted(job)) {
             spec = spec.replaceDecoding(
                     merged.decoding().replaceUpdates(merged.decoding().updates().addChanges(job.spec(), spec)));
+            spec = spec.retainMaxLateness(job.spec());
         }
         spec = JobSchemas.moveRegistry(transaction, job, spec, update);
         validateSpec(spec);
@@ -206,6 +208,8 @@ final class JobOperations {
                 !Objects.equals(spec.source().schema(), job.spec().source().schema());
         boolean rulesChanged = schemaChanged
                 || spec.source().maxOutOfOrdernessMs() != job.spec().source().maxOutOfOrdernessMs()
+                || spec.buildMaxLateness().currentMs()
+                        != job.spec().buildMaxLateness().currentMs()
                 || !Objects.equals(spec.deduplicate(), job.spec().deduplicate());
         if (job.spec().source().decoding().updates().awaitsLiveStart()
                 || (rulesChanged && job.definition().rebuilt() && !JobSwitches.hasStarted(job))) {
@@ -361,6 +365,9 @@ final class JobOperations {
             names.add(spec.deduplicate().outputTopic());
         }
         spec.windows().forEach(window -> names.add(window.outputTopic()));
+        if (spec.corrections() != null && spec.corrections().explicitOutput()) {
+            names.add(spec.corrections().outputTopic());
+        }
         return names;
     }
 

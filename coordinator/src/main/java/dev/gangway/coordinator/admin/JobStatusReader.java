@@ -95,6 +95,7 @@ final class JobStatusReader {
                 JobCoverage.describeHistory(job),
                 spec.source().topic(),
                 describeStages(spec, metrics),
+                job.spec().corrections(),
                 copyStatuses.stream().flatMap(copy -> copy.workers().stream()).toList(),
                 copyStatuses.stream().mapToLong(JobStatus.Copy::restartCount).sum(),
                 copies.size() > 1 ? mergeRestarts(copies) : job.history().recentRestarts(),

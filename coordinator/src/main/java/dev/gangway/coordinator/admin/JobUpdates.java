@@ -4,11 +4,13 @@ import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.AdminRequest;
+import dev.gangway.protocol.job.Corrections;
 import dev.gangway.protocol.job.JobSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The rules of {@code job update}: which fields may change, and which stages continue. */
 final class JobUpdates {
@@ -53,7 +55,19 @@ final class JobUpdates {
                 old.exceptionsTopic(),
                 old.outputRetentions(),
                 update.replicas(),
-                old.corrections());
+                mergeCorrections(old.corrections(), update.corrections()));
+    }
+
+    /** The topic stays when the last window is removed, and keeps the name that the coordinator has chosen. */
+    private static @Nullable Corrections mergeCorrections(@Nullable Corrections old, @Nullable Corrections update) {
+        if (old == null || update == null) {
+            return old == null ? update : old;
+        }
+        if (update.explicitOutput()) {
+            requireEqual("corrections.output", old, update, Corrections::outputTopic);
+        }
+        return new Corrections(
+                old.outputTopic(), old.explicitOutput(), update.maxLatenessMs(), old.formerMaxLateness());
     }
 
     /** A job of release 0.2.0 keeps that release's default, although its unchanged file now yields another. */
@@ -143,7 +157,8 @@ final class JobUpdates {
             throw new AdminException(
                     AdminError.Kind.INVALID,
                     field + " cannot be updated; an update may change parallelism, min_parallelism, replicas,"
-                            + " source.schema, source.max_out_of_orderness, deduplicate.retention and the sizes of windows,"
+                            + " source.schema, source.max_out_of_orderness, deduplicate.retention, corrections.max_lateness"
+                            + " and the sizes of windows,"
                             + " and add or remove entries of windows");
         }
     }

@@ -8,6 +8,7 @@ import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.coordinator.scheduling.InputLosses;
 import dev.gangway.coordinator.shard.ShardPlacer;
+import dev.gangway.coordinator.topic.CorrectionTopics;
 import dev.gangway.coordinator.topic.TopicOperations;
 import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminException;
@@ -95,7 +96,7 @@ final class LiveContinuation {
         transaction.addChange(new Change.DefineJob(
                 job.id(),
                 new JobDefinition(
-                        spec,
+                        CorrectionTopics.defineTopic(transaction, job.id(), spec, old.outputShardIds()),
                         old.inputTopicId(),
                         old.inputPartitionCount(),
                         old.exceptionsTopicId(),

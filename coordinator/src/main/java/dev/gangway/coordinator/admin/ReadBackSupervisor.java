@@ -10,12 +10,14 @@ import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.coordinator.scheduling.JobSteps;
+import dev.gangway.coordinator.scheduling.JobSwitches;
 import dev.gangway.coordinator.scheduling.Scheduler;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Restarts a job from the earliest retained input if its members have found its read-back ambiguous. It has no row yet. */
+/** Restarts a job from the earliest retained input if its members have found its read-back ambiguous. It has no row yet.
+ * Also restarts one whose read-back lacks the input for corrections. */
 final class ReadBackSupervisor {
     private static final Logger LOG = LoggerFactory.getLogger(ReadBackSupervisor.class);
     private static final long CHECK_INTERVAL_MS = 100;
@@ -42,8 +44,35 @@ final class ReadBackSupervisor {
                         "read-back",
                         () -> hasAmbiguousStart(job) ? transaction -> readAllInput(transaction, job) : null,
                         () -> {});
+                Job copy =
+                        store.getProposed().findNewestCopy(store.getProposed().getJob(job.id()));
+                steps.proposeStep(
+                        job.id(),
+                        "correction input",
+                        () -> copy.needsSlots() && copy.lacksCorrectionInput()
+                                ? transaction -> limitCorrections(transaction, copy)
+                                : null,
+                        () -> {});
             }
         });
+    }
+
+    /** {@code job} commits nothing until this step, so it has written no correction since its start. */
+    private static void limitCorrections(Transaction transaction, Job job) {
+        long deletedThroughMs = job.progress().inputDeletedThroughMs();
+        transaction.addChange(new Change.DefineJob(
+                job.id(), job.definition().limitCorrections(deletedThroughMs), job.submittedAtMs()));
+        Fence.Switch pending = job.fence().pendingSwitch();
+        JobSwitches.fenceJob(
+                transaction,
+                job,
+                pending == null
+                        ? null
+                        : new Fence.Switch(
+                                pending.definition().limitCorrections(deletedThroughMs),
+                                pending.stopState(),
+                                pending.timeMs()),
+                "retention has deleted input of the rows that it could correct");
     }
 
     private boolean hasAmbiguousStart(Job job) {

@@ -316,8 +316,7 @@ final class RollbackRecovery {
         }
         long jobId = metadata.getShard(info.shardIds().get(0)).jobId();
         Topic topic = known == null ? new Topic(info, jobId, null) : known.replaceInfo(info);
-        TopicSchema schema =
-                info.kind() == TopicKind.OUTPUT ? findOutputSchema(info.id(), jobId) : findReaderSchema(topic);
+        TopicSchema schema = info.kind() == TopicKind.OUTPUT ? findOutputSchema(info, jobId) : findReaderSchema(topic);
         Topic adopted = schema == null ? topic : topic.replaceSchema(schema);
         Job reader = JobSchemas.findShortestReader(metadata, info.id()).orElse(null);
         if (info.kind() == TopicKind.INPUT && adopted.schema() != null && reader != null) {
@@ -330,13 +329,14 @@ final class RollbackRecovery {
     }
 
     /** The schema that the writer gave the topic when it was submitted or last updated. */
-    private @Nullable TopicSchema findOutputSchema(int topicId, long jobId) {
+    private @Nullable TopicSchema findOutputSchema(TopicInfo info, long jobId) {
+        int topicId = info.id();
         Job writer = metadata.findJob(jobId);
         if (writer == null) {
             return null;
         }
         JobDefinition definition = writer.definition();
-        if (definition.exceptionsTopicId() == topicId) {
+        if (definition.exceptionsTopicId() == topicId || info.hasCorrections()) {
             return OutputSchemas.JSON;
         }
         for (JobDefinition.Stage stage : definition.stages()) {

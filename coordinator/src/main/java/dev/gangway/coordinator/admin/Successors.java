@@ -148,9 +148,7 @@ public final class Successors {
                                 : chooseTopicName(topic, SuccessorNames.readNumber(name), topicNames));
         newTopicNames.putAll(topicNames);
         JobSpec spec = RowTimes.adoptRowTimes(
-                metadata,
-                metadata.findTopic(renamed.source().topic()),
-                renamed.replaceDecoding(inheritDecoding(job, timeMs)));
+                metadata, metadata.findTopic(renamed.source().topic()), inheritSettings(job, renamed, timeMs));
         Succession succession =
                 new Succession(job.spec().name(), name, cause, topicNames, startMs, findRowsEndMs(job, timeMs));
 
@@ -191,19 +189,18 @@ public final class Successors {
     }
 
     /** Keeps the former settings and the registry's answers, so that equal input gives equal rows in the overlap. */
-    private Decoding inheritDecoding(Job job, long timeMs) {
-        Decoding old = job.spec()
-                .source()
-                .decoding()
-                .completeSwitch(metadata.findNewestCopy(job).committed().watermark(), timeMs);
+    private JobSpec inheritSettings(Job job, JobSpec renamed, long timeMs) {
+        JobSpec spec =
+                renamed.completeSwitch(metadata.findNewestCopy(job).committed().watermark(), timeMs);
+        Decoding old = spec.source().decoding();
         SchemaRegistry registry = old.registry();
-        return new Decoding(
+        return spec.replaceDecoding(new Decoding(
                 false,
                 old.formerSchemas(),
                 registry == null ? null : new SchemaRegistry(registry.url(), registry.writerSchemas(), Map.of()),
                 old.updates(),
                 old.readsOutput(),
-                Decoding.CURRENT.rules());
+                Decoding.CURRENT.rules()));
     }
 
     /** The rows of a running job follow the log's clock, those of a backfill or of its continuation may be ahead of it. */
@@ -226,7 +223,8 @@ public final class Successors {
                     info.shardIds(),
                     old.info().retentionMs(),
                     old.info().retentionBytes(),
-                    old.info().partitionRetentionBytes()))));
+                    old.info().partitionRetentionBytes(),
+                    info.rowTopics()))));
         }
     }
 }

@@ -39,6 +39,13 @@ final class UpdateChanges {
                 "deduplicate.retention (ms)",
                 old.spec().buildRetention().currentMs(),
                 update.spec().buildRetention().currentMs());
+        if (old.spec().corrections() != null) {
+            addNumberChange(
+                    changes,
+                    "corrections.max_lateness (ms)",
+                    old.spec().buildMaxLateness().currentMs(),
+                    update.spec().buildMaxLateness().currentMs());
+        }
         if (old.spec().source().mode() != update.spec().source().mode()) {
             changes.add("continue the finished backfill as a live job, in the same topics");
         }

@@ -7,6 +7,7 @@ import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.TaskGroup;
+import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.job.DecodingRules;
 import dev.gangway.protocol.job.JobSpec;
@@ -41,6 +42,9 @@ final class Deployments {
         JobDefinition.Stage ids = (definition.parentId() == 0 ? job : metadata.getJob(definition.parentId()))
                 .definition()
                 .findStage(JobSpec.DEDUPLICATE_STAGE_ID);
+        Topic corrections = spec.corrections() == null
+                ? null
+                : metadata.findTopic(spec.corrections().outputTopic());
         return new Deployment(
                 job.id(),
                 job.attempt().number(),
@@ -51,7 +55,7 @@ final class Deployments {
                 members,
                 definition.inputTopicId(),
                 definition.exceptionsTopicId(),
-                Deployment.NO_TOPIC,
+                corrections == null ? Deployment.NO_TOPIC : corrections.info().id(),
                 toArray(requireNonNull(group.findStage(TaskGroup.SOURCE_STAGE_ID))
                         .owners()),
                 toArray(findFirstKeyedStage(group).owners()),
@@ -97,6 +101,7 @@ final class Deployments {
                 stage.outputTopicId(),
                 stage.changelogTopicId(),
                 stage.historyStart(),
+                stage.correctionsStart(),
                 toArray(tasks.owners()),
                 toArray(tasks.standbys()));
     }

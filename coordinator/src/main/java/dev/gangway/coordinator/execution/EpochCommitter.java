@@ -112,7 +112,7 @@ final class EpochCommitter {
         Change.CommitEpoch commit = collector.buildCommit(job, clock.getWallClockMs());
         // The first commit only fixes the offsets, which a backfill keeps when it reads its input again.
         ambiguousStart |= collector.hasAmbiguousStart() && job.committed().epoch() > 0 && job.checksStart();
-        if (commit != null && !ambiguousStart) {
+        if (commit != null && !ambiguousStart && !job.lacksCorrectionInput()) {
             driver.getMetrics()
                     .recordEmittedWatermark(
                             EmitPosition.findLowestTime(commit.emitPositions(), commit.watermark(), false));

@@ -53,16 +53,46 @@ public record JobDefinition(
      * One keyed stage.
      *
      * @param historyStart as in {@link Deployment.Stage}, or {@link #NEXT_SWITCH}
+     * @param correctionsStart as in {@link Deployment.Stage}
      * @param historyMs how far behind the watermark a restore of a window stage reads the changelog
      * @param filling whether the job's own attempts leave the stage out, because its fill has not caught up
      */
     public record Stage(
-            int stageId, int outputTopicId, int changelogTopicId, long historyStart, long historyMs, boolean filling) {
+            int stageId,
+            int outputTopicId,
+            int changelogTopicId,
+            long historyStart,
+            long correctionsStart,
+            long historyMs,
+            boolean filling) {
         /** The history starts at the watermark at which the pending switch ends. */
         public static final long NEXT_SWITCH = Watermarks.MAX;
 
+        /** A stage that corrects the windows that it emits. */
+        public Stage(
+                int stageId,
+                int outputTopicId,
+                int changelogTopicId,
+                long historyStart,
+                long historyMs,
+                boolean filling) {
+            this(stageId, outputTopicId, changelogTopicId, historyStart, historyStart, historyMs, filling);
+        }
+
         public Stage replaceHistory(long newHistoryStart, boolean newFilling) {
-            return new Stage(stageId, outputTopicId, changelogTopicId, newHistoryStart, historyMs, newFilling);
+            return new Stage(
+                    stageId,
+                    outputTopicId,
+                    changelogTopicId,
+                    newHistoryStart,
+                    newHistoryStart == historyStart ? correctionsStart : newHistoryStart,
+                    historyMs,
+                    newFilling);
+        }
+
+        /** Whether the stage has started again, and corrects rows that it has emitted before. */
+        public boolean correctsEarlierRows() {
+            return correctionsStart < historyStart;
         }
     }
 
@@ -124,7 +154,7 @@ public record JobDefinition(
             return JobSpec.Source.EARLIEST;
         }
         if (startMs != Watermarks.MIN) {
-            return findReadFromMs(startMs);
+            return findReadFromMs(findFirstCorrectableMs());
         }
         return parentId == 0 ? spec.source().startFromMs() : JobSpec.Source.EARLIEST;
     }
@@ -138,6 +168,41 @@ public record JobDefinition(
             durationMs = Math.max(durationMs, retentionMs + spec.computeIdReadBackMs(timeMs - retentionMs));
         }
         return timeMs - durationMs - findWatermarkHistoryMs();
+    }
+
+    /** The time of the earliest row that a late record from {@code startMs} on can correct, and at most {@code startMs}. */
+    private long findFirstCorrectableMs() {
+        return stages.stream()
+                .filter(Stage::correctsEarlierRows)
+                .mapToLong(stage -> findWindow(stage.stageId()).findRowTime(findCorrectableWindowStart(stage)))
+                .reduce(startMs, Math::min);
+    }
+
+    private long findCorrectableWindowStart(Stage stage) {
+        JobSpec.Window window = findWindow(stage.stageId());
+        return Math.max(stage.correctionsStart(), window.findWindowStart(spec.findCorrectableMs(window, startMs)));
+    }
+
+    /** Excludes from corrections the earlier windows that need input up to {@code deletedThroughMs}, which retention has deleted. */
+    public JobDefinition limitCorrections(long deletedThroughMs) {
+        long completeFromMs = findCompleteFromMs(deletedThroughMs);
+        return replaceStages(stage -> stage.correctsEarlierRows() && findCorrectableWindowStart(stage) < completeFromMs
+                ? new Stage(
+                        stage.stageId(),
+                        stage.outputTopicId(),
+                        stage.changelogTopicId(),
+                        stage.historyStart(),
+                        Math.min(stage.historyStart(), completeFromMs),
+                        stage.historyMs(),
+                        stage.filling())
+                : stage);
+    }
+
+    /** The start of the first window that depends on no input with an append time up to {@code deletedThroughMs}. */
+    public long findCompleteFromMs(long deletedThroughMs) {
+        return deletedThroughMs == Watermarks.MIN
+                ? Watermarks.MIN
+                : deletedThroughMs + 1 + spec.computeIdReadBackMs(deletedThroughMs) + findWatermarkHistoryMs();
     }
 
     /** A job must find the same records late as one that ran all along, so it first reads what the watermark remembers. */
@@ -212,6 +277,7 @@ public record JobDefinition(
                                 : Math.max(
                                         stage.historyStart(),
                                         findWindow(stage.stageId()).findWindowStart(timeMs)),
+                        stage.correctionsStart(),
                         stage.historyMs(),
                         stage.filling()))
                 .toList();

@@ -304,6 +304,13 @@ public final class Metadata {
     }
 
     /** Finds an input or output topic. */
+    public @Nullable Topic findCorrectionsTopic(long jobId) {
+        return getTopics().stream()
+                .filter(topic -> topic.jobId() == jobId && topic.info().hasCorrections())
+                .findFirst()
+                .orElse(null);
+    }
+
     public @Nullable Topic findTopic(String name) {
         for (Topic topic : topics.values()) {
             if (topic.info().kind() != TopicKind.CHANGELOG

@@ -108,6 +108,9 @@ final class MetadataUpgrade {
                         .putNull("successor")
                         .set("orderId", job.get("firstCopyId"));
             }
+            record.findParents("partitionRetentionBytes").forEach(topic -> ((ObjectNode) topic).putArray("rowTopics"));
+            record.findParents("changelogTopicId")
+                    .forEach(stage -> ((ObjectNode) stage).set("correctionsStart", stage.get("historyStart")));
         }
         if (version < 6) {
             record.findParents("currentFromMs").stream()

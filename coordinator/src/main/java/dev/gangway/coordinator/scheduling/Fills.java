@@ -234,12 +234,7 @@ public final class Fills {
     /** Starts the stages with the first windows that the retained input covers completely. */
     static void startStages(Transaction transaction, Job parent, Job fill, long timeMs) {
         long deletedThroughMs = fill.progress().inputDeletedThroughMs();
-        long completeFromMs = deletedThroughMs == Watermarks.MIN
-                ? Watermarks.MIN
-                : deletedThroughMs
-                        + 1
-                        + fill.spec().computeIdReadBackMs(deletedThroughMs)
-                        + fill.definition().findWatermarkHistoryMs();
+        long completeFromMs = fill.definition().findCompleteFromMs(deletedThroughMs);
         long historyStart = Math.max(completeFromMs, findAbsentFieldsEndMs(fill.definition()));
         long watermark = parent.committed().watermark();
         if (historyStart > watermark && watermark >= parent.definition().startMs() && !hasRemovedStage(parent, fill)) {

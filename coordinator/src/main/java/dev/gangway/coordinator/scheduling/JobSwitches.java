@@ -5,6 +5,7 @@ import dev.gangway.coordinator.metadata.Fence;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.coordinator.topic.CorrectionTopics;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.InvalidJobException;
@@ -96,8 +97,22 @@ public final class JobSwitches {
         }
     }
 
+    /**
+     * Gives a job of an earlier release its corrections. Its changelogs lack earlier late records, so {@code max_lateness}
+     * is 0 up to the watermark of a new fence.
+     */
+    static void addCorrections(Transaction transaction, Job job) {
+        JobSpec spec = CorrectionTopics.defineTopic(
+                transaction, job.firstCopyId(), job.spec(), job.definition().outputShardIds());
+        transaction.addChange(new Change.DefineJob(
+                job.id(),
+                job.definition().replaceStages(spec.retainMaxLateness(job.spec()), stage -> stage),
+                job.submittedAtMs()));
+        fenceJob(transaction, job, job.fence().pendingSwitch(), "adding the corrections topic");
+    }
+
     /** Restarts each copy with tasks on the same members. */
-    static void fenceJob(Transaction transaction, Job job, Fence.@Nullable Switch pendingSwitch, String reason) {
+    public static void fenceJob(Transaction transaction, Job job, Fence.@Nullable Switch pendingSwitch, String reason) {
         transaction.addChange(new Change.FenceJob(job.id(), pendingSwitch));
         for (Job copy : transaction.getMetadata().listCopies(job)) {
             if (copy.state().occupiesSlots()) {
@@ -185,8 +200,7 @@ public final class JobSwitches {
         Job job = transaction.getMetadata().getJob(jobId);
         JobDefinition old = job.definition();
         Decoding decoding = old.spec().source().decoding();
-        JobDefinition definition = old.replaceStages(
-                old.spec().replaceDecoding(decoding.completeSwitch(watermark, timeMs)), stage -> stage);
+        JobDefinition definition = old.replaceStages(old.spec().completeSwitch(watermark, timeMs), stage -> stage);
         if (decoding.updates().awaitsLiveStart()) {
             long startMs = Math.max(watermark, old.startMs());
             definition = resolveFinalSwitch(definition, startMs)

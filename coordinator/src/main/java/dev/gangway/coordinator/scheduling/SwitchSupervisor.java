@@ -10,6 +10,7 @@ import dev.gangway.coordinator.metadata.Fence;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.coordinator.metadata.MetadataInvariants;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.coordinator.shard.ShardHealth;
@@ -68,6 +69,7 @@ public final class SwitchSupervisor {
     }
 
     private void superviseJob(long jobId) {
+        proposeStep(jobId, "corrections", this::superviseCorrections);
         proposeStep(jobId, "fence", this::superviseFence);
         proposeStep(jobId, "switch", this::superviseSwitch);
         List<Job> fills = store.getProposed().listFills(store.getProposed().getJob(jobId));
@@ -81,6 +83,15 @@ public final class SwitchSupervisor {
     private void proposeStep(long jobId, String name, Function<Job, @Nullable Consumer<Transaction>> decision) {
         Metadata metadata = store.getProposed();
         steps.proposeStep(jobId, name, () -> decision.apply(metadata.findNewestCopy(metadata.getJob(jobId))), () -> {});
+    }
+
+    private @Nullable Consumer<Transaction> superviseCorrections(Job job) {
+        boolean due = job.spec().corrections() == null
+                && !job.spec().windows().isEmpty()
+                && !job.state().hasEnded()
+                && MetadataInvariants.listMissingReferences(store.getProposed(), job)
+                        .isEmpty();
+        return due ? transaction -> JobSwitches.addCorrections(transaction, job) : null;
     }
 
     /** A job of an earlier release has no fence, and one that was restored from a backup may have an outdated one. */

@@ -13,10 +13,17 @@ public record TopicLimit(int maxCount) {
 
     /** Refuses a request that raises the count from that of {@code before} to more than {@code maxCount}. */
     public void checkRequest(Metadata before, Metadata after) {
-        if (after.getTopics().size() > Math.max(maxCount, before.getTopics().size())) {
+        if (countTopics(after) > Math.max(maxCount, countTopics(before))) {
             throw new AdminException(
                     AdminError.Kind.INVALID,
                     "the cluster has reached its limit of " + maxCount + " topics and changelogs");
         }
+    }
+
+    /** A corrections topic belongs to its row topics, which are counted. */
+    private static long countTopics(Metadata metadata) {
+        return metadata.getTopics().stream()
+                .filter(topic -> !topic.info().hasCorrections())
+                .count();
     }
 }

@@ -82,24 +82,56 @@ public final class TopicOperations {
 
     /** Applies what the job file sets to the output topics, which must exist. */
     public static void applyOutputRetentions(Transaction transaction, JobSpec spec) {
+        Metadata metadata = transaction.getMetadata();
         for (OutputRetention retention : spec.outputRetentions()) {
-            alterTopic(
-                    transaction,
-                    new AdminRequest.AlterTopic(
-                            "", retention.topic(), retention.retentionMs(), retention.retentionBytes(), null));
+            Topic rows = requireTopic(metadata, retention.topic());
+            setRetention(transaction, retention.topic(), retention.retentionMs(), retention.retentionBytes());
+            Topic corrections = metadata.findCorrectionsTopic(rows.jobId());
+            if (corrections != null
+                    && corrections.info().rowTopics().contains(retention.topic())
+                    && metadata.getTopic(rows.info().id()).info().retentionMs()
+                            != rows.info().retentionMs()) {
+                CorrectionTopics.adoptRowRetention(transaction, corrections);
+            }
+        }
+    }
+
+    /** A null value keeps the current one. */
+    static void setRetention(
+            Transaction transaction, String name, @Nullable Long retentionMs, @Nullable Long retentionBytes) {
+        changeSettings(
+                transaction,
+                requireTopic(transaction.getMetadata(), name).info().id(),
+                retentionMs,
+                retentionBytes,
+                null,
+                null);
+    }
+
+    public static void requireUnusedOutputName(Transaction transaction, long jobId, String name) {
+        Topic existing = transaction.getMetadata().findTopic(name);
+        if (existing != null) {
+            Job writer = transaction.getMetadata().findJob(existing.jobId());
+            String advice = writer == null || writer.state().hasEnded() || writer.id() == jobId
+                    ? "delete it with 'gangway topic delete', or choose another name"
+                    : "job " + writer.spec().name() + " writes it";
+            throw new AdminException(Kind.CONFLICT, "output topic " + name + " already exists; " + advice);
         }
     }
 
     public static void deleteTopic(Transaction transaction, String name) {
-        int topicId = requireTopic(transaction.getMetadata(), name).info().id();
+        Topic topic = requireTopic(transaction.getMetadata(), name);
+        int topicId = topic.info().id();
+        long correctingJobId = topic.info().hasCorrections() ? topic.jobId() : 0;
         for (Job job : transaction.getMetadata().getJobs()) {
-            if (!job.state().hasEnded() && usesTopic(job, topicId)) {
+            if (!job.state().hasEnded() && (usesTopic(job, topicId) || job.id() == correctingJobId)) {
                 throw new AdminException(
                         Kind.CONFLICT,
                         "topic " + name + " is in use by job " + job.spec().name() + "; cancel the job first");
             }
         }
         transaction.addChange(new Change.DeleteTopic(topicId));
+        CorrectionTopics.deleteRemainingTopic(transaction, topic.jobId());
     }
 
     public static Topic requireTopic(Metadata metadata, String name) {
@@ -146,7 +178,8 @@ public final class TopicOperations {
                 // A new limit for the whole topic replaces the one for each partition.
                 Objects.requireNonNullElse(
                         partitionRetentionBytes,
-                        retentionBytes == null ? old.partitionRetentionBytes() : TopicInfo.UNLIMITED));
+                        retentionBytes == null ? old.partitionRetentionBytes() : TopicInfo.UNLIMITED),
+                old.rowTopics());
         transaction.addChange(new Change.PutTopic(new Topic(
                 info,
                 topic.jobId(),

@@ -174,6 +174,7 @@ final class StatusFixtures {
                 new JobStatus.History(List.of(), List.of(), null, false, Map.of(), null),
                 name + "-input",
                 stages,
+                null,
                 List.of("worker-0"),
                 1,
                 List.of(new JobStatus.Restart(restartTimeMs, "worker-37", "connection closed", false, 640L, null)),

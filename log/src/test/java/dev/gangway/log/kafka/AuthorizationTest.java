@@ -24,6 +24,8 @@ import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class AuthorizationTest {
@@ -44,6 +46,31 @@ class AuthorizationTest {
             member.subscribe(List.of("events"));
             assertThatThrownBy(() -> consumer.poll(Duration.ofSeconds(30))).isInstanceOf(AuthorizationException.class);
             assertThatThrownBy(() -> member.poll(Duration.ofSeconds(30))).isInstanceOf(AuthorizationException.class);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "'OU=consume:card-counts,OU=consume:merchant-counts', true",
+        "OU=consume:card-*, false",
+        "OU=consume:card-corrections, false"
+    })
+    void readingCorrectionsNeedsEveryRowTopic(String clientSubject, boolean permitted) throws Exception {
+        TopicPartition partition = new TopicPartition("card-corrections", 0);
+        try (EndpointFixture fixture = createFixture(clientSubject);
+                KafkaConsumer<String, String> consumer = fixture.createConsumer(Map.of())) {
+            fixture.cluster.addCorrectionsTopic(partition.topic(), List.of("card-counts", "merchant-counts"));
+            consumer.assign(List.of(partition));
+            consumer.seek(partition, 0);
+            if (permitted) {
+                assertThat(consumer.endOffsets(List.of(partition))).containsEntry(partition, 0L);
+                assertThat(consumer.poll(Duration.ofMillis(200))).isEmpty();
+            } else {
+                assertThatThrownBy(() -> consumer.endOffsets(List.of(partition)))
+                        .isInstanceOf(AuthorizationException.class);
+                assertThatThrownBy(() -> consumer.poll(Duration.ofSeconds(30)))
+                        .isInstanceOf(AuthorizationException.class);
+            }
         }
     }
 

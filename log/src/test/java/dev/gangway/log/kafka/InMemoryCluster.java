@@ -77,6 +77,12 @@ final class InMemoryCluster {
         publishTopology();
     }
 
+    synchronized void addCorrectionsTopic(String name, List<String> rowTopics) {
+        addTopic(name, TopicKind.OUTPUT, 1, 1000);
+        topics.add(topics.remove(topics.size() - 1).replaceRowTopics(rowTopics));
+        publishTopology();
+    }
+
     /** The argument {@code orderly} of each {@code closeProducerConnection}. */
     synchronized List<Boolean> getProducerCloses() {
         return List.copyOf(producerCloses);

@@ -1,6 +1,7 @@
 package dev.gangway.protocol.admin;
 
 import dev.gangway.protocol.cluster.RecordCounts;
+import dev.gangway.protocol.job.Corrections;
 import dev.gangway.protocol.job.UpdatedDuration.FormerValue;
 import dev.gangway.protocol.log.WatermarkHold;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param parallelism of the current group; 0 if there is none
  * @param startMs the effective time of the first rows, if {@code start_from} sets one
  * @param coverage the outputs whose rows are, or will be, missing or incomplete
+ * @param corrections null for a job without a corrections topic
  * @param recentRestarts oldest first
  * @param incidents the job's delays, and the cluster's incidents since its submission
  * @param totals of the job's whole life, up to its committed watermark
@@ -46,6 +48,7 @@ public record JobStatus(
         History history,
         String inputTopic,
         List<Stage> stages,
+        @Nullable Corrections corrections,
         List<String> workers,
         long restartCount,
         List<Restart> recentRestarts,

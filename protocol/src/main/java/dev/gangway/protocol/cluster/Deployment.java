@@ -103,6 +103,8 @@ public record Deployment(
      *
      * @param outputTopicId or {@link #NO_TOPIC}
      * @param historyStart a window stage emits only the windows that start at or after it
+     * @param correctionsStart it corrects only the windows that start at or after it. That is earlier than {@code historyStart} once
+     *     the job has started again with new changelogs
      * @param standbyMembers for each key group, the member that takes it over if its owner fails, or {@link #NO_MEMBER}
      */
     public record Stage(
@@ -110,8 +112,20 @@ public record Deployment(
             int outputTopicId,
             int changelogTopicId,
             long historyStart,
+            long correctionsStart,
             int[] keyGroupOwners,
-            int[] standbyMembers) {}
+            int[] standbyMembers) {
+        /** A stage that corrects the windows that it emits. */
+        public Stage(
+                int stageId,
+                int outputTopicId,
+                int changelogTopicId,
+                long historyStart,
+                int[] keyGroupOwners,
+                int[] standbyMembers) {
+            this(stageId, outputTopicId, changelogTopicId, historyStart, historyStart, keyGroupOwners, standbyMembers);
+        }
+    }
 
     /**
      * A committed epoch: every record with an effective time below {@code watermark} is processed, and no other.

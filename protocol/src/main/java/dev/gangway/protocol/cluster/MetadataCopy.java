@@ -35,8 +35,10 @@ public record MetadataCopy(
                 servedVersion);
     }
 
-    /** Upgrades a copy that a release before 0.5.0 has stored. */
+    /** Upgrades a copy that a release before 0.6.0 has stored. */
     public static void addMissingFields(ObjectNode stored) {
         stored.putIfAbsent("servedVersion", stored.at("/topology/version"));
+        stored.at("/topology/topics")
+                .forEach(topic -> ((ObjectNode) topic).putIfAbsent("rowTopics", stored.arrayNode()));
     }
 }

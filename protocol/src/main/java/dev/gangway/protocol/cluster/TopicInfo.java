@@ -1,5 +1,6 @@
 package dev.gangway.protocol.cluster;
 
+import dev.gangway.runtime.Permissions;
 import java.util.List;
 
 /**
@@ -8,6 +9,7 @@ import java.util.List;
  * @param id never reused
  * @param retentionBytes for the whole topic, or {@link #UNLIMITED}
  * @param partitionRetentionBytes for each partition, as Kafka's {@code retention.bytes}, or {@link #UNLIMITED}
+ * @param rowTopics the topics whose rows it corrects; empty unless it is a corrections topic
  */
 public record TopicInfo(
         int id,
@@ -17,10 +19,11 @@ public record TopicInfo(
         List<Integer> shardIds,
         long retentionMs,
         long retentionBytes,
-        long partitionRetentionBytes) {
+        long partitionRetentionBytes,
+        List<String> rowTopics) {
     public static final long UNLIMITED = -1;
 
-    /** Has no limit for a single partition. */
+    /** Has no limit for a single partition, and no corrections. */
     public TopicInfo(
             int id,
             String name,
@@ -29,7 +32,29 @@ public record TopicInfo(
             List<Integer> shardIds,
             long retentionMs,
             long retentionBytes) {
-        this(id, name, kind, partitionCount, shardIds, retentionMs, retentionBytes, UNLIMITED);
+        this(id, name, kind, partitionCount, shardIds, retentionMs, retentionBytes, UNLIMITED, List.of());
+    }
+
+    public TopicInfo replaceRowTopics(List<String> newRowTopics) {
+        return new TopicInfo(
+                id,
+                name,
+                kind,
+                partitionCount,
+                shardIds,
+                retentionMs,
+                retentionBytes,
+                partitionRetentionBytes,
+                newRowTopics);
+    }
+
+    public boolean hasCorrections() {
+        return !rowTopics.isEmpty();
+    }
+
+    /** Corrections contain rows, so exactly those may read them who may read every topic of those rows. */
+    public boolean permitsReading(Permissions permissions) {
+        return hasCorrections() ? rowTopics.stream().allMatch(permissions::canConsume) : permissions.canConsume(name);
     }
 
     public boolean hasPartition(int partition) {

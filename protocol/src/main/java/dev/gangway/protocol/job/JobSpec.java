@@ -126,6 +126,16 @@ public record JobSpec(
                 : new UpdatedDuration(corrections.maxLatenessMs(), corrections.formerMaxLateness());
     }
 
+    /**
+     * The earliest event time that the round of {@code window}'s corrections at {@code timeMs}, or a later one, can correct.
+     * It is {@code timeMs} if no record can be late.
+     */
+    public long findCorrectableMs(Window window, long timeMs) {
+        return source.mode() == Mode.BACKFILL || source.eventTimeField() == null
+                ? timeMs
+                : buildMaxLateness().subtractFrom(timeMs - window.computeCorrectionIntervalMs());
+    }
+
     public JobSpec replaceDecoding(Decoding decoding) {
         return replaceSource(source.replaceSchema(source.schema(), decoding));
     }
@@ -185,6 +195,26 @@ public record JobSpec(
                 outputRetentions,
                 newReplicas,
                 corrections);
+    }
+
+    /** Keeps the {@code corrections.max_lateness} of {@code old}, if that has any corrected rows, until the next switch. */
+    public JobSpec retainMaxLateness(JobSpec old) {
+        return corrections == null || (old.corrections == null && old.windows.isEmpty())
+                ? this
+                : replaceCorrections(corrections.replaceFormerMaxLateness(UpdateHistory.addValue(
+                        corrections.formerMaxLateness(),
+                        old.buildMaxLateness().currentMs(),
+                        corrections.maxLatenessMs())));
+    }
+
+    /** Applies the updated settings from {@code watermark} on, before which the log's clock was at most {@code timeMs}. */
+    public JobSpec completeSwitch(long watermark, long timeMs) {
+        return replaceDecoding(source.decoding().completeSwitch(watermark, timeMs))
+                .replaceCorrections(
+                        corrections == null
+                                ? null
+                                : corrections.replaceFormerMaxLateness(UpdateHistory.endPendingValue(
+                                        corrections.formerMaxLateness(), durationMs -> watermark)));
     }
 
     public JobSpec replaceSource(Source newSource) {

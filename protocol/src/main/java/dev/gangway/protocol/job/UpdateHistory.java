@@ -44,7 +44,7 @@ public record UpdateHistory(
     }
 
     /** A value that is replaced before its switch has ended never applies. */
-    private static List<FormerValue> addValue(List<FormerValue> values, long oldMs, long updateMs) {
+    static List<FormerValue> addValue(List<FormerValue> values, long oldMs, long updateMs) {
         return oldMs == updateMs || values.stream().anyMatch(value -> value.untilMs() == PENDING)
                 ? values
                 : Stream.concat(values.stream(), Stream.of(new FormerValue(oldMs, PENDING)))
@@ -113,7 +113,7 @@ public record UpdateHistory(
         return liveFromMs != null && liveFromMs == PENDING;
     }
 
-    private static List<FormerValue> endPendingValue(List<FormerValue> values, LongUnaryOperator endOfDuration) {
+    static List<FormerValue> endPendingValue(List<FormerValue> values, LongUnaryOperator endOfDuration) {
         List<FormerValue> ended = new ArrayList<>();
         long endMs = Long.MIN_VALUE;
         for (FormerValue value : values) {

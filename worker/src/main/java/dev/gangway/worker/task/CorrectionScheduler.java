@@ -88,7 +88,7 @@ final class CorrectionScheduler {
                 .findFirst()
                 .orElseThrow();
         return new CorrectionRules(
-                deployment.spec(), window, deployment.findStage(stageId).historyStart());
+                deployment.spec(), window, deployment.findStage(stageId).correctionsStart());
     }
 
     private void queueTask(CorrectionTask task) {

@@ -54,7 +54,9 @@ public final class ListOffsetsHandler {
                 topicResponse.partitions().add(result);
                 TopicInfo topic = views.getView()
                         .findTopicOfPartition(requestedTopic.name(), Uuid.ZERO_UUID, partition.partitionIndex());
-                if (!request.getPermissions().canConsume(requestedTopic.name())) {
+                if (topic == null
+                        ? !request.getPermissions().canConsume(requestedTopic.name())
+                        : !topic.permitsReading(request.getPermissions())) {
                     result.setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code());
                 } else if (topic == null) {
                     result.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());

@@ -159,7 +159,7 @@ final class PendingFetch {
             topicResponse.partitions().add(result);
             TopicInfo topic =
                     view.findTopicOfPartition(requestedTopic.topic(), requestedTopic.topicId(), requested.partition());
-            if (topic != null && !request.getPermissions().canConsume(topic.name())) {
+            if (topic != null && !topic.permitsReading(request.getPermissions())) {
                 setError(result, Errors.TOPIC_AUTHORIZATION_FAILED);
             } else if (topic == null) {
                 setError(result, view.explainMissingTopic(requestedTopic.topicId()));

@@ -95,7 +95,7 @@ public final class OffsetCommitHandler {
                     result.setErrorCode(views.getView()
                             .explainMissingTopic(requestedTopic.topicId())
                             .code());
-                } else if (!request.getPermissions().canConsume(topic.name())) {
+                } else if (!topic.permitsReading(request.getPermissions())) {
                     result.setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code());
                 } else if (metadata.length() > ConsumerOffset.MAX_METADATA_LENGTH) {
                     result.setErrorCode(Errors.OFFSET_METADATA_TOO_LARGE.code());

@@ -97,7 +97,7 @@ public final class OffsetFetchHandler {
         for (OffsetFetchRequestTopics requested :
                 group.topics() == null ? listTopics(view, offsetsByTopicId) : group.topics()) {
             TopicInfo topic = view.findTopic(requested.name(), requested.topicId());
-            boolean permitted = topic == null || permissions.canConsume(topic.name());
+            boolean permitted = topic == null || topic.permitsReading(permissions);
             if (!permitted && group.topics() == null) {
                 continue;
             }

@@ -19,7 +19,7 @@ public final class AuthorizedOperations {
 
     public static int encodeForTopic(KafkaRequest<?> request, TopicInfo topic) {
         return encodeIf(true, DESCRIBE, DESCRIBE_CONFIGS)
-                | encodeIf(request.getPermissions().canConsume(topic.name()), READ)
+                | encodeIf(topic.permitsReading(request.getPermissions()), READ)
                 | encodeIf(request.getPermissions().canProduce(topic.name()) && topic.kind() == TopicKind.INPUT, WRITE)
                 | encodeIf(request.hasRole(Role.ADMIN), CREATE, DELETE);
     }

@@ -1,0 +1,154 @@
+package dev.gangway.coordinator;
+
+import static dev.gangway.coordinator.fixtures.SimulatedCluster.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.coordinator.fixtures.JobSpecs;
+import dev.gangway.coordinator.fixtures.SimulatedCluster;
+import dev.gangway.coordinator.topic.TopicLimit;
+import dev.gangway.protocol.admin.AdminError.Kind;
+import dev.gangway.protocol.admin.AdminRequest;
+import dev.gangway.protocol.admin.AdminService;
+import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.job.Corrections;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.OutputRetention;
+import dev.gangway.protocol.job.Watermarks;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CorrectionTopicsTest {
+    private static final JobSpec JOB = JobSpecs.createSpec("job", 1);
+    private static final String TOPIC = "job-corrections";
+
+    private final SimulatedCluster cluster = new SimulatedCluster(1, 2, 4, 3);
+
+    @Test
+    void jobWritesItsTopicAndKeepsItFromDeletionAndFromOtherJobs() {
+        assertThat(cluster.submitJob(JOB).corrections().outputTopic()).isEqualTo(TOPIC);
+
+        TopicInfo topic = getTopic(TOPIC);
+        assertThat(topic.kind()).isEqualTo(TopicKind.OUTPUT);
+        assertThat(topic.shardIds()).isEqualTo(getTopic("job-cards").shardIds());
+        assertThat(topic.rowTopics()).containsExactly("job-cards", "job-merchants");
+        assertThat(cluster.checker.getLastDeployment("job").correctionsTopicId())
+                .isEqualTo(topic.id());
+        assertRefused(() -> deleteTopic(TOPIC), Kind.CONFLICT, "in use by job job");
+        assertRefused(
+                () -> cluster.submitJob(JobSpecs.createWindowSpec("reader", 1, TOPIC, "counts")),
+                Kind.INVALID,
+                "has corrections");
+    }
+
+    @Test
+    void defaultNameThatIsInUseGetsANumberAndAnExplicitOneIsRefused() {
+        cluster.callAdmin(
+                admin -> admin.createTopic(new AdminRequest.CreateTopic("create", TOPIC, 1, null, null, null)));
+        assertRefused(
+                () -> cluster.submitJob(JOB.replaceCorrections(new Corrections(TOPIC, true, 1_000, List.of()))),
+                Kind.CONFLICT,
+                "output topic " + TOPIC);
+
+        JobSpec job = JobSpecs.createSpec("job", 1, List.of(JobSpecs.createWindow(1, TOPIC + "-2")));
+        assertThat(cluster.submitJob(job).corrections().outputTopic()).isEqualTo(TOPIC + "-3");
+        assertThat(cluster.updateJob(job).corrections().outputTopic()).isEqualTo(TOPIC + "-3");
+        assertRefused(
+                () -> cluster.updateJob(job.replaceCorrections(new Corrections("other", true, 1_000, List.of()))),
+                Kind.INVALID,
+                "corrections.output cannot be updated");
+    }
+
+    @Test
+    void topicIsDeletedOrReplacedOnlyAfterAllOfItsRows() {
+        cluster.submitJob(JOB);
+        int firstId = getTopic(TOPIC).id();
+        cluster.changeJob("job", AdminService::cancelJob);
+        List.of("job-unique", "job-exceptions", "job-cards").forEach(this::deleteTopic);
+
+        JobSpec cards = JobSpecs.createSpec("job", 1, JOB.windows().subList(0, 1));
+        assertThat(cluster.submitJob(cards).corrections().outputTopic()).isEqualTo(TOPIC + "-2");
+        assertThat(getTopic(TOPIC).id()).isEqualTo(firstId);
+        cluster.changeJob("job", AdminService::cancelJob);
+        List.of("job-exceptions", "job-cards", "job-merchants").forEach(this::deleteTopic);
+        assertRefused(() -> deleteTopic(TOPIC), Kind.NOT_FOUND, TOPIC);
+        int secondId = getTopic(TOPIC + "-2").id();
+
+        JobSpec renamed = JOB.replaceStages("job", new JobSpec.Deduplicate("event_id", 1_000, null), JOB.windows())
+                .replaceCorrections(JOB.corrections().replaceOutputTopic(TOPIC + "-2"));
+        assertThat(cluster.submitJob(renamed).corrections().outputTopic()).isEqualTo(TOPIC + "-2");
+        assertThat(getTopic(TOPIC + "-2").id()).isGreaterThan(secondId);
+    }
+
+    @Test
+    void firstWindowCreatesTheTopicAndARemovedOneStillLimitsItsReaders() {
+        JobSpec withoutWindows = JobSpecs.createSpec("job", 1, List.of());
+        assertThat(cluster.submitJob(withoutWindows).corrections()).isNull();
+
+        cluster.updateJob(JobSpecs.createSpec("job", 1, JOB.windows().subList(0, 1)));
+        int topicId = getTopic(TOPIC).id();
+        cluster.updateJob(withoutWindows);
+        cluster.updateJob(JobSpecs.createSpec("job", 1, JOB.windows().subList(1, 2)));
+
+        assertThat(getTopic(TOPIC).id()).isEqualTo(topicId);
+        assertThat(getTopic(TOPIC).rowTopics()).containsExactly("job-cards", "job-merchants");
+    }
+
+    @Test
+    void topicHasTheLongestRetentionOfItsRows() {
+        cluster.submitJob(setRetentions(5_000, 7_000));
+        assertThat(getTopic(TOPIC).retentionMs()).isEqualTo(7_000);
+        cluster.updateJob(setRetentions(9_000, 7_000));
+        assertThat(getTopic(TOPIC).retentionMs()).isEqualTo(9_000);
+    }
+
+    @Test
+    void updateOfMaxLatenessAppliesFromItsSwitch() {
+        long watermark = cluster.submitJob(JOB).committedWatermark();
+        cluster.updateJob(JOB.replaceCorrections(new Corrections(TOPIC, false, 1_000, List.of())));
+        cluster.runForMs(1_000);
+
+        JobSpec deployed = cluster.checker.getLastDeployment("job").spec();
+        assertThat(deployed.buildMaxLateness().currentMs()).isEqualTo(1_000);
+        assertThat(deployed.buildMaxLateness().formerValues()).singleElement().satisfies(former -> {
+            assertThat(former.durationMs()).isEqualTo(JobSpecs.RETENTION_MS);
+            assertThat(former.untilMs()).isBetween(watermark, Watermarks.MAX - 1);
+        });
+    }
+
+    @Test
+    void topicLimitDoesNotCountTheTopic() {
+        // The input, four outputs and three changelogs.
+        SimulatedCluster limited = new SimulatedCluster(1, 2, 4, 3, new TopicLimit(8));
+        assertThat(limited.submitJob(JOB).corrections().outputTopic()).isEqualTo(TOPIC);
+    }
+
+    private static JobSpec setRetentions(long cardsMs, long merchantsMs) {
+        return new JobSpec(
+                "job",
+                1,
+                1,
+                JOB.maxParallelism(),
+                JOB.source(),
+                JOB.deduplicate(),
+                JOB.windows(),
+                JOB.exceptionsTopic(),
+                List.of(
+                        new OutputRetention("job-cards", cardsMs, null),
+                        new OutputRetention("job-merchants", merchantsMs, null)),
+                1,
+                JOB.corrections());
+    }
+
+    private void deleteTopic(String name) {
+        cluster.callAdmin(admin -> admin.deleteTopic(new AdminRequest.DeleteTopic(cluster.createRequestId(), name)));
+    }
+
+    private TopicInfo getTopic(String name) {
+        cluster.runForMs(100);
+        return cluster.logNodes.get("log-0").getAssignment().topology().topics().stream()
+                .filter(topic -> topic.name().equals(name))
+                .findFirst()
+                .orElseThrow();
+    }
+}
