@@ -84,7 +84,7 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
         new ReplicaPlanner(clock, store, membership, config.replicaRebuildDelayMs()).start();
         new ReplicaMover(store, membership).start(clock);
         positions = new PositionRecorder(store);
-        positions.start(clock);
+        positions.start(clock, membership);
         kafkaRequests = new KafkaRequestHandler(clock, store, loop.getRandom(), config.topicLimit());
         adminService = new LeaderAdminService(
                 clock, store, membership, executor, scheduler, movePlanner, coordinators, config.topicLimit());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.admin.Succession;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.protocol.job.WindowRules;
@@ -141,7 +142,7 @@ class ChainedJobsTest {
 
     /** The rows that the reader has read are gone from all replicas. */
     @Test
-    void readerContinuesAfterAConsentToLostRows() {
+    void readerGetsASuccessorAfterAConsentToLostRows() {
         fixture.submitJob(createWriter(JobSpec.Mode.LIVE, CARDS));
         fixture.submitJob(createReader("writer-unique", "time", "merchant"));
         fixture.startTraffic();
@@ -156,17 +157,13 @@ class ChainedJobsTest {
         base.cluster.getLogNodes().forEach(SimulatedHost::restartProcess);
         base.runForSeconds(5);
 
-        assertThat(base.acceptDataLoss().jobs())
-                .anyMatch(job -> job.name().equals("reader") && job.effect().contains("has read at least"));
+        assertThat(base.acceptDataLoss().successions())
+                .extracting(Succession::successor)
+                .containsExactly("writer.successor-1", "reader.successor-1");
 
-        long consentMs = fixture.getTimeMs();
         base.runForSeconds(2);
         fixture.stopSending("reader");
-        assertThat(fixture.readRows("chained"))
-                .doesNotHaveDuplicates()
-                .filteredOn(row -> CountingFixture.findFirstRowTime(List.of(row)) >= consentMs)
-                .isNotEmpty()
-                .hasSameSizeAs(fixture.recountRows("merchant", consentMs));
+        assertThat(fixture.readSplicedRows("chained")).isNotEmpty().isEqualTo(fixture.recountRows("merchant", 0));
     }
 
     @Test

@@ -2,29 +2,34 @@ package dev.gangway.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.simulatedruntime.SimulatedHost;
-import dev.gangway.testsupport.KnownIssue;
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** An accepted loss of input while the rows of a continued backfill end ahead of the log's clock. */
 class ContinuedBackfillLossTest {
     private static final int LOST_CARD = 77;
     private static final int NEW_CARD = 78;
     private static final JobSpec LIVE_JOB = CountingFixture.createJob(
-            "job",
-            null,
-            JobSpec.Mode.LIVE,
-            JobSpec.Source.EARLIEST,
-            new JobSpec.Window(
-                    0, "card", List.of(45_000L), List.of("count_45s"), 1_000, JobSpec.Emit.EVERY_WINDOW, "cards"));
+                    "job", null, JobSpec.Mode.LIVE, JobSpec.Source.EARLIEST)
+            .replaceStages(
+                    "job",
+                    new JobSpec.Deduplicate("id", 30_000, "job-unique"),
+                    List.of(new JobSpec.Window(
+                            1,
+                            "card",
+                            List.of(45_000L),
+                            List.of("count_45s"),
+                            1_000,
+                            JobSpec.Emit.EVERY_WINDOW,
+                            "cards")));
 
     private final CountingFixture fixture = new CountingFixture(3);
     private final RecoveryFixture base = fixture.base;
@@ -41,109 +46,108 @@ class ContinuedBackfillLossTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void newEventIsEmittedAfterLoss(boolean continuesBeforeLoss) {
-        fixture.sendEventToAllPartitions(fixture.getTimeMs());
+    @EnumSource(names = {"INPUT", "OUTPUT"})
+    void successorOfAContinuedBackfillCountsItsHistoricalInput(TopicKind kind) {
+        fixture.sendEventToAllPartitions(fixture.getTimeMs() - 40_000);
         base.runForSeconds(1);
-        Runnable restore = base.saveDirectories(base.listShardDirectories(TopicKind.INPUT));
-        CountingFixture.Event lostEvent = fixture.sendEvent(LOST_CARD, fixture.getTimeMs());
-        finishBackfill();
-        if (continuesBeforeLoss) {
+        submitBackfillWithLostEvent(kind, () -> {
+            awaitFinishedState();
             fixture.updateJob(LIVE_JOB);
             base.runForSeconds(2);
-        }
-        restore.run();
-        base.runForSeconds(5);
-        base.acceptDataLoss();
-        base.awaitReplication();
-        if (!continuesBeforeLoss) {
-            fixture.updateJob(LIVE_JOB);
-        }
-
-        fixture.sendCopy(lostEvent);
+        });
         sendNewEvent();
 
-        assertThat(countUniqueRows(LOST_CARD)).isEqualTo(1);
-        assertThat(fixture.readRows("job-exceptions")).hasSize(2);
+        assertThat(fixture.readRows("job-unique.successor-1")).hasSize(kind == TopicKind.INPUT ? 3 : 4);
         assertThat(countUniqueRows(NEW_CARD)).isEqualTo(1);
+        assertThat(fixture.readRows("cards.successor-1").stream().filter(row -> row.contains("\"card\":1,")))
+                .hasSize(45);
     }
 
-    /** The job has no ids, so only the expiry drops the copy. The last epoch renews the checkpoints of both partitions. */
-    @ParameterizedTest
-    @ValueSource(ints = {0, 1})
-    void expiryEndsAtTheHighestEventTimeOfTheBackfill(int lostPartition) {
-        List<String> exceptions = sendCopyAndLaterEvent(lostPartition, true);
-
-        assertThat(exceptions.get(0)).contains("\"expired\"");
-        assertThat(exceptions.get(1)).contains("\"late\"");
-    }
-
+    /** The successor ends before the lost offsets. Its continuation takes the copy and a later event for new ones. */
     @Test
-    void laterEventIsCountedAfterALossDuringTheBackfill() throws Exception {
-        List<String> exceptions = sendCopyAndLaterEvent(0, false);
-
-        assertThat(exceptions.get(0)).contains("\"expired\"");
-        KnownIssue.expectFailure(
-                "continued-backfill-after-loss",
-                "accepted loss",
-                () -> assertThat(exceptions.get(1)).contains("\"late\""));
-    }
-
-    /** The loss leaves the highest event time unknown, so the time of the continuation bounds the expiry. */
-    @Test
-    void continuationWithoutLogNodesExpiresACopyOfALostEvent() {
-        base.setCoordinatorClockError(-60);
-
-        List<String> exceptions = sendCopyAndLaterEvent(0, false, job -> {
-            for (SimulatedHost host : base.cluster.getLogNodes()) {
-                host.killProcess();
-                base.simulator.scheduleAction(Duration.ofSeconds(5), host::restartProcess);
-            }
-            base.runForSeconds(3);
-            fixture.updateJob(job);
-            base.runForSeconds(6);
-        });
-
-        assertThat(exceptions.get(0)).contains("\"expired\"");
-    }
-
-    private List<String> sendCopyAndLaterEvent(int lostPartition, boolean finishesBeforeLoss) {
-        return sendCopyAndLaterEvent(lostPartition, finishesBeforeLoss, fixture::updateJob);
-    }
-
-    /** Returns the exception rows of a copy of the lost event, and of a new event that is 1 ms later. */
-    private List<String> sendCopyAndLaterEvent(
-            int lostPartition, boolean finishesBeforeLoss, Consumer<JobSpec> continuation) {
-        JobSpec job = LIVE_JOB.replaceStages("job", null, LIVE_JOB.windows());
+    void laterEventIsCountedAfterALossDuringTheBackfill() {
         fixture.sendEventToAllPartitions(fixture.getTimeMs());
         base.runForSeconds(1);
-        Runnable restore = base.saveShards(TopicKind.INPUT);
-        long eventTimeMs = fixture.getTimeMs() + 300;
-        byte[] lostValue = CountingFixture.encodeEvent(new CountingFixture.Event(-1, LOST_CARD, 0, eventTimeMs));
-        fixture.appendValue(lostPartition, lostValue);
-        submitBackfill(job);
-        if (finishesBeforeLoss) {
-            awaitFinishedState();
-        } else {
-            base.cluster.getWorkers().forEach(SimulatedHost::killProcess);
-        }
-        restore.run();
-        base.runForSeconds(5);
-        assertThat(base.getJob("job").state().hasEnded()).isEqualTo(finishesBeforeLoss);
-        base.acceptDataLoss();
-        base.cluster.getWorkers().forEach(SimulatedHost::restartProcess);
-        base.awaitReplication();
+        CountingFixture.Event lostEvent = submitBackfillWithLostEvent(
+                TopicKind.INPUT, () -> base.cluster.getWorkers().forEach(SimulatedHost::killProcess));
         awaitFinishedState();
-        continuation.accept(job);
-
-        fixture.appendValue(
-                0, lostValue, CountingFixture.encodeEvent(new CountingFixture.Event(-2, NEW_CARD, 0, eventTimeMs + 1)));
+        fixture.updateJob(base.renameSpec(LIVE_JOB));
+        fixture.sendCopy(lostEvent);
+        fixture.sendEvent(NEW_CARD, lostEvent.timeMs() + 1);
         base.runForSeconds(45);
         fixture.stopSending("job");
 
-        List<String> exceptions = fixture.readRows("job-exceptions");
-        assertThat(exceptions).hasSize(2);
-        return exceptions;
+        assertThat(countUniqueRows(LOST_CARD)).isEqualTo(1);
+        assertThat(countUniqueRows(NEW_CARD)).isEqualTo(1);
+        assertThat(fixture.readRows("job-exceptions.successor-1")).hasSize(2).allMatch(row -> row.contains("\"late\""));
+    }
+
+    @Test
+    void finishedBackfillWithLostInputCannotContinue() {
+        fixture.sendEventToAllPartitions(fixture.getTimeMs());
+        base.runForSeconds(1);
+        submitBackfillWithLostEvent(TopicKind.INPUT, this::awaitFinishedState);
+
+        assertThat(base.getStatus().lastDataLoss().successions()).isEmpty();
+        assertThat(countUniqueRows(LOST_CARD)).isEqualTo(1);
+        assertThat(base.readRefusal((service, id) -> service.updateJob(new AdminRequest.UpdateJob(id, LIVE_JOB))))
+                .contains("an accepted loss has taken its input");
+    }
+
+    @Test
+    void lostRowsOfAFinishedBackfillAreComputedAgain() {
+        fixture.sendEventToAllPartitions(fixture.getTimeMs());
+        List<String> rows = new ArrayList<>();
+        submitBackfillWithLostEvent(TopicKind.OUTPUT, () -> {
+            awaitFinishedState();
+            rows.addAll(fixture.readRows("cards"));
+            fixture.sendEvent(NEW_CARD, fixture.getTimeMs());
+        });
+        awaitFinishedState();
+
+        assertThat(fixture.readRows("cards.successor-1")).isNotEmpty().isEqualTo(rows);
+    }
+
+    @Test
+    void backfillThatEndsBeforeTheLossContinues() {
+        fixture.sendEventToAllPartitions(fixture.getTimeMs());
+        finishBackfill();
+        Runnable restore = base.saveShards(TopicKind.INPUT);
+        CountingFixture.Event lostEvent = fixture.sendEvent(LOST_CARD, fixture.getTimeMs());
+        acceptLoss(restore);
+        fixture.updateJob(LIVE_JOB);
+        fixture.sendCopy(lostEvent);
+        sendNewEvent();
+
+        assertThat(base.getJob("job").successor()).isNull();
+        assertThat(countUniqueRows(LOST_CARD)).isEqualTo(1);
+    }
+
+    /** The input loses the backfill's last event, or the output all of its rows. */
+    private CountingFixture.Event submitBackfillWithLostEvent(TopicKind kind, Runnable beforeLoss) {
+        Runnable restoreInput = base.saveShards(TopicKind.INPUT);
+        CountingFixture.Event event = fixture.sendEvent(LOST_CARD, fixture.getTimeMs());
+        submitBackfill(LIVE_JOB);
+        List<String> outputDirectories = base.listShardDirectories(TopicKind.OUTPUT);
+        beforeLoss.run();
+        acceptLoss(
+                kind == TopicKind.INPUT
+                        ? restoreInput
+                        : () -> base.cluster.getLogNodes().forEach(host -> {
+                            host.killProcess();
+                            outputDirectories.forEach(host.getDisk()::deletePath);
+                            host.restartProcess();
+                        }));
+        return event;
+    }
+
+    private void acceptLoss(Runnable loss) {
+        base.runForSeconds(2);
+        loss.run();
+        base.runForSeconds(5);
+        base.acceptDataLoss();
+        base.cluster.getWorkers().forEach(SimulatedHost::restartProcess);
+        base.awaitReplication();
     }
 
     private void finishBackfill() {
@@ -169,7 +173,7 @@ class ContinuedBackfillLossTest {
     }
 
     private long countUniqueRows(int card) {
-        return fixture.readRows("job-unique").stream()
+        return fixture.readSplicedRows("job-unique").stream()
                 .filter(row -> row.contains("\"card\":" + card))
                 .count();
     }

@@ -204,11 +204,11 @@ final class CountingFixture {
                 .forEach(shard -> host.getDisk().deletePath("shards/" + shard.id()));
         host.restartProcess();
         base.runForSeconds(5);
-        base.acceptDataLoss();
+        assertThat(base.acceptDataLoss().successions()).isEmpty();
     }
 
     void waitForJob(String name, Predicate<JobStatus> condition) {
-        base.waitUntil(cluster -> condition.test(base.getJob(name)));
+        base.waitUntil(cluster -> condition.test(base.getCurrentJob(name)));
     }
 
     List<byte[]> readValues(String topic) {
@@ -226,6 +226,14 @@ final class CountingFixture {
     List<String> readRows(String topic) {
         return readValues(topic).stream()
                 .map(value -> new String(value, UTF_8))
+                .sorted()
+                .toList();
+    }
+
+    /** Also has the rows of the topic's successors. */
+    List<String> readSplicedRows(String topic) {
+        return base.readSplicedTopics().listRecords(topic).stream()
+                .map(row -> new String(row.value(), UTF_8))
                 .sorted()
                 .toList();
     }

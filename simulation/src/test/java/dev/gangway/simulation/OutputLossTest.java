@@ -5,6 +5,7 @@ import static dev.gangway.simulation.RecoveryFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.log.service.PartitionService;
+import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.control.ConsumerOffset;
@@ -23,8 +24,6 @@ import java.util.Optional;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /** The newest rows are gone from every replica of an output shard. The job's input and state are intact. */
 class OutputLossTest {
@@ -59,37 +58,36 @@ class OutputLossTest {
     }
 
     /** The second loss also takes the first gap, and the records after it. */
-    @ParameterizedTest
-    @EnumSource(names = {"INPUT", "OUTPUT"})
-    void consumerThatKeepsItsOffsetReadsTheFirstNewRecordAfterEachLoss(TopicKind kind) {
-        String topic = kind == TopicKind.INPUT ? TOPIC : OUTPUT;
-        Runnable restoreOldShards = fixture.saveShards(kind);
+    @Test
+    void consumerThatKeepsItsOffsetReadsTheFirstNewRecordAfterEachLoss() {
+        Runnable restoreOldShards = fixture.saveShards(TopicKind.INPUT);
         fixture.produceRecords(TOPIC, 2);
         for (int lossIndex = 0; lossIndex < 2; lossIndex++) {
             fixture.runForSeconds(1);
             fixture.awaitJobProgress();
-            long consumerOffset = fixture.findEndOffset(topic, 0);
-
+            long consumerOffset = fixture.findEndOffset(TOPIC, 0);
             acceptLoss(restoreOldShards);
-
-            long remainingEndOffset = fixture.findEndOffset(topic, 0);
+            long remainingEndOffset = fixture.findEndOffset(TOPIC, 0);
             assertThat(remainingEndOffset).isLessThan(consumerOffset);
-            assertThat(readBaseOffset(topic, consumerOffset)).isEmpty();
+            assertThat(readBaseOffset(TOPIC, consumerOffset)).isEmpty();
+
             fixture.produceRecords(TOPIC, 4, new History());
             fixture.awaitJobProgress();
-            assertThat(readBaseOffset(topic, consumerOffset))
+            assertThat(readBaseOffset(TOPIC, consumerOffset))
                     .isPresent()
-                    .isEqualTo(readBaseOffset(topic, remainingEndOffset));
+                    .isEqualTo(readBaseOffset(TOPIC, remainingEndOffset));
         }
+        fixture.checkSuccessors(RecoveryFixture.createSpec(JOB, List.of()));
     }
 
     @Test
-    void offsetFloorSurvivesTheRestoreOfAnOlderBackup() {
+    void offsetFloorAndSuccessorSurviveTheRestoreOfAnOlderBackup() {
         ConsensusGroup.Backup backup = fixture.cluster.getConsensus().takeBackup();
-        long consumerOffset = fixture.findEndOffset(OUTPUT, 0);
-        acceptLossOfRows();
-        assertThat(fixture.findEndOffset(OUTPUT, 0)).isLessThan(consumerOffset);
-
+        Runnable restoreOldInput = fixture.saveShards(TopicKind.INPUT);
+        fixture.produceRecords(TOPIC, 2);
+        long consumerOffset = fixture.findEndOffset(TOPIC, 0);
+        acceptLoss(restoreOldInput);
+        assertThat(fixture.findEndOffset(TOPIC, 0)).isLessThan(consumerOffset);
         fixture.cluster.getConsensus().restoreBackup(backup);
         fixture.cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
         fixture.waitUntil(status -> status.waitingFor() != null);
@@ -98,17 +96,26 @@ class OutputLossTest {
         fixture.produceRecords(TOPIC, 4, new History());
         fixture.awaitJobProgress();
 
-        assertThat(readBaseOffset(OUTPUT, consumerOffset).orElseThrow()).isGreaterThan(consumerOffset);
+        assertThat(readBaseOffset(TOPIC, consumerOffset).orElseThrow()).isGreaterThan(consumerOffset);
+        fixture.checkSuccessors(RecoveryFixture.createSpec(JOB, List.of()));
     }
 
     @Test
-    void lostRowsAreComputedAgain() throws Exception {
+    void lostRowsAreComputedAgain() {
         int rowCount = countRows();
+        long consumerOffset = fixture.findEndOffset(OUTPUT, 0);
+        fixture.callAdmin((service, id) ->
+                service.alterTopic(new AdminRequest.AlterTopic(id, OUTPUT, 3_600_000L, 1L << 30, null)));
 
         acceptLossOfRows();
 
-        KnownIssue.expectFailure(
-                "K13", "rowCount", () -> assertThat(countRows()).as("rowCount").isEqualTo(rowCount));
+        assertThat(countRows()).isEqualTo(rowCount);
+        fixture.produceRecords(TOPIC, 2);
+        fixture.awaitJobProgress();
+        fixture.checkSuccessors(RecoveryFixture.createSpec(JOB, List.of()));
+        assertThat(readBaseOffset(OUTPUT, consumerOffset)).isEmpty();
+        TopicInfo topic = fixture.cluster.getTopic(OUTPUT + ".successor-1");
+        assertThat(List.of(topic.retentionMs(), topic.retentionBytes())).containsExactly(3_600_000L, 1L << 30);
     }
 
     private void acceptLossOfRows() {
@@ -143,9 +150,7 @@ class OutputLossTest {
     }
 
     private int countRows() {
-        History output = new History();
-        fixture.readTopics(output);
-        return output.listRecords(OUTPUT).size();
+        return fixture.readSplicedTopics().listRecords(OUTPUT).size();
     }
 
     @Test

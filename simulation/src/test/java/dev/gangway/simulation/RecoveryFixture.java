@@ -9,6 +9,7 @@ import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.protocol.admin.ClusterStatus;
 import dev.gangway.protocol.admin.DataLossReport;
 import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.admin.Succession;
 import dev.gangway.protocol.admin.TopicStatus;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
@@ -16,6 +17,8 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulatedruntime.Simulator;
+import dev.gangway.simulation.check.OutputCheck;
+import dev.gangway.simulation.check.SplicedTopics;
 import dev.gangway.simulation.client.AdminSession;
 import dev.gangway.simulation.client.EventSource;
 import dev.gangway.simulation.client.History;
@@ -163,10 +166,36 @@ final class RecoveryFixture {
         return callAdmin((service, requestId) -> service.getJobStatus(name));
     }
 
+    /** The job's last successor, or the job itself. */
+    JobStatus getCurrentJob(String name) {
+        JobStatus job = getJob(name);
+        return job.successor() == null ? job : getCurrentJob(job.successor().successor());
+    }
+
+    /** The job file with which a user updates the job's only successor. */
+    JobSpec renameSpec(JobSpec spec) {
+        Succession succession = getJob(spec.name()).successor();
+        return spec.replaceNames(
+                succession.successor(), topic -> succession.topics().getOrDefault(topic, topic));
+    }
+
+    /** See {@link SplicedTopics}. */
+    History readSplicedTopics() {
+        History topics = new History();
+        readTopics(topics);
+        return SplicedTopics.spliceTopics(topics, callAdmin((service, requestId) -> service.listJobs()));
+    }
+
+    /** Requires that the job has ended, and that its rows and its successors' equal the recount of the surviving input. */
+    void checkSuccessors(JobSpec spec) {
+        assertThat(getJob(spec.name()).successor()).isNotNull();
+        new OutputCheck(spec, readSplicedTopics()).checkRecount();
+    }
+
     /** Waits until the job has shown the rows of all input so far. */
     void awaitJobProgress() {
         long timeMs = simulator.getCurrentTimeMs();
-        waitUntil(status -> getJob(JOB).committedWatermark() >= timeMs);
+        waitUntil(status -> getCurrentJob(JOB).committedWatermark() >= timeMs);
     }
 
     /** Runs for {@code durationMs}, and returns the longest time in which the committed watermark did not advance. */

@@ -3,23 +3,18 @@ package dev.gangway.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.coordinator.metadata.FormerRules;
 import dev.gangway.protocol.admin.AdminRequest;
-import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.protocol.log.ProgressHeader;
-import dev.gangway.protocol.registry.SchemaPrefix;
-import dev.gangway.protocol.registry.SchemaRegistry;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulatedruntime.Simulator;
-import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.apache.avro.SchemaBuilder;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.SimpleRecord;
@@ -27,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An application sends an event again after an accepted loss. The event's row was visible, but not yet committed. */
@@ -53,34 +49,40 @@ class ResentInputTest {
         assertThat(findShardId(INTACT_PARTITION)).isNotEqualTo(findShardId(LOST_PARTITION));
     }
 
+    /** The shard of {@link #LOST_PARTITION} is lost in every case. */
     @ParameterizedTest
-    @ValueSource(ints = {LOST_PARTITION, INTACT_PARTITION})
-    void eventIsExpired(int partition) {
-        resendAfterLoss(EVENT_TIME_JOB, partition);
-
-        assertThat(readUniqueRows(77)).hasSize(1);
-        assertThat(fixture.readRows("job-exceptions"))
-                .singleElement()
-                .asString()
-                .contains("expired", "accepted loss");
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {LOST_PARTITION, INTACT_PARTITION})
-    void eventIsCountedOnceAfterTheLossOfBothShardsAndARestart(int partition) {
-        byte[] value = loseEvent(COUNTING_JOB, TopicKind.INPUT);
+    @CsvSource({
+        "true, true, 0, ''",
+        "true, false, 3, ''",
+        "true, true, 3, INPUT",
+        "true, true, 0, INPUT OUTPUT CHANGELOG",
+        "false, true, 3, CHANGELOG",
+        "false, false, 0, ''"
+    })
+    void eventIsEmittedAndCountedOnce(boolean hasEventTime, boolean hasUniqueRows, int partition, String lostKinds) {
+        JobSpec.Deduplicate deduplicate = hasUniqueRows ? LONG_RETENTION : WITHOUT_UNIQUE_ROWS;
+        JobSpec job = hasEventTime
+                ? COUNTING_JOB.replaceStages("job", deduplicate, COUNTING_JOB.windows())
+                : createJobWithoutEventTime(deduplicate);
+        byte[] value = loseEvent(
+                job,
+                Arrays.stream(TopicKind.values())
+                        .filter(kind -> lostKinds.contains(kind.name()))
+                        .toArray(TopicKind[]::new));
         acceptLoss();
+        fixture.appendValue(partition, value);
         fixture.stopSending("job");
         base.cluster.getWorkers().forEach(SimulatedHost::restartProcess);
-
         fixture.appendValue(partition, value);
+        fixture.stopSending("job");
 
-        assertEventHasOneRow();
+        assertThat(countAnotherEvent()).hasSize(2).last().asString().endsWith(":2}");
+        base.checkSuccessors(job);
     }
 
     /** The second shard loses its end after it has received the copy, and one command accepts both losses. */
     @Test
-    void copyThatPrecedesTheLossOfItsOwnShardIsExpired() {
+    void copyThatPrecedesTheLossOfItsOwnShardIsCountedOnce() {
         byte[] value = loseEvent(COUNTING_JOB);
         base.runForSeconds(5);
         fixture.appendValue(INTACT_PARTITION, value);
@@ -92,160 +94,86 @@ class ResentInputTest {
         acceptLoss();
 
         assertThat(base.getStatus().lastDataLoss().losses()).hasSize(2);
-        assertEventHasOneRow();
-    }
-
-    private void assertEventHasOneRow() {
-        fixture.stopSending("job");
-        assertThat(readUniqueRows(77)).hasSize(1);
-        assertThat(fixture.readRows("cards"))
-                .filteredOn(row -> row.contains("\"card\":77"))
-                .hasSize(1);
-        assertThat(fixture.readRows("job-exceptions"))
-                .singleElement()
-                .asString()
-                .contains("expired", "accepted loss");
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {LOST_PARTITION, INTACT_PARTITION})
-    void lateEventFromAfterTheLossIsEmitted(int partition) {
-        resendAfterLoss(EVENT_TIME_JOB, partition);
-        base.runForSeconds(3);
-
-        fixture.appendValue(partition, encodeEvent(78, fixture.getTimeMs() - 1_500));
-        fixture.stopSending("job");
-
-        assertThat(readUniqueRows(78)).hasSize(1);
-        assertThat(fixture.readRows("job-exceptions")).hasSize(2).anyMatch(row -> row.contains("\"late\""));
-    }
-
-    /** If the backfill has ended before the lost event, that has no row, and is only late. */
-    @ParameterizedTest
-    @CsvSource({"0, true, expired", "3, true, expired", "0, false, late"})
-    void backfillThatContinuesAfterTheLossEmitsEventOnce(int partition, boolean readsLostEvent, String reason) {
-        JobSpec live = EVENT_TIME_JOB.replaceStages("job", LONG_RETENTION, List.of());
-        JobSpec backfill = live.replaceSource(live.source().replaceTiming(300, JobSpec.Mode.BACKFILL));
-        byte[] value = encodeEvent(77, fixture.getTimeMs() - 1_000);
-        fixture.sendEventToAllPartitions(fixture.getTimeMs());
-        base.runForSeconds(1);
-        Runnable restore = saveShards();
-        if (!readsLostEvent) {
-            fixture.submitJob(backfill);
-        }
-        fixture.appendValue(LOST_PARTITION, value);
-        base.runForSeconds(2);
-        if (readsLostEvent) {
-            fixture.submitJob(backfill);
-        }
-        fixture.waitForJob("job", job -> job.state() == JobState.FINISHED);
-        restore.run();
-        acceptLoss();
-
-        fixture.updateJob(live);
-        fixture.appendValue(partition, value);
-        fixture.stopSending("job");
-
-        assertThat(readUniqueRows(77)).hasSize(1);
-        assertThat(fixture.readRows("job-exceptions"))
-                .singleElement()
-                .asString()
-                .contains("\"" + reason + "\"");
-    }
-
-    @Test
-    void copyWithANewEventTimeIsDropped() {
-        loseEvent(COUNTING_JOB);
-        acceptLoss();
-
-        fixture.appendValue(LOST_PARTITION, encodeEvent(77, fixture.getTimeMs()));
-        fixture.stopSending("job");
-
-        assertThat(readUniqueRows(77)).hasSize(1);
+        assertThat(base.getStatus().lastDataLoss().successions()).hasSize(1);
         assertThat(countAnotherEvent()).hasSize(2).last().asString().endsWith(":2}");
+        base.checkSuccessors(COUNTING_JOB);
     }
 
-    /** One late event is lost, and one remains in the input. */
-    @Test
-    void rebuiltJobCountsAndReportsLateEventsOnce() {
+    /** The first successor has started after the entries that the second command gives up. */
+    @ParameterizedTest
+    @EnumSource(names = {"INPUT", "OUTPUT"})
+    void earlierLossThatIsAcceptedLaterMovesTheStartBack(TopicKind kind) {
         fixture.submitJob(COUNTING_JOB);
-        fixture.sendEventToAllPartitions(fixture.getTimeMs());
-        base.runForSeconds(5);
-        Runnable restore = saveShards(TopicKind.CHANGELOG);
-        for (int partition : List.of(LOST_PARTITION, INTACT_PARTITION)) {
-            fixture.appendValue(
-                    partition,
-                    CountingFixture.encodeEvent(
-                            new CountingFixture.Event(-1 - partition, 77, 0, fixture.getTimeMs() - 3_000)));
-        }
+        fixture.startTraffic();
+        base.runForSeconds(3);
+        Runnable restoreEarlier = kind == TopicKind.OUTPUT
+                ? base.saveShards(kind)
+                : base.saveDirectories(List.of("shards/" + findShardId(LOST_PARTITION)));
+        base.runForSeconds(8);
         fixture.stopSending("job");
-        restore.run();
+        Runnable restoreLater = base.saveDirectories(List.of("shards/" + findShardId(INTACT_PARTITION)));
+        base.runForSeconds(2);
+        restoreLater.run();
         acceptLoss();
+        restoreEarlier.run();
+        acceptLoss();
+        fixture.stopSending("job");
 
-        assertThat(countAnotherEvent()).last().asString().endsWith(":3}");
-        assertThat(fixture.readRows("job-exceptions")).hasSize(2).allMatch(row -> row.contains("\"late\""));
+        assertThat(base.getCurrentJob("job").name()).isEqualTo("job.successor-2");
+        assertThat(base.getCurrentJob("job").startMs())
+                .isLessThan(base.getJob("job").successor().overlapFromMs());
+        base.checkSuccessors(COUNTING_JOB);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void addedStageCountsTheLostEventLikeTheOtherStages(boolean hasEventTime) {
-        JobSpec job = hasEventTime ? COUNTING_JOB : createJobWithoutEventTime(LONG_RETENTION);
-        byte[] value = loseEvent(job);
+    /** The successor reads back across the gap, as a rebuild and a new job do. */
+    @Test
+    void rebuiltSuccessorAndNewJobCountTheSurvivingInput() {
+        byte[] value = loseEvent(COUNTING_JOB);
         acceptLoss();
-        fixture.stopSending("job");
-        addCardStage(job);
-
         fixture.appendValue(LOST_PARTITION, value);
         fixture.stopSending("job");
-
-        List<String> rows = countAnotherEvent();
-        assertThat(rows).hasSize(2).last().asString().endsWith(":2}");
-        assertThat(fixture.readRows("added")).containsExactly(rows.get(1));
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void upgradedJobRestoresAnEventWithinMaxClockSkewOfTheUpgrade(boolean hasEventTime) {
-        JobSpec job = COUNTING_JOB.replaceSource(new SourceBuilder(RecoveryFixture.TOPIC, JobSpec.Format.JSON)
-                .setEventTimeField(hasEventTime ? "time" : null)
-                .setMaxOutOfOrdernessMs(hasEventTime ? 300 : 0)
-                .setMaxClockSkewMs(60_000)
-                .setFailoverTimeoutMs(5_000)
-                .buildSource());
-        fixture.submitJob(job);
-        base.runForSeconds(1);
-        base.cluster.getConsensus().injectCommand(FormerRules::encodeCommand);
-        loseEventOfSubmittedJob(job);
-        acceptLoss();
-
-        fixture.appendValue(LOST_PARTITION, encodeEvent(77, fixture.getTimeMs()));
-        fixture.stopSending("job");
-
-        assertThat(readUniqueRows(77)).hasSize(1);
-        assertThat(countAnotherEvent()).hasSize(2).last().asString().endsWith(":2}");
-    }
-
-    @Test
-    void addedStageOfAChainedJobCountsTheLostEvent() {
-        fixture.submitJob(CountingFixture.createJob("writer", null, JobSpec.Mode.LIVE, JobSpec.Source.EARLIEST));
-        fixture.stopSending("writer");
-        Runnable restore = base.saveShards(TopicKind.OUTPUT);
-        JobSpec job = COUNTING_JOB.replaceSource(
-                ChainedJobsTest.createReader("writer-unique", "time", "card").source());
-        fixture.submitJob(job);
+        Runnable restore = base.saveShards(TopicKind.CHANGELOG);
         countAnotherEvent();
         restore.run();
         acceptLoss();
-        fixture.stopSending("job");
+        fixture.submitJob(COUNTING_JOB.replaceNames(
+                "new", topic -> topic.equals(RecoveryFixture.TOPIC) ? topic : "new-" + topic));
 
-        addCardStage(job);
-
-        List<String> rows = countAnotherEvent();
-        assertThat(rows).hasSize(2).last().asString().endsWith(":2}");
-        assertThat(fixture.readRows("added")).containsExactly(rows.get(1));
+        assertThat(base.getStatus().lastDataLoss().successions()).isEmpty();
+        assertThat(countAnotherEvent()).hasSize(3).last().asString().endsWith(":3}");
+        fixture.stopSending("new");
+        assertThat(fixture.readRows("new-cards")).isEqualTo(fixture.readSplicedRows("cards"));
+        base.checkSuccessors(COUNTING_JOB);
     }
 
-    /** A lost batch holds the job's watermark. Without that hold, an old event would be late in the fill, which would retain its id longer. */
+    /** The reader's windows are longer than the writer's overlap, so the writer's successor starts earlier. */
+    @ParameterizedTest
+    @EnumSource(names = {"INPUT", "OUTPUT"})
+    void readerFollowsItsWriterWithCompleteWindows(TopicKind kind) {
+        fixture.submitJob(CountingFixture.createJob("writer", null, JobSpec.Mode.LIVE, JobSpec.Source.EARLIEST));
+        List<String> directories = base.listShardDirectories(kind);
+        fixture.submitJob(COUNTING_JOB.replaceSource(
+                ChainedJobsTest.createReader("writer-unique", "time", "card").source()));
+        countAnotherEvent();
+        base.runForSeconds(20);
+        fixture.sendEventToAllPartitions(fixture.getTimeMs());
+        for (int card = 2; card < 20; card++) {
+            fixture.sendEvent(card, fixture.getTimeMs());
+        }
+        fixture.stopSending("job");
+        Runnable restore = base.saveDirectories(directories);
+        countAnotherEvent();
+        restore.run();
+        acceptLoss();
+
+        List<String> rows = countAnotherEvent();
+        int eventCount = kind == TopicKind.INPUT ? 2 : 3;
+        assertThat(rows).hasSize(eventCount).last().asString().endsWith(":" + eventCount + "}");
+        assertThat(base.getCurrentJob("job").inputTopic()).isEqualTo("writer-unique.successor-1");
+        assertThat(fixture.readRows("cards.successor-1")).doesNotContain(rows.get(0));
+    }
+
+    /** Lost batches have held the first job's watermark. Neither its successor nor an added stage has that hold. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void addedStageHasTheEffectiveTimesOfItsJobAfterTheLoss(boolean hasBatchBeforeGap) {
@@ -270,7 +198,6 @@ class ResentInputTest {
         restore.run();
         acceptLoss();
         base.runForSeconds(40);
-        assertThat(base.getJob("job").committedWatermark()).isLessThan(fixture.getTimeMs() - 40_000);
         fixture.appendValue(LOST_PARTITION, encodeEvent(77, fixture.getTimeMs() - 30_000));
         base.runForSeconds(35);
         fixture.appendValue(LOST_PARTITION, encodeEvent(77, fixture.getTimeMs()));
@@ -279,123 +206,15 @@ class ResentInputTest {
         addCardStage(COUNTING_JOB);
 
         List<String> rows = countAnotherEvent();
-        assertThat(rows).hasSize(3).last().asString().endsWith(":3}");
-        assertThat(fixture.readRows("added")).containsExactly(rows.get(2));
+        assertThat(rows).hasSize(2).last().asString().endsWith(":2}");
+        assertThat(fixture.readRows("added")).containsExactly(rows.get(1));
     }
 
     private void addCardStage(JobSpec job) {
         JobSpec.Window added =
                 CountingFixture.createWindow("card", 120, "added").replaceStageId(2);
-        fixture.updateJob(job.replaceStages("job", LONG_RETENTION, List.of(CARD_WINDOW, added)));
+        fixture.updateJob(base.renameSpec(job.replaceStages("job", LONG_RETENTION, List.of(CARD_WINDOW, added))));
         fixture.stopSending("job");
-    }
-
-    @Test
-    void eventIsNotEmittedAgainIfItsRowIsLostToo() throws Exception {
-        resendAfterLoss(EVENT_TIME_JOB, LOST_PARTITION, TopicKind.INPUT, TopicKind.OUTPUT, TopicKind.CHANGELOG);
-
-        List<String> rows = readUniqueRows(77);
-        KnownIssue.expectFailure(
-                "repeat-of-uncommitted-row",
-                "but was: 1 ",
-                () -> assertThat(rows).hasSize(0));
-    }
-
-    @Test
-    void stageThatIsAddedAfterTheRetentionOmitsTheExpiredEvent() {
-        JobSpec.Window merchants =
-                CountingFixture.createWindow("merchant", "merchants").replaceStageId(1);
-        resendAfterLoss(EVENT_TIME_JOB.replaceStages("job", WITHOUT_UNIQUE_ROWS, List.of(merchants)), LOST_PARTITION);
-        assertThat(fixture.readRows("job-exceptions"))
-                .singleElement()
-                .asString()
-                .contains("accepted loss");
-        base.simulator.runFor(Duration.ofMillis(LONG_RETENTION.retentionMs()));
-        fixture.sendEventToAllPartitions(fixture.getTimeMs());
-        base.runForSeconds(3);
-
-        fixture.updateJob(EVENT_TIME_JOB.replaceStages("job", WITHOUT_UNIQUE_ROWS, List.of(CARD_WINDOW)));
-
-        assertThat(countAnotherEvent()).singleElement().asString().endsWith(":1}");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"0, INPUT", "3, INPUT", "0, CHANGELOG"})
-    void jobWithoutEventTimeEmitsAndCountsEventOnce(int partition, TopicKind lostKind) {
-        resendAfterLoss(createJobWithoutEventTime(LONG_RETENTION), partition, lostKind);
-
-        assertThat(readUniqueRows(77)).hasSize(1);
-        assertThat(countAnotherEvent()).hasSize(2).last().asString().endsWith(":2}");
-        assertThat(fixture.readRows("job-unique")).doesNotHaveDuplicates();
-        assertThat(fixture.readRows("job-exceptions")).isEmpty();
-    }
-
-    /** Each key group needs several responses for its unique rows. Half of them are also in the input, and none has a card. */
-    @Test
-    void rebuiltJobWithoutEventTimeRegainsTheIdsOfLostInput() {
-        fixture.submitJob(createJobWithoutEventTime(LONG_RETENTION));
-        fixture.stopSending("job");
-        Runnable restore = saveShards(TopicKind.CHANGELOG);
-        sendLargeEvents();
-        restore.run();
-        acceptLoss();
-
-        sendLargeEvents();
-
-        assertThat(fixture.readRows("job-unique")).hasSize(600).doesNotHaveDuplicates();
-        assertThat(fixture.readRows("job-exceptions")).hasSize(600).allMatch(row -> row.contains("missing_key"));
-        assertThat(base.getJob("job").totals().duplicate()).isEqualTo(600);
-    }
-
-    private void sendLargeEvents() {
-        for (int id = 0; id < 600; id++) {
-            fixture.appendValue(
-                    id % 4,
-                    "{\"id\":%d,\"note\":\"%s\"}"
-                            .formatted(id, "x".repeat(2_000))
-                            .getBytes(UTF_8));
-            base.simulator.runFor(Duration.ofMillis(2));
-        }
-        fixture.stopSending("job");
-    }
-
-    @Test
-    void uniqueRowIsRestoredWithItsWriterSchema() {
-        String schema = SchemaBuilder.record("Event")
-                .fields()
-                .requiredLong("id")
-                .endRecord()
-                .toString();
-        JobSpec.Source source = new SourceBuilder(RecoveryFixture.TOPIC, JobSpec.Format.AVRO)
-                .setSchema(schema)
-                .setEventTimeField(null)
-                .setMaxOutOfOrdernessMs(0)
-                .buildSource();
-        fixture.submitJob(new JobSpec("job", 2, 1, 4, source, LONG_RETENTION, List.of(), "job-exceptions")
-                .replaceRegistry(new SchemaRegistry("http://registry")));
-        fixture.stopSending("job");
-        Runnable restore = saveShards(TopicKind.CHANGELOG);
-        byte[] value = SchemaPrefix.addPrefix(base.cluster.schemaRegistry.addSchema(schema), new byte[] {2});
-        fixture.appendValue(LOST_PARTITION, value);
-        fixture.stopSending("job");
-        restore.run();
-        acceptLoss();
-
-        fixture.appendValue(LOST_PARTITION, value);
-        fixture.stopSending("job");
-
-        assertThat(fixture.readValues("job-unique")).containsExactly(value);
-    }
-
-    @Test
-    void jobWithoutEventTimeAndUniqueRowsCountsEventOnce() throws Exception {
-        resendAfterLoss(createJobWithoutEventTime(WITHOUT_UNIQUE_ROWS), LOST_PARTITION);
-
-        List<String> rows = countAnotherEvent();
-        KnownIssue.expectFailure(
-                "repeat-without-event-time",
-                "but was: 3",
-                () -> assertThat(rows).hasSize(2));
     }
 
     private static JobSpec createJobWithoutEventTime(JobSpec.Deduplicate deduplicate) {
@@ -411,25 +230,14 @@ class ResentInputTest {
     private List<String> countAnotherEvent() {
         fixture.sendEvent(77, fixture.getTimeMs());
         fixture.stopSending("job");
-        return fixture.readRows("cards").stream()
+        return fixture.readSplicedRows("cards").stream()
                 .filter(row -> row.contains("\"card\":77"))
                 .toList();
-    }
-
-    private void resendAfterLoss(JobSpec job, int resendPartition, TopicKind... lostKinds) {
-        byte[] value = loseEvent(job, lostKinds);
-        acceptLoss();
-        fixture.appendValue(resendPartition, value);
-        fixture.stopSending("job");
     }
 
     /** The shard of {@link #LOST_PARTITION} and all shards of {@code lostKinds} lose their ends. Returns the lost event. */
     private byte[] loseEvent(JobSpec job, TopicKind... lostKinds) {
         fixture.submitJob(job);
-        return loseEventOfSubmittedJob(job, lostKinds);
-    }
-
-    private byte[] loseEventOfSubmittedJob(JobSpec job, TopicKind... lostKinds) {
         fixture.startTraffic();
         base.runForSeconds(2);
         fixture.stopSending("job");
@@ -472,12 +280,6 @@ class ResentInputTest {
 
     private int findShardId(int partition) {
         return base.cluster.getTopic(RecoveryFixture.TOPIC).findShardId(partition);
-    }
-
-    private List<String> readUniqueRows(int card) {
-        return fixture.readRows("job-unique").stream()
-                .filter(row -> row.contains("\"card\":" + card))
-                .toList();
     }
 
     private long countRows(String topic) {

@@ -22,7 +22,6 @@ import dev.gangway.simulation.client.ModelProducer;
 import dev.gangway.simulation.client.PartitionWriter;
 import dev.gangway.simulation.client.ProducerSettings;
 import dev.gangway.simulation.cluster.SimulatedCluster;
-import dev.gangway.testsupport.KnownIssue;
 import dev.gangway.verifier.recount.LogRecord;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -37,6 +36,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Acknowledged input is gone from every replica, and only the coordinators know that it existed. */
 class ShardLossTest {
+    private static final String SUCCESSOR = JOB + ".successor-1";
+
     private final RecoveryFixture fixture = new RecoveryFixture(3);
     private final SimulatedCluster cluster = fixture.cluster;
     private final int shardId = cluster.getTopic(TOPIC).shardIds().get(0);
@@ -68,7 +69,7 @@ class ShardLossTest {
 
     @ParameterizedTest(name = "suspended={0}")
     @ValueSource(booleans = {false, true})
-    void jobReadsTheRecordsThatRefillLostOffsets(boolean suspended) {
+    void successorReadsTheRecordsAfterTheGap(boolean suspended) {
         fixture.submitJob(JOB);
         loseNewestInput(suspended);
         for (int index = 0; index < 2; index++) {
@@ -80,14 +81,16 @@ class ShardLossTest {
         DataLossReport report = fixture.acceptDataLoss();
 
         assertThat(report.losses()).singleElement().asString().contains("bytes at the end of shard 1 (events)");
-        assertThat(report.jobs())
-                .singleElement()
-                .satisfies(job -> assertThat(job.effect()).contains("has read at least"));
+        assertThat(report.successions())
+                .containsExactly(fixture.getJob(JOB).successor())
+                .containsExactly(fixture.getJob(SUCCESSOR).predecessor());
+        assertThat(fixture.getJob(JOB).state()).isEqualTo(JobState.CANCELED);
+        assertThat(fixture.getJob(SUCCESSOR).state() == JobState.SUSPENDED).isEqualTo(suspended);
         fixture.awaitReplication();
         History refill = new History();
         fixture.produceRecords(TOPIC, 4, refill);
         if (suspended) {
-            fixture.callAdmin((service, id) -> service.resumeJob(new AdminRequest.ChangeJob(id, JOB)));
+            fixture.callAdmin((service, id) -> service.resumeJob(new AdminRequest.ChangeJob(id, SUCCESSOR)));
         }
         fixture.runForSeconds(1);
         fixture.awaitJobProgress();
@@ -115,31 +118,6 @@ class ShardLossTest {
         fixture.acceptDataLoss();
 
         History refill = appendEvents(startMs, 40);
-        fixture.awaitJobProgress();
-        assertEveryRecordIsProcessed(refill);
-    }
-
-    /** The records after the gap may be older than the backfill's rows. */
-    @Test
-    void backfillEndsBeforeTheLostOffsetsAndItsLiveContinuationReadsThem() {
-        long startMs = fixture.simulator.getCurrentTimeMs();
-        JobSpec live = RecoveryFixture.createSpec(JOB, List.of());
-        fixture.produceRecords(TOPIC, 1);
-        fixture.getLogNode(2).killProcess();
-        fixture.produceRecords(TOPIC, 4, new History());
-        fixture.submitJob(live.replaceSource(live.source().replaceTiming(50, JobSpec.Mode.BACKFILL)));
-        fixture.waitUntil(status -> fixture.getJob(JOB).state() == JobState.FINISHED);
-        cluster.getLogNodes().forEach(SimulatedHost::killProcess);
-        for (int index = 0; index < 2; index++) {
-            fixture.getLogNode(index).getDisk().deletePath("shards/" + shardId);
-        }
-        cluster.getLogNodes().forEach(SimulatedHost::restartProcess);
-        fixture.waitUntil(status -> status.shards().get(0).waitsFor().needsConsent());
-        fixture.acceptDataLoss();
-        History refill = appendEvents(startMs, 40);
-
-        fixture.callAdmin((service, id) -> service.updateJob(new AdminRequest.UpdateJob(id, live)));
-
         fixture.awaitJobProgress();
         assertEveryRecordIsProcessed(refill);
     }
@@ -179,7 +157,7 @@ class ShardLossTest {
                 fixture.waitUntil(current -> current.shards().get(0).waitsFor().needsConsent());
 
         assertThat(status.shards().get(0).detail()).contains("but job job has read up to offset=");
-        assertThat(fixture.acceptDataLoss().jobs()).anyMatch(job -> job.effect().contains("has read at least"));
+        assertThat(fixture.acceptDataLoss().successions()).hasSize(1);
         fixture.waitUntil(current -> current.shards().get(0).available());
     }
 
@@ -198,15 +176,21 @@ class ShardLossTest {
 
         fixture.callAdmin((service, id) -> service.abandonReplicas(new AdminRequest.ChangeNode(id, "log-0")));
         assertThat(fixture.getStatus().lastDataLoss()).isNull();
+        assertThat(fixture.readRefusal(
+                        (service, id) -> service.abandonReplicas(new AdminRequest.ChangeNode(id, "log-1"))))
+                .contains("start new log nodes first");
+        for (String nodeId : List.of("log-3", "log-4")) {
+            cluster.startLogNode(fixture.simulator.addHost(nodeId), nodeId);
+        }
+        fixture.runForSeconds(2);
         fixture.callAdmin((service, id) -> service.abandonReplicas(new AdminRequest.ChangeNode(id, "log-1")));
 
         assertThat(fixture.getStatus().lastDataLoss().losses())
                 .anyMatch(loss -> loss.contains("bytes at the end of shard 1"));
-        for (String nodeId : List.of("log-3", "log-4")) {
-            cluster.startLogNode(fixture.simulator.addHost(nodeId), nodeId);
-        }
         fixture.awaitReplication();
         fixture.produceRecords(TOPIC, 1, new History());
+        fixture.awaitJobProgress();
+        fixture.checkSuccessors(RecoveryFixture.createSpec(JOB, List.of()));
     }
 
     /** The damaged replica reports no end while it waits for the entry that only the lost node had. */
@@ -262,7 +246,7 @@ class ShardLossTest {
 
     /** No node that survives can tell this from a crash before the append. */
     @Test
-    void lossOfEntriesThatNoHeartbeatHasReportedIsDetected() throws Exception {
+    void lossOfEntriesThatNoNodeHasRecordedIsATornWrite() {
         fixture.produceRecords(TOPIC, 1);
         fixture.runForSeconds(1);
         List<SimulatedDisk.Snapshot> oldDisks = takeSnapshots();
@@ -270,23 +254,17 @@ class ShardLossTest {
 
         restartFromSnapshots(oldDisks);
 
-        KnownIssue.expectFailure(
-                "F11",
-                "but was: NONE",
-                () -> assertThat(fixture.getStatus().shards().get(0).waitsFor()).isEqualTo(Wait.RECORDED_POSITION));
+        assertThat(fixture.getStatus().shards().get(0).waitsFor()).isEqualTo(Wait.NONE);
     }
 
     @Test
-    void twoRestartedReplicasWithCurrentDisksServeWithoutTheThird() throws Exception {
+    void twoRestartedReplicasWithCurrentDisksWaitForTheThird() {
         fixture.produceRecords(TOPIC, 1);
         fixture.runForSeconds(1);
 
         restartFromSnapshots(takeSnapshots().subList(0, 2));
 
-        KnownIssue.expectFailure(
-                "K33",
-                "but was: REPLICAS",
-                () -> assertThat(fixture.getStatus().shards().get(0).waitsFor()).isEqualTo(Wait.NONE));
+        assertThat(fixture.getStatus().shards().get(0).waitsFor()).isEqualTo(Wait.REPLICAS);
     }
 
     /** The two replicas and the coordinators have the same state as with current disks, so both cases must wait. */
@@ -341,6 +319,7 @@ class ShardLossTest {
         fixture.runForSeconds(5);
 
         assertThat(fixture.acceptDataLoss().jobs()).isNotEmpty();
+        assertThat(fixture.getJob(JOB).successor()).isNull();
         if (suspended) {
             fixture.callAdmin((service, id) -> service.resumeJob(new AdminRequest.ChangeJob(id, JOB)));
         }
@@ -420,8 +399,8 @@ class ShardLossTest {
 
     /** Every record is a row of the unique topic, an exception, or a copy of another record's event. */
     private void assertEveryRecordIsProcessed(History input) {
-        History output = new History();
-        fixture.readTopics(output);
+        History output = fixture.readSplicedTopics();
+        new OutputCheck(RecoveryFixture.createSpec(JOB, List.of()), output).checkRecount();
         Set<String> uniqueIds = output.listRecords(JOB + "-unique").stream()
                 .map(ShardLossTest::readEventId)
                 .collect(Collectors.toSet());

@@ -3,6 +3,7 @@ package dev.gangway.cli.cluster;
 import static dev.gangway.cli.command.Help.EXAMPLE;
 import static dev.gangway.protocol.admin.AdminClient.createRequestId;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.gangway.cli.command.DataLossOption;
 import dev.gangway.cli.command.DataLossText;
 import dev.gangway.cli.command.Output;
@@ -14,6 +15,7 @@ import dev.gangway.protocol.admin.NodeStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -98,7 +100,13 @@ public final class NodeCommand {
         DataLossReport previous = client.getClusterStatus().lastDataLoss();
         NodeStatus status = client.abandonReplicas(node.createRequest());
         DataLossReport report = client.getClusterStatus().lastDataLoss();
-        String losses = report == null || report.equals(previous) ? "" : "\n" + DataLossText.formatReport(report);
-        output.printResult(status, () -> "Elections no longer wait for " + node.id + "." + losses);
+        DataLossReport loss = report == null || report.equals(previous) ? null : report;
+        output.printResult(
+                new Abandonment(status, loss),
+                () -> "Elections no longer wait for " + node.id + "."
+                        + (loss == null ? "" : "\n" + DataLossText.formatReport(loss)));
     }
+
+    record Abandonment(
+            @JsonUnwrapped NodeStatus node, @Nullable DataLossReport dataLoss) {}
 }

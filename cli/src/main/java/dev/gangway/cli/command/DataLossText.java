@@ -12,9 +12,11 @@ public final class DataLossText {
     private DataLossText() {}
 
     public static String formatReport(DataLossReport report) {
-        return Stream.concat(
+        return Stream.of(
                         report.losses().stream().map(loss -> "Lost: " + loss + "."),
-                        report.jobs().stream().map(job -> "Job " + job.name() + " " + job.effect() + "."))
+                        report.jobs().stream().map(job -> "Job " + job.name() + " " + job.effect() + "."),
+                        report.successions().stream().map(DataLossText::formatSuccession))
+                .flatMap(lines -> lines)
                 .collect(Collectors.joining("\n"));
     }
 

@@ -42,7 +42,7 @@ final class DataLossOperations {
         }
         ShardLossRecovery recovery = new ShardLossRecovery(transaction, membership);
         recovery.acceptKnownLosses();
-        if (!recordReport(transaction, recovery.createReport(clock.getWallClockMs()))) {
+        if (!recordReport(transaction, recovery.recoverJobs(clock.getWallClockMs()))) {
             throw new AdminException(
                     Kind.CONFLICT,
                     "nothing waits for lost data. If a shard waits for a log node that will not return, use `node abandon`");
@@ -64,7 +64,7 @@ final class DataLossOperations {
     void acceptAbandonedReplicas(Transaction transaction, String nodeId) {
         ShardLossRecovery recovery = new ShardLossRecovery(transaction, membership);
         recovery.acceptAbandonedReplicas(nodeId);
-        recordReport(transaction, recovery.createReport(clock.getWallClockMs()));
+        recordReport(transaction, recovery.recoverJobs(clock.getWallClockMs()));
     }
 
     /** Refuses a command other than the consent while the metadata is known to be old. */

@@ -6,7 +6,6 @@ import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.metadata.Transaction;
-import dev.gangway.coordinator.scheduling.InputLosses;
 import dev.gangway.coordinator.shard.ShardPlacer;
 import dev.gangway.coordinator.topic.CorrectionTopics;
 import dev.gangway.coordinator.topic.TopicOperations;
@@ -110,7 +109,6 @@ final class LiveContinuation {
                         true,
                         JobDefinition.ReadBack.CHECKED),
                 timeMs));
-        InputLosses.continueBackfill(transaction, transaction.getMetadata().getJob(job.id()));
         transaction.addChange(new Change.FenceJob(job.id(), null));
         TopicOperations.applyOutputRetentions(transaction, update);
     }
@@ -139,7 +137,8 @@ final class LiveContinuation {
     private static void requireContinuable(Metadata metadata, Job job, JobSpec spec) {
         JobDefinition old = job.definition();
         require(!spec.source().decoding().legacyRules(), "an earlier release stored it");
-        require(!job.committed().checkpoints().isEmpty(), "its end offsets were lost with the coordinators' data");
+        require(!job.committed().checkpoints().isEmpty(), "an accepted loss has taken its input or its end offsets");
+        require(job.lineage().successor() == null, "it has a successor");
         metadata.getTopics().stream()
                 .filter(topic -> topic.jobId() == job.id())
                 .forEach(topic ->

@@ -8,7 +8,6 @@ import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.metadata.Transaction;
-import dev.gangway.coordinator.scheduling.InputLosses;
 import dev.gangway.coordinator.scheduling.JobSwitches;
 import dev.gangway.coordinator.scheduling.JobTransitions;
 import dev.gangway.coordinator.shard.ShardHealth;
@@ -17,6 +16,7 @@ import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.DataLossReport;
 import dev.gangway.protocol.admin.DataLossReport.AffectedJob;
 import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.admin.Succession;
 import dev.gangway.protocol.cluster.InputEnd;
 import dev.gangway.protocol.cluster.LogPosition;
 import dev.gangway.protocol.cluster.RecordedPosition;
@@ -29,6 +29,7 @@ import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.control.ConsumerOffset;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.OffsetGaps;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -40,18 +41,22 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Builds the command with which shards continue from what their replicas still hold. A shard that has lost its end
- * continues after a {@linkplain OffsetGaps gap}, and the jobs and consumer groups that had read further move back to that end.
+ * continues after a {@linkplain OffsetGaps gap}. The jobs that read or write it get {@link Successors}, a job that has lost
+ * only state rebuilds it, and the consumer groups that had read further move back.
  */
 final class ShardLossRecovery {
     private final Transaction transaction;
     private final Metadata metadata;
     private final Membership membership;
     private final ShardHealth health;
+    private final Successors successors;
     private final List<String> losses = new ArrayList<>();
     private final List<AffectedJob> affectedJobs = new ArrayList<>();
     private final Set<Long> jobIdsWithLostState = new TreeSet<>();
@@ -61,6 +66,7 @@ final class ShardLossRecovery {
         this.membership = membership;
         metadata = transaction.getMetadata();
         health = new ShardHealth(membership);
+        successors = new Successors(transaction);
     }
 
     /** Covers the shards whose replicas all answer, and are known to be incomplete. */
@@ -70,7 +76,6 @@ final class ShardLossRecovery {
                 acceptLoss(shard);
             }
         }
-        rebuildLostState();
     }
 
     /** Covers the waiting shards of which {@code nodeId}, which is now abandoned, was the last missing replica. A majority
@@ -91,7 +96,6 @@ final class ShardLossRecovery {
                 acceptLoss(shard);
             }
         }
-        rebuildLostState();
     }
 
     private boolean canLoad(ShardInfo shard, String nodeId) {
@@ -114,27 +118,33 @@ final class ShardLossRecovery {
 
     /** The shard may continue without a known loss, although a job's workers have read beyond its end. */
     void restartReaders(ShardInfo shard) {
-        for (Job job : List.copyOf(metadata.getJobs())) {
-            Topic input = metadata.findTopic(job.definition().inputTopicId());
-            if (!job.state().hasEnded()
-                    && input != null
-                    && input.info().shardIds().contains(shard.id())) {
+        for (Job job : listReaders(shard)) {
+            if (!job.state().hasEnded()) {
                 JobTransitions.restartWithoutState(
                         transaction, job, "a replica of input shard " + shard.id() + " was abandoned");
             }
         }
     }
 
-    DataLossReport createReport(long timeMs) {
-        return new DataLossReport(timeMs, losses, affectedJobs);
-    }
-
-    /** Follows the rewinds of the input, which need the job's commit. */
-    private void rebuildLostState() {
+    /** Follows the accepted losses. */
+    DataLossReport recoverJobs(long timeMs) {
         for (long jobId : jobIdsWithLostState) {
             Job job = metadata.getJob(jobId);
-            StateRebuild.rebuildState(transaction, job);
-            addEffect(job, "has lost state, and computes it again from the retained input");
+            if (!successors.containsJob(job)) {
+                StateRebuild.rebuildState(transaction, job);
+                addEffect(job, "has lost state, and computes it again from the retained input");
+            }
+        }
+        try {
+            List<Succession> successions = successors.replaceJobs(membership.estimateLogTimeOrWallClockMs());
+            return new DataLossReport(timeMs, losses, affectedJobs, successions);
+        } catch (AdminException e) {
+            if (e.getError().kind() != Kind.UNAVAILABLE || membership.isIncomplete()) {
+                throw e;
+            }
+            throw new AdminException(
+                    Kind.CONFLICT,
+                    "start new log nodes first, because the loss gives jobs new output topics: " + e.getMessage());
         }
     }
 
@@ -148,50 +158,120 @@ final class ShardLossRecovery {
         long lostBytes = Math.max(
                 report.lostBytes(),
                 sealed ? 0 : listMissingBytes(shard).stream().min(Long::compare).orElse(0L));
+        RecordedPosition recorded = metadata.getLossRecords().getShardPosition(shard.id());
+        boolean known = lostBytes > 0
+                || sealed
+                || report.waitsFor() == Wait.RECORDED_POSITION
+                || (shard.kind() != TopicKind.CHANGELOG && hasReaderBeyondEnd(shard));
         String amount = lostBytes > 0
                 ? lostBytes + (sealed ? " bytes and all older records" : " bytes at the end")
-                : "possibly the last second";
+                : known ? "the end" : "possibly the last second";
         losses.add(amount + " of shard " + shard.id() + " ("
                 + topics.stream().map(TopicInfo::name).collect(Collectors.joining(", ")) + ")");
         long leaderEpoch = shard.leaderEpoch() + 1;
-        RecordedPosition recorded = metadata.getLossRecords().getShardPosition(shard.id());
-        long offsetFloor = sealed || shard.kind() == TopicKind.CHANGELOG
-                ? recorded.offsetFloor()
-                : computeOffsetFloor(shard, recorded);
+        // A writer that knows of no lost row sends the unconfirmed ones again, at the same offsets.
+        boolean hasGap = !sealed && (shard.kind() == TopicKind.INPUT || (known && shard.kind() == TopicKind.OUTPUT));
+        long offsetFloor = hasGap ? computeOffsetFloor(shard, recorded) : recorded.offsetFloor();
         transaction.addChange(new Change.PutShard(shard.withLeaderEpoch(leaderEpoch)));
         transaction.addChange(new Change.PutShardPositions(
                 List.of(new RecordedPosition(shard.id(), recorded.position(), leaderEpoch, offsetFloor))));
-        if (!sealed) {
+        if (hasGap) {
             rewindConsumerGroups(shard, topics);
         }
-        for (Job job : metadata.getJobs()) {
-            boolean reads = topics.stream()
-                    .anyMatch(topic -> topic.id() == job.definition().inputTopicId());
-            if (job.state().hasEnded()) {
-                if (reads && !sealed && job.state() == JobState.FINISHED) {
-                    // If it continues as a live job, the records after the gap are new.
-                    InputLosses.rewindInput(transaction, job, findEndOffsets(job, shard));
-                }
-            } else if (reads && sealed) {
-                addEffect(job, "fails if it still needs the lost input of shard " + shard.id());
-            } else if (reads) {
-                rewindJob(metadata.findNewestCopy(job), shard);
-            } else if (job.id() == shard.jobId() && shard.kind() == TopicKind.OUTPUT) {
-                JobTransitions.restartWithoutState(
-                        transaction, job, "output shard " + shard.id() + " continued after a loss");
-                addEffect(
-                        job,
-                        "does not write the lost rows of shard " + shard.id()
-                                + " again, and fails if nothing of that shard is left");
-            } else if (job.id() == shard.jobId() && JobSwitches.hasStarted(job)) {
-                jobIdsWithLostState.add(job.id());
-            } else if (job.id() == shard.jobId()) {
-                // The job has no state yet, but a shard that has lost a confirmed fence refuses writes until the next
-                // one.
-                JobTransitions.restartWithoutState(
-                        transaction, job, "changelog shard " + shard.id() + " continued after a loss");
-            }
+        if (known && shard.kind() != TopicKind.CHANGELOG) {
+            listReaders(shard).forEach(job -> recoverReader(job, shard, sealed));
         }
+        Job writer = metadata.findJob(shard.jobId());
+        if (writer != null && (known || shard.kind() == TopicKind.CHANGELOG)) {
+            recoverWriter(writer, shard, sealed);
+        }
+    }
+
+    private void recoverReader(Job job, ShardInfo shard, boolean sealed) {
+        String cause = "its input has a gap in shard " + shard.id();
+        if (sealed) {
+            Map<Integer, Long> startOffsets = readEnd(shard, shard.leader())
+                    .startOffsets()
+                    .getOrDefault(job.definition().inputTopicId(), Map.of());
+            if (JobSwitches.mayHaveRows(job) && needsOffsetsBelow(job, startOffsets)) {
+                successors.addJob(job, Watermarks.MAX, cause);
+            }
+            return;
+        }
+        Map<Integer, Long> endOffsets = findEndOffsets(job.definition().inputTopicId(), shard);
+        if (job.spec().source().mode() == JobSpec.Mode.BACKFILL
+                && job.state() != JobState.CANCELED
+                && !job.committed().checkpoints().isEmpty()
+                && !exceedsOffsets(job, SourceCheckpoint::readEndOffset, endOffsets)) {
+            return;
+        }
+        transaction.addChange(new Change.RewindInput(job.id(), endOffsets, Watermarks.MIN));
+        if (job.state() == JobState.FINISHED && job.lineage().successor() == null) {
+            metadata.listCopies(job)
+                    .forEach(copy -> transaction.addChange(new Change.PutJob(copy.withoutCheckpoints())));
+            addEffect(job, "keeps the rows of its lost input, and cannot continue as a live job");
+        } else {
+            replaceJob(job, findEnd(shard).clockMs(), cause);
+        }
+    }
+
+    private void recoverWriter(Job job, ShardInfo shard, boolean sealed) {
+        if (shard.kind() == TopicKind.CHANGELOG) {
+            if (JobSwitches.hasStarted(job)) {
+                jobIdsWithLostState.add(job.id());
+            } else {
+                JobTransitions.restartWithoutState(
+                        transaction, job, "changelog shard " + shard.id() + " has lost data");
+            }
+        } else if (metadata.findTopic(job.definition().inputTopicId()) == null) {
+            addEffect(job, "cannot compute its lost rows again, because its input topic was deleted");
+        } else if (!sealed || job.lineage().successor() == null) {
+            replaceJob(
+                    job,
+                    sealed ? Watermarks.MIN : findEnd(shard).clockMs(),
+                    "its output has a gap in shard " + shard.id());
+        }
+    }
+
+    /** A job without rows only starts again. A shard that has lost a confirmed fence refuses writes until the next one. */
+    private void replaceJob(Job job, long lossTimeMs, String cause) {
+        if (JobSwitches.mayHaveRows(job) || job.state().hasEnded()) {
+            successors.addJob(job, lossTimeMs, cause);
+        } else {
+            JobTransitions.restartWithoutState(transaction, job, cause);
+        }
+    }
+
+    private List<Job> listReaders(ShardInfo shard) {
+        return metadata.getJobs().stream()
+                .filter(job -> {
+                    Topic input = metadata.findTopic(job.definition().inputTopicId());
+                    return input != null && input.info().shardIds().contains(shard.id());
+                })
+                .toList();
+    }
+
+    private boolean hasReaderBeyondEnd(ShardInfo shard) {
+        return listReaders(shard).stream()
+                .anyMatch(job -> !job.state().hasEnded()
+                        && exceedsOffsets(
+                                job,
+                                SourceCheckpoint::offset,
+                                findEndOffsets(job.definition().inputTopicId(), shard)));
+    }
+
+    private boolean exceedsOffsets(Job job, ToLongFunction<SourceCheckpoint> offset, Map<Integer, Long> endOffsets) {
+        return metadata.findNewestCopy(job).committed().checkpoints().stream()
+                .anyMatch(checkpoint -> offset.applyAsLong(checkpoint)
+                        > endOffsets.getOrDefault(checkpoint.partition(), Long.MAX_VALUE));
+    }
+
+    private boolean needsOffsetsBelow(Job job, Map<Integer, Long> startOffsets) {
+        return !job.state().hasEnded()
+                && Stream.concat(metadata.listCopies(job).stream(), metadata.listFills(job).stream())
+                        .flatMap(reader -> reader.committed().checkpoints().stream())
+                        .anyMatch(checkpoint ->
+                                checkpoint.offset() < startOffsets.getOrDefault(checkpoint.partition(), 0L));
     }
 
     /** A record takes at least one byte of the log. The former floor counts too, since the records above it may be lost. */
@@ -199,7 +279,7 @@ final class ShardLossRecovery {
         InputEnd end = listRemainingReplicas(shard).stream()
                 .flatMap(nodeId -> findReplicaEnd(shard, nodeId).stream())
                 .max(Comparator.comparing(InputEnd::position))
-                .orElse(new InputEnd(shard.id(), LogPosition.NONE, Map.of()));
+                .orElse(new InputEnd(shard.id(), LogPosition.NONE, 0, Map.of(), Map.of()));
         long endOffset = end.endOffsets().values().stream()
                 .flatMap(offsets -> offsets.values().stream())
                 .reduce(recorded.offsetFloor(), Math::max);
@@ -229,29 +309,6 @@ final class ShardLossRecovery {
                         new Change.CommitOffsets(new GroupOffsets(group.name(), group.commitTimeMs(), rewound)));
             }
         }
-    }
-
-    private void rewindJob(Job job, ShardInfo shard) {
-        Map<Integer, Long> endOffsets = findEndOffsets(job, shard);
-        long lostCount = 0;
-        for (SourceCheckpoint checkpoint : job.committed().checkpoints()) {
-            lostCount +=
-                    Math.max(0, checkpoint.offset() - endOffsets.getOrDefault(checkpoint.partition(), Long.MAX_VALUE));
-        }
-        InputLosses.rewindInput(transaction, job, endOffsets);
-        JobTransitions.restartWithoutState(transaction, job, "input shard " + shard.id() + " continued after a loss");
-        addEffect(
-                job,
-                (lostCount == 0 ? "may have read" : "has read at least " + lostCount) + " lost records of shard "
-                        + shard.id() + ": their rows stay, and it "
-                        + (job.spec().source().mode() == JobSpec.Mode.BACKFILL
-                                ? "ends before them"
-                                : "continues with the new records"));
-    }
-
-    /** Of the partitions of the job's input. */
-    private Map<Integer, Long> findEndOffsets(Job job, ShardInfo shard) {
-        return findEndOffsets(job.definition().inputTopicId(), shard);
     }
 
     /** Of every partition that the topic has in the shard. */

@@ -55,19 +55,46 @@ public final class Successors {
     }
 
     /**
-     * Selects {@code job}, which is not canceled and whose input topic exists. A job may be added more than once.
+     * Selects {@code job}, whose input topic exists. A job may be added more than once. If it has a successor already, that
+     * is selected only if it has started too late.
      *
-     * @param maxStartMs the successor writes at least the rows from this time on. {@link Watermarks#MAX} continues where
-     *     the job's rows are complete
+     * @param lossTimeMs the log's clock at the last entry that survives; {@link Watermarks#MAX} if no entry is lost
      */
-    public void addJob(Job job, long maxStartMs, String cause) {
-        replacementsByJobId.merge(
-                job.firstCopyId(),
-                new Replacement(maxStartMs, cause),
-                (first, second) -> new Replacement(Math.min(first.startMs(), second.startMs()), first.cause()));
-        for (Job reader : listReaders(job)) {
-            addJob(reader, maxStartMs, "its input's writer " + job.spec().name() + " has ended");
+    public void addJob(Job job, long lossTimeMs, String cause) {
+        selectJob(metadata.getJob(job.firstCopyId()), Watermarks.MAX, lossTimeMs, cause);
+    }
+
+    private void selectJob(Job job, long maxStartMs, long lossTimeMs, String cause) {
+        long startMs = Math.min(maxStartMs, Math.max(findFirstStartMs(job), findIntactWatermark(job, lossTimeMs)));
+        Succession succession = job.lineage().successor();
+        if (succession != null) {
+            Job successor = metadata.findJob(succession.successor());
+            if (successor != null
+                    && succession.equals(successor.lineage().predecessor())
+                    && startMs < succession.overlapFromMs()) {
+                selectJob(successor, startMs, lossTimeMs, cause);
+            }
+        } else if (job.state() != JobState.CANCELED) {
+            replacementsByJobId.merge(
+                    job.id(),
+                    new Replacement(startMs, cause),
+                    (first, second) -> new Replacement(Math.min(first.startMs(), second.startMs()), first.cause()));
+            for (Job reader : listReaders(job)) {
+                addJob(reader, lossTimeMs, "job " + job.spec().name() + ", which writes its input, has ended");
+            }
         }
+    }
+
+    /** The rows before it are complete, and depend on no lost entry. Any record of a backfill may change its first row. */
+    private long findIntactWatermark(Job job, long lossTimeMs) {
+        if (job.spec().source().mode() == JobSpec.Mode.BACKFILL) {
+            return Watermarks.MIN;
+        }
+        return Math.min(
+                metadata.findCompleteWatermark(job),
+                lossTimeMs == Watermarks.MAX
+                        ? lossTimeMs
+                        : job.history().watermarks().findWatermarkBefore(lossTimeMs));
     }
 
     public boolean containsJob(Job job) {
@@ -83,12 +110,13 @@ public final class Successors {
         Map<Long, Long> startsByJobId = new HashMap<>();
         replacementsByJobId.descendingMap().forEach((jobId, replacement) -> {
             Job job = metadata.getJob(jobId);
-            long startMs = Math.min(replacement.startMs(), metadata.findCompleteWatermark(job));
+            long startMs = replacement.startMs();
             for (Job reader : listReaders(job)) {
-                long readerStartMs = startsByJobId.getOrDefault(reader.id(), Watermarks.MIN);
-                startMs = Math.min(startMs, reader.definition().findReadFromMs(readerStartMs));
+                long readFromMs =
+                        reader.definition().findReadFromMs(startsByJobId.getOrDefault(reader.id(), Watermarks.MIN));
+                startMs = Math.min(startMs, Math.max(findFirstStartMs(job), readFromMs));
             }
-            startsByJobId.put(jobId, Math.max(findFirstStartMs(job), Watermarks.toReported(startMs)));
+            startsByJobId.put(jobId, Watermarks.toReported(startMs));
         });
         List<Succession> successions = new ArrayList<>();
         replacementsByJobId.forEach((jobId, replacement) -> {
@@ -157,6 +185,14 @@ public final class Successors {
         topicNames.forEach(this::copySettings);
         transaction.addChange(new Change.DefineJob(jobId, definition, timeMs));
         transaction.addChange(new Change.FenceJob(jobId, null));
+        if (spec.source().mode() == JobSpec.Mode.BACKFILL
+                || spec.source().decoding().updates().liveFromMs() != null) {
+            // Another input topic has other offsets.
+            if (spec.source().topic().equals(inputTopic)) {
+                transaction.addChange(new Change.InheritCheckpoints(
+                        jobId, metadata.findNewestCopy(job).id()));
+            }
+        }
         // A finished job has given up its position in the slot order.
         long orderId = job.state().hasEnded() ? jobId : job.lineage().orderId();
         transaction.addChange(new Change.PutLineage(jobId, new Job.Lineage(orderId, succession, null)));

@@ -39,9 +39,6 @@ final class Deployments {
                 .toList();
         JobSpec spec = definition.buildTaskSpec();
         Fence fence = metadata.findFence(job);
-        JobDefinition.Stage ids = (definition.parentId() == 0 ? job : metadata.getJob(definition.parentId()))
-                .definition()
-                .findStage(JobSpec.DEDUPLICATE_STAGE_ID);
         Topic corrections = spec.corrections() == null
                 ? null
                 : metadata.findTopic(spec.corrections().outputTopic());
@@ -68,8 +65,7 @@ final class Deployments {
                         definition.startMs(),
                         definition.findCheckUntilMs(),
                         findEndWatermark(job, fence),
-                        definition.parentId() != 0,
-                        ids == null ? Deployment.NO_TOPIC : ids.outputTopicId()),
+                        definition.parentId() != 0),
                 job.committed());
     }
 

@@ -43,7 +43,9 @@ final class NodeMessageValidator {
                                     && report.progress() != null
                                     && report.progress().inSyncReplicas() != null)
                     && hasNoNull(heartbeat.unreachablePeers())
-                    && matchAll(heartbeat.inputEnds(), end -> end.position() != null && end.endOffsets() != null);
+                    && matchAll(
+                            heartbeat.inputEnds(),
+                            end -> end.position() != null && end.startOffsets() != null && end.endOffsets() != null);
         } else if (message instanceof NodeMessage.RegisterWorker worker) {
             return isName(worker.nodeId())
                     && isName(worker.host())

@@ -9,8 +9,6 @@ import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.RestartPhases;
 import dev.gangway.protocol.cluster.EmitPosition;
-import dev.gangway.protocol.cluster.GapState;
-import dev.gangway.protocol.cluster.InputLoss;
 import dev.gangway.protocol.cluster.MetadataPosition;
 import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.cluster.RecordedPosition;
@@ -20,6 +18,7 @@ import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.control.GroupMembership;
 import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.registry.SchemaRegistry;
 import dev.gangway.protocol.registry.WriterSchema;
 import java.util.List;
@@ -112,21 +111,30 @@ public sealed interface Change {
         }
     }
 
-    /** Adds {@code losses} to the job's checkpoints, by partition. */
-    record RewindInput(long jobId, Map<Integer, InputLoss> losses) implements Change {
+    /**
+     * Makes a backfill end at {@code maxOffsets} at the latest, by partition.
+     *
+     * @param formerLossWatermark {@link Watermarks#MIN}, except in a command that {@link LossUpgrade} has converted
+     */
+    record RewindInput(long jobId, Map<Integer, Long> maxOffsets, long formerLossWatermark) implements Change {
         @Override
         public void applyTo(Metadata metadata) {
-            metadata.replaceCopies(metadata.getJob(jobId), copy -> copy.rewindInput(losses));
+            Job job = metadata.getJob(jobId);
+            Job.Lineage lineage = formerLossWatermark == Watermarks.MIN
+                    ? job.lineage()
+                    : new Job.Lineage(job.firstCopyId(), null, null, formerLossWatermark);
+            metadata.replaceCopies(job, copy -> copy.limitEndOffsets(maxOffsets).replaceLineage(lineage));
         }
     }
 
-    /** Follows {@link RewindInput}. Gives the job's copies and fills the {@link GapState}s of its newest commit. */
-    record RecordGapStates(long jobId) implements Change {
+    /** Adds the watermark up to which the job's rows are complete to its {@link WatermarkHistory}. */
+    record SampleWatermark(long jobId, long logTimeMs) implements Change {
         @Override
         public void applyTo(Metadata metadata) {
-            Job newest = metadata.findNewestCopy(metadata.getJob(jobId));
-            metadata.replaceCopies(newest, copy -> copy.addGapStates(newest));
-            metadata.listFills(newest).forEach(fill -> metadata.putJob(fill.addGapStates(newest)));
+            Job job = metadata.getJob(jobId);
+            WatermarkHistory.Sample sample =
+                    new WatermarkHistory.Sample(logTimeMs, metadata.findCompleteWatermark(job));
+            metadata.putJob(job.replaceWatermarks(job.history().watermarks().addSample(sample)));
         }
     }
 
@@ -149,7 +157,7 @@ public sealed interface Change {
         }
     }
 
-    /** Gives a new fill the backfill's end offsets and the input losses that its parent's checkpoints have. */
+    /** Gives a new fill or successor the backfill's end offsets that the other job's checkpoints have. */
     record InheritCheckpoints(long fillId, long parentCopyId) implements Change {
         @Override
         public void applyTo(Metadata metadata) {
@@ -227,6 +235,10 @@ public sealed interface Change {
         public void applyTo(Metadata metadata) {
             Job job = metadata.findJob(jobId);
             metadata.putJob(job == null ? Job.createJob(jobId, definition, timeMs) : job.replaceDefinition(definition));
+            // A stage that is added again and a continued backfill write rows below the sampled watermarks.
+            Job first = metadata.getJob(metadata.getJob(jobId).firstCopyId());
+            metadata.putJob(first.replaceWatermarks(
+                    first.history().watermarks().limitTo(metadata.findCompleteWatermark(first))));
         }
     }
 

@@ -6,8 +6,6 @@ import dev.gangway.protocol.admin.RestartPhases;
 import dev.gangway.protocol.admin.Succession;
 import dev.gangway.protocol.cluster.Deployment.CommittedEpoch;
 import dev.gangway.protocol.cluster.EmitPosition;
-import dev.gangway.protocol.cluster.GapState;
-import dev.gangway.protocol.cluster.InputLoss;
 import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.job.JobSpec;
@@ -97,18 +95,31 @@ public record Job(
      * What the job has been through.
      *
      * @param groupCount the attempts that had tasks
+     * @param watermarks only the first copy has samples
      */
-    public record History(long groupCount, long restartCount, List<JobStatus.Restart> recentRestarts) {}
+    public record History(
+            long groupCount, long restartCount, List<JobStatus.Restart> recentRestarts, WatermarkHistory watermarks) {
+        History replaceRestarts(long newGroupCount, long newRestartCount, List<JobStatus.Restart> restarts) {
+            return new History(newGroupCount, newRestartCount, restarts, watermarks);
+        }
+    }
 
     /**
      * The job's relation to those that it has replaced or that replace it.
      *
      * @param orderId jobs get slots in this order. It is the id of the job that a user has submitted
+     * @param formerLossWatermark where the job's rows ended when release 0.5.0 or an earlier one continued it after a loss
+     *     of input; otherwise {@link Watermarks#MIN}
      */
     public record Lineage(
             long orderId,
             @Nullable Succession predecessor,
-            @Nullable Succession successor) {}
+            @Nullable Succession successor,
+            long formerLossWatermark) {
+        public Lineage(long orderId, @Nullable Succession predecessor, @Nullable Succession successor) {
+            this(orderId, predecessor, successor, Watermarks.MIN);
+        }
+    }
 
     static Job createJob(long id, JobDefinition definition, long timeMs) {
         return new Job(
@@ -124,7 +135,7 @@ public record Job(
                         RecordCounts.ZERO,
                         Map.of(),
                         Watermarks.MIN),
-                new History(0, 0, List.of()),
+                new History(0, 0, List.of(), WatermarkHistory.EMPTY),
                 Fence.NONE,
                 new Lineage(id, null, null));
     }
@@ -225,6 +236,12 @@ public record Job(
                 && !definition
                         .limitCorrections(progress.inputDeletedThroughMs())
                         .equals(definition);
+    }
+
+    /** Whether the job's next rows may depend on input that was lost before its upgrade. */
+    public boolean dependsOnFormerLoss() {
+        return lineage.formerLossWatermark() != Watermarks.MIN
+                && definition.findReadFromMs(progress.visibleWatermark()) <= lineage.formerLossWatermark();
     }
 
     /** What the job's attempts run now. */
@@ -351,7 +368,7 @@ public record Job(
                 restarts.remove(sameKind.get(0));
             }
         }
-        History newHistory = new History(
+        History newHistory = history.replaceRestarts(
                 history.groupCount() + (change.group() == null ? 0 : 1),
                 history.restartCount() + (change.restart() == null ? 0 : 1),
                 List.copyOf(restarts));
@@ -416,7 +433,7 @@ public record Job(
                 .toList();
     }
 
-    Job withoutCheckpoints() {
+    public Job withoutCheckpoints() {
         return replaceCheckpoints(List.of());
     }
 
@@ -424,25 +441,10 @@ public record Job(
         return replaceCheckpoints(parent.committed().checkpoints()).discardCommit();
     }
 
-    Job rewindInput(Map<Integer, InputLoss> losses) {
+    Job limitEndOffsets(Map<Integer, Long> maxOffsets) {
         return replaceCheckpoints(committed().checkpoints().stream()
-                .map(checkpoint -> {
-                    InputLoss loss = losses.get(checkpoint.partition());
-                    return loss == null ? checkpoint : checkpoint.addLoss(loss);
-                })
-                .toList());
-    }
-
-    Job addGapStates(Job newestCopy) {
-        return replaceCheckpoints(committed().checkpoints().stream()
-                .map(checkpoint -> {
-                    GapState gapState = newestCopy
-                            .committed()
-                            .checkpoints()
-                            .get(checkpoint.partition())
-                            .createGapState();
-                    return gapState == null ? checkpoint : checkpoint.addGapState(gapState);
-                })
+                .map(checkpoint ->
+                        checkpoint.limitEndOffset(maxOffsets.getOrDefault(checkpoint.partition(), Long.MAX_VALUE)))
                 .toList());
     }
 
@@ -454,7 +456,7 @@ public record Job(
         return new Job(id, firstCopyId, submittedAtMs, definition, attempt, newProgress, history, fence, lineage);
     }
 
-    /** The checkpoints stay for their end offsets and {@link InputLoss} prefixes, and pin all input. */
+    /** The checkpoints stay for their end offsets, and pin all input. */
     Job discardCommit() {
         List<SourceCheckpoint> checkpoints = committed().checkpoints().stream()
                 .map(checkpoint -> new SourceCheckpoint(checkpoint.partition(), 0, checkpoint.state()))
@@ -483,13 +485,20 @@ public record Job(
         List<JobStatus.Restart> restarts = new ArrayList<>(history.recentRestarts());
         JobStatus.Restart last = restarts.remove(restarts.size() - 1);
         restarts.add(last.withTimings(last.stallMs(), phases));
-        History newHistory = new History(history.groupCount(), history.restartCount(), List.copyOf(restarts));
+        History newHistory =
+                history.replaceRestarts(history.groupCount(), history.restartCount(), List.copyOf(restarts));
+        return new Job(id, firstCopyId, submittedAtMs, definition, attempt, progress, newHistory, fence, lineage);
+    }
+
+    Job replaceWatermarks(WatermarkHistory watermarks) {
+        History newHistory =
+                new History(history.groupCount(), history.restartCount(), history.recentRestarts(), watermarks);
         return new Job(id, firstCopyId, submittedAtMs, definition, attempt, progress, newHistory, fence, lineage);
     }
 
     Job addRestartCount(long count) {
         History newHistory =
-                new History(history.groupCount(), history.restartCount() + count, history.recentRestarts());
+                history.replaceRestarts(history.groupCount(), history.restartCount() + count, history.recentRestarts());
         return new Job(id, firstCopyId, submittedAtMs, definition, attempt, progress, newHistory, fence, lineage);
     }
 
@@ -519,6 +528,6 @@ public record Job(
         List<JobStatus.Restart> restarts = history.recentRestarts().stream()
                 .map(restart -> restart.stallMs() != null ? restart : restart.withTimings(stallMs, null))
                 .toList();
-        return new History(history.groupCount(), history.restartCount(), restarts);
+        return history.replaceRestarts(history.groupCount(), history.restartCount(), restarts);
     }
 }

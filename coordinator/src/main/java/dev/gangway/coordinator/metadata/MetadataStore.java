@@ -120,6 +120,7 @@ public final class MetadataStore {
     private static boolean isProgress(Change change) {
         return change instanceof Change.CommitEpoch
                 || change instanceof Change.PublishWatermark
+                || change instanceof Change.SampleWatermark
                 || change instanceof Change.PutShardPositions
                 || change instanceof Change.CommitOffsets
                 || change instanceof Change.PutGroupMembership;

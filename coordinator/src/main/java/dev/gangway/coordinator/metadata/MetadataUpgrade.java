@@ -101,16 +101,10 @@ final class MetadataUpgrade {
         }
         if (version < 9) {
             record.findParents("exceptionsTopic").forEach(spec -> ((ObjectNode) spec).putNull("corrections"));
-            for (JsonNode job : record.findParents("firstCopyId")) {
-                ((ObjectNode) job)
-                        .putObject("lineage")
-                        .putNull("predecessor")
-                        .putNull("successor")
-                        .set("orderId", job.get("firstCopyId"));
-            }
             record.findParents("partitionRetentionBytes").forEach(topic -> ((ObjectNode) topic).putArray("rowTopics"));
             record.findParents("changelogTopicId")
                     .forEach(stage -> ((ObjectNode) stage).set("correctionsStart", stage.get("historyStart")));
+            LossUpgrade.convertLosses(record);
         }
         if (version < 6) {
             record.findParents("currentFromMs").stream()

@@ -60,11 +60,6 @@ public final class SizeLimits {
                         - (current == null ? 0 : GroupMemberships.estimateBytes(current)));
     }
 
-    /** Whether twice the present checkpoints leave half of the limit for their growth. */
-    public static boolean canDoubleCheckpoints(Metadata metadata) {
-        return sumCheckpointBytes(metadata) <= MAX_CHECKPOINT_BYTES / 4;
-    }
-
     private static long sumCheckpointBytes(Metadata metadata) {
         return metadata.getCopiesAndFills().stream()
                 .filter(JobBackup::needsCheckpoints)

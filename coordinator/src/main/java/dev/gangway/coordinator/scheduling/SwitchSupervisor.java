@@ -135,7 +135,6 @@ public final class SwitchSupervisor {
         transaction.addChange(new Change.UpdateFence(
                 job.id(), deferred ? Fence.DEFERRED : endWatermark, job.fence().pendingSwitch()));
         metadata.listFills(job).forEach(fill -> Fills.setEndWatermark(transaction, job, fill, endWatermark));
-        InputLosses.completeLosses(transaction, job, endWatermark);
         if (job.fence().pendingSwitch() == null) {
             JobSwitches.completeHistory(transaction, job.id(), endWatermark, estimateLogTimeMs());
         }

@@ -2,6 +2,7 @@ package dev.gangway.coordinator.shard;
 
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.membership.LogSession;
+import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
@@ -18,7 +19,7 @@ import java.util.function.BinaryOperator;
 
 /**
  * Records how far each shard has committed, so that replicas that have all lost data cannot elect a leader. It reads
- * heartbeats, and nothing waits for its command.
+ * heartbeats, and nothing waits for its command, which also samples the watermark of each running job.
  */
 public final class PositionRecorder {
     /** With a heartbeat interval and a Raft round, a position is recorded within one second. */
@@ -33,10 +34,16 @@ public final class PositionRecorder {
         this.store = store;
     }
 
-    public void start(LeaderClock clock) {
+    public void start(LeaderClock clock, Membership membership) {
         clock.schedulePeriodicTask(INTERVAL_MS, () -> {
             if (!store.isBacklogged()) {
-                recordPositions();
+                List<Change> changes = takePositionChanges();
+                membership
+                        .estimateLogTimeMs()
+                        .ifPresent(timeMs -> store.getProposed().getJobs().stream()
+                                .filter(job -> store.getProposed().findActiveCopy(job) != null)
+                                .forEach(job -> changes.add(new Change.SampleWatermark(job.id(), timeMs))));
+                store.proposeChanges(changes);
             }
         });
     }
@@ -53,6 +60,10 @@ public final class PositionRecorder {
 
     /** Must precede the appointment of a node that has restarted, so that its election knows every reported position. */
     public void recordPositions() {
+        store.proposeChanges(takePositionChanges());
+    }
+
+    private List<Change> takePositionChanges() {
         Metadata metadata = store.getProposed();
         List<RecordedPosition> advanced = new ArrayList<>();
         for (ShardInfo shard : metadata.getShards()) {
@@ -63,8 +74,6 @@ public final class PositionRecorder {
             }
         }
         reportedPositions.clear();
-        if (!advanced.isEmpty()) {
-            store.proposeChanges(List.of(new Change.PutShardPositions(advanced)));
-        }
+        return new ArrayList<>(advanced.isEmpty() ? List.of() : List.of(new Change.PutShardPositions(advanced)));
     }
 }

@@ -5,22 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gangway.coordinator.consensus.MetadataLog;
 import dev.gangway.coordinator.fixtures.JobSpecs;
-import dev.gangway.coordinator.scheduling.InputLosses;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.Incident;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
-import dev.gangway.protocol.cluster.GapState;
 import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.runtime.Address;
-import dev.gangway.testsupport.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -183,50 +179,6 @@ class MetadataStateMachineTest {
         assertThat(terms.get(2).getProposed().getJob(1))
                 .returns(1L, job -> job.attempt().number())
                 .returns(6L, job -> job.committed().epoch());
-    }
-
-    @Test
-    void lossRecordsAGapStateAndRemovesThoseAtLaterOffsets() {
-        Transaction transaction = createTransactionAtOffset10(1);
-
-        assertThat(listGapOffsetsAfterLoss(transaction, 11)).isEmpty();
-        assertThat(listGapOffsetsAfterLoss(transaction, 10)).containsExactly(10L);
-        assertThat(listGapOffsetsAfterLoss(transaction, 4)).containsExactly(4L);
-    }
-
-    @Test
-    void lossRecordsTheGapStateOfALargeCheckpoint() throws Exception {
-        List<Long> offsets = listGapOffsetsAfterLoss(createTransactionAtOffset10(12 << 20), 4);
-
-        KnownIssue.expectFailure(
-                "fill-watermark-after-loss",
-                "not to be empty",
-                () -> assertThat(offsets).isNotEmpty());
-    }
-
-    private Transaction createTransactionAtOffset10(int stateBytes) {
-        byte[] state = new byte[stateBytes];
-        state[0] = SourceCheckpoint.LAST_LEGACY_VERSION + 1;
-        Transaction transaction = new Transaction(getCommitted());
-        transaction.addChange(new Change.CommitEpoch(
-                1,
-                1,
-                6,
-                6,
-                List.of(new SourceCheckpoint(0, 10, state)),
-                List.of(),
-                RecordCounts.ZERO,
-                List.of(),
-                Watermarks.MIN,
-                0));
-        return transaction;
-    }
-
-    private static List<Long> listGapOffsetsAfterLoss(Transaction transaction, long endOffset) {
-        InputLosses.rewindInput(transaction, transaction.getMetadata().getJob(1), Map.of(0, endOffset));
-        return transaction.getMetadata().getJob(1).committed().checkpoints().get(0).listGapStates().stream()
-                .map(GapState::offset)
-                .toList();
     }
 
     /** Returns the entries of a commit of {@code epoch} whose checkpoint has 5 MiB. */

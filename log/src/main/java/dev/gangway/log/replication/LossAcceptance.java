@@ -29,28 +29,35 @@ final class LossAcceptance {
             return;
         }
         List<SegmentIndex> segments = store.getIndex().getSegments();
-        for (int index = 1; index < segments.size(); index++) {
+        int index = findLastLostSegment(segments, failure) + 1;
+        if (index < segments.size()) {
             SegmentIndex first = segments.get(index);
-            if (first.getDataPosition() >= failure.end()) {
-                LOGGER.warn(
-                        "Accepting the loss at position={} of shardId={}: the log now starts at position={}",
-                        failure.position(),
-                        leader.getShard().id(),
-                        first.getBasePosition());
-                PartitionBounds bounds = store.getState().getLogStart().bounds().copyBounds();
-                PartitionBounds lostBounds = segments.get(index - 1).getEndBounds();
-                IntStream.range(0, lostBounds.getOrdinalCount())
-                        .forEach(ordinal -> bounds.raiseTo(ordinal, lostBounds));
-                ByteBuf entry = leader.allocateEntry(EntryType.TRIM, 256);
-                new LogStart(first.getBasePosition(), first.getDataPosition(), bounds).writeTo(entry);
-                leader.appendEntry(entry);
-                return;
-            }
+            LOGGER.warn(
+                    "Accepting the loss at position={} of shardId={}: the log now starts at position={}",
+                    failure.position(),
+                    leader.getShard().id(),
+                    first.getBasePosition());
+            PartitionBounds bounds = store.getState().getLogStart().bounds().copyBounds();
+            PartitionBounds lostBounds = segments.get(index - 1).getEndBounds();
+            IntStream.range(0, lostBounds.getOrdinalCount()).forEach(ordinal -> bounds.raiseTo(ordinal, lostBounds));
+            ByteBuf entry = leader.allocateEntry(EntryType.TRIM, 256);
+            new LogStart(first.getBasePosition(), first.getDataPosition(), bounds).writeTo(entry);
+            leader.appendEntry(entry);
+            return;
         }
         if (store.getIndex().getOpenSegment().getBasePosition()
                         == store.getLog().findSegmentBase(store.getLog().getEndPosition())
                 && store.getIndex().getOpenSegment().getFirstBatchClockMs() != Long.MAX_VALUE) {
             leader.rollSegment();
         }
+    }
+
+    /** The index of the last segment that the trim for {@code failure} drops. */
+    static int findLastLostSegment(List<SegmentIndex> segments, SegmentRepair.Failure failure) {
+        int index = 0;
+        while (index + 1 < segments.size() && segments.get(index + 1).getDataPosition() < failure.end()) {
+            index++;
+        }
+        return index;
     }
 }

@@ -1,5 +1,7 @@
 package dev.gangway.log.replication;
 
+import dev.gangway.log.partition.PartitionBounds;
+import dev.gangway.log.partition.SegmentIndex;
 import dev.gangway.log.partition.ShardLoader;
 import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.storage.ShardFiles;
@@ -181,6 +183,17 @@ public final class Replica implements ShardLog.Listener {
         if (store != null && repairs != null) {
             maintainStore(store, repairs);
         }
+    }
+
+    /** Where the log would start after the consent to the loss of its damaged segments; null if it has none. */
+    public @Nullable PartitionBounds findLostBounds() {
+        List<SegmentRepair.Failure> failures = repairs == null ? List.of() : repairs.listFailures();
+        if (store == null || failures.isEmpty()) {
+            return null;
+        }
+        List<SegmentIndex> segments = store.getIndex().getSegments();
+        return segments.get(LossAcceptance.findLastLostSegment(segments, failures.get(0)))
+                .getEndBounds();
     }
 
     private void maintainStore(ShardStore loadedStore, RepairScheduler scheduler) {

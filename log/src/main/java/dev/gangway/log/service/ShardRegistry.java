@@ -1,5 +1,6 @@
 package dev.gangway.log.service;
 
+import dev.gangway.log.partition.PartitionBounds;
 import dev.gangway.log.partition.PartitionTable;
 import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.replication.LocalNode;
@@ -32,6 +33,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -238,17 +240,29 @@ final class ShardRegistry implements PeerHandler.Node {
             return null;
         }
         PartitionTable partitions = store.getState().getPartitions();
-        Map<Integer, Map<Integer, Long>> endOffsets = new TreeMap<>();
+        PartitionBounds lostBounds = shard.getReplica().findLostBounds();
+        return new InputEnd(
+                shardId,
+                new LogPosition(
+                        store.getState().getTerms().findLastTerm(),
+                        store.getLog().getEndPosition()),
+                store.getState().getClockMs(),
+                collectOffsets(shard, partitions, ordinal -> lostBounds == null ? 0 : lostBounds.getEndOffset(ordinal)),
+                collectOffsets(shard, partitions, partitions::getNextOffset));
+    }
+
+    private static Map<Integer, Map<Integer, Long>> collectOffsets(
+            Shard shard, PartitionTable partitions, IntToLongFunction offsetOfOrdinal) {
+        Map<Integer, Map<Integer, Long>> offsets = new TreeMap<>();
         for (TopicInfo topic : shard.getTopics()) {
             partitions
                     .listPartitions(topic.id())
-                    .forEach(partition -> endOffsets
-                            .computeIfAbsent(topic.id(), id -> new TreeMap<>())
-                            .put(partition, partitions.getNextOffset(partitions.findOrdinal(topic.id(), partition))));
+                    .forEach(partition -> offsets.computeIfAbsent(topic.id(), id -> new TreeMap<>())
+                            .put(
+                                    partition,
+                                    offsetOfOrdinal.applyAsLong(partitions.findOrdinal(topic.id(), partition))));
         }
-        LogPosition end = new LogPosition(
-                store.getState().getTerms().findLastTerm(), store.getLog().getEndPosition());
-        return new InputEnd(shardId, end, endOffsets);
+        return offsets;
     }
 
     Collection<Shard> getShards() {

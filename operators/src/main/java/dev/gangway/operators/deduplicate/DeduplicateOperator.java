@@ -71,7 +71,7 @@ final class DeduplicateOperator implements StageOperator {
 
     private void countDuplicates(IdSet ids) {
         for (int index = 0; index < released.getRecordCount(); index++) {
-            if (copies.isDuplicate(index) && !EventRecords.isRestored(released.getArray(), released.getOffset(index))) {
+            if (copies.isDuplicate(index)) {
                 counts.countRecord(StepCounts.Kind.DUPLICATE, released.getEffectiveTime(index));
                 if (startCheck.appliesTo(released.getEffectiveTime(index)) && hasNewEventTime(index, ids)) {
                     startCheck.markAmbiguous();
@@ -99,8 +99,7 @@ final class DeduplicateOperator implements StageOperator {
         int idOffset = record + EventRecords.ID_OFFSET;
         int statusOffset = EventRecords.findStatusOffset(array, record);
         changelogWriter.appendEntry(effectiveTime, 0, array, idOffset, statusOffset - idOffset);
-        if (EventRecords.getLatenessMs(Bytes.getVarint(array, statusOffset)) != 0
-                && !EventRecords.isRestored(array, record)) {
+        if (EventRecords.getLatenessMs(Bytes.getVarint(array, statusOffset)) != 0) {
             counts.countRecord(StepCounts.Kind.LATE, effectiveTime);
         }
         int valueOffset = edge.routeEvent(array, record, end);

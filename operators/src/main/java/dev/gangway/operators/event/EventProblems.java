@@ -45,7 +45,7 @@ public final class EventProblems {
         clearDetails();
     }
 
-    void clearDetails() {
+    private void clearDetails() {
         details.forEach(Set::clear);
         empty = true;
     }

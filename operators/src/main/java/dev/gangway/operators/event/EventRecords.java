@@ -16,9 +16,6 @@ import dev.gangway.operators.format.Key;
 public final class EventRecords {
     public static final int ID_OFFSET = 2 * Long.BYTES + Integer.BYTES;
 
-    /** In place of the partition of an event that was read from the job's own unique row. It gets no exception row. */
-    public static final int RESTORED = -1;
-
     private static final int INPUT_OFFSET_OFFSET = Long.BYTES;
     private static final int PARTITION_OFFSET = 2 * Long.BYTES;
 
@@ -64,16 +61,9 @@ public final class EventRecords {
         return record + ID_OFFSET + Key.getEncodedLength(array, record + ID_OFFSET);
     }
 
-    public static boolean isRestored(byte[] array, int record) {
-        return getPartition(array, record) == RESTORED;
-    }
-
-    /** Compares two records with the same effective time in canonical order: by late, partition and input offset. A restored one is last. */
+    /** Compares two records with the same effective time in canonical order: by late, partition and input offset. */
     public static int compareCanonicalOrder(byte[] array, int first, int second) {
-        int order = Boolean.compare(isRestored(array, first), isRestored(array, second));
-        if (order == 0) {
-            order = Boolean.compare(isLate(array, first), isLate(array, second));
-        }
+        int order = Boolean.compare(isLate(array, first), isLate(array, second));
         if (order == 0) {
             order = Integer.compare(getPartition(array, first), getPartition(array, second));
         }

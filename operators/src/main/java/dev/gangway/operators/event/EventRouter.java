@@ -49,9 +49,7 @@ public final class EventRouter implements EventSink {
         for (EventProjection projection : projections) {
             projection.projectEvent(event, record, problems);
         }
-        if (partition == EventRecords.RESTORED) {
-            problems.clearDetails();
-        } else if (!problems.isEmpty()) {
+        if (!problems.isEmpty()) {
             EventRecords.appendProblems(record, statusOffset, event.getWatermark(), problems);
         }
         if (includesValue) {

@@ -143,7 +143,6 @@ final class BatchReader {
         }
         state.nextOffset = endOffset;
         state.watermark.observeBatch(summary);
-        state.applyGapState();
         return decodedBytes;
     }
 

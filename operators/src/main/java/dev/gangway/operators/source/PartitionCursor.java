@@ -55,8 +55,6 @@ public abstract sealed class PartitionCursor permits PartitionReader, RangeReade
                         RecordBatches.hasReadClock(batches.getShort(index + RecordBatches.ATTRIBUTES_OFFSET));
                 eventIndex = advanceClock(events, eventIndex, timeMs, hasReadClock ? baseTimeMs : timeMs);
                 decodedBytes += readBatch(batches, index);
-                // A GapState may have advanced the clock.
-                eventIndex = skipObservedEvents(events, eventIndex);
                 onProgress();
             }
             batches.skipBytes(RecordBatches.getSize(batches, index));

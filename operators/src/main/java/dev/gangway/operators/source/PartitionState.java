@@ -3,31 +3,21 @@ package dev.gangway.operators.source;
 import dev.gangway.operators.format.ByteReader;
 import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.operators.watermark.PartitionWatermark;
-import dev.gangway.protocol.cluster.GapState;
-import dev.gangway.protocol.cluster.InputLoss;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
-import dev.gangway.protocol.log.OffsetGaps;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
  * The progress of one partition reader.
  *
  * <p>A checkpoint's state is a version byte, the end offset, {@link #maxEventTimeMs} if that offset is finite, the clock, {@link #legacyClassesUntil} and the watermark's state. The metadata log that
- * stores it adds the checksum. {@link InputLoss} and {@link GapState} prefixes may precede it.
+ * stores it adds the checksum.
  */
 final class PartitionState {
     final int partition;
     final boolean readsOutput;
     final long endOffset;
     final long committedWatermark;
-    private final JobSpec.Source source;
-    private final List<GapState> gapStates = new ArrayList<>();
-
-    /** None is ever removed, because a fill or a rebuild may read any retained record again. */
-    final List<InputLoss> losses = new ArrayList<>();
 
     final BacklogDetector backlogDetector;
     /** In a live job that continues a backfill, the records below this offset may be in any order. Otherwise 0. */
@@ -35,9 +25,6 @@ final class PartitionState {
 
     /** The backfill has emitted the rows below it. */
     private final long minWatermark;
-
-    /** Every event time of the backfill that the job continues is below it. */
-    private final long backfillEventsEndMs;
 
     /**
      * Bounds the event times of the valid records before {@link #nextOffset}, and is {@link Watermarks#MAX} if they are
@@ -56,7 +43,6 @@ final class PartitionState {
     long legacyClassesUntil = Watermarks.MIN;
 
     PartitionState(JobSpec.Source source, int partition, long nextOffset, long endOffset, long committedWatermark) {
-        this.source = source;
         this.partition = partition;
         readsOutput = source.decoding().readsOutput();
         this.nextOffset = nextOffset;
@@ -65,7 +51,6 @@ final class PartitionState {
         this.endOffset = continues ? Long.MAX_VALUE : endOffset;
         backfillEndOffset = continues ? endOffset : 0;
         minWatermark = liveFromMs == null ? Watermarks.MIN : liveFromMs;
-        backfillEventsEndMs = source.decoding().updates().backfillEndMs() + source.maxClockSkewMs() + 1;
         this.committedWatermark = committedWatermark;
         watermark = WatermarkFactory.createForSource(source);
         backlogDetector = new BacklogDetector(source.computeWatermarkHistoryMs());
@@ -87,7 +72,7 @@ final class PartitionState {
         return state;
     }
 
-    /** Takes only the end offset, the prefixes and {@link #legacyClassesUntil} from {@code checkpoint}, which may be of another mode. */
+    /** Takes only the end offset and {@link #legacyClassesUntil} from {@code checkpoint}, which may be of another mode. */
     static PartitionState restartState(JobSpec.Source source, SourceCheckpoint checkpoint, long startOffset) {
         ByteReader input = openState(checkpoint);
         byte version = input.readByte();
@@ -99,36 +84,11 @@ final class PartitionState {
             input.readZigzag(); // clock
             state.legacyClassesUntil = input.readZigzag();
         }
-        state.applyGapState();
         return state;
     }
 
-    /** Continues with the job's watermark and clock if {@link #nextOffset} has just reached a loss. */
-    void applyGapState() {
-        for (int index = 0; index < gapStates.size(); index++) {
-            GapState gapState = gapStates.get(index);
-            if (isAtGap(gapState.offset())) {
-                PartitionState restored = restoreState(
-                        source, new SourceCheckpoint(partition, nextOffset, gapState.state()), committedWatermark);
-                // A reader that has started within a hold may be further already, and no watermark may decrease.
-                if (restored.watermark.getWatermark() >= watermark.getWatermark()) {
-                    watermark = restored.watermark;
-                    clockMs = Math.max(clockMs, restored.clockMs);
-                }
-            }
-        }
-    }
-
-    private boolean isAtGap(long gapOffset) {
-        return OffsetGaps.canFollow(gapOffset, nextOffset)
-                && losses.stream()
-                        .noneMatch(loss -> loss.offset() > gapOffset
-                                && loss.offset() < nextOffset
-                                && !OffsetGaps.isPossibleFloor(loss.offset()));
-    }
-
     private static ByteReader openState(SourceCheckpoint checkpoint) {
-        byte[] bytes = checkpoint.removePrefixes();
+        byte[] bytes = checkpoint.state();
         return new ByteReader().wrapArray(bytes, 0, bytes.length);
     }
 
@@ -139,19 +99,9 @@ final class PartitionState {
             ByteReader input,
             long nextOffset,
             long committedWatermark) {
-        List<InputLoss> losses = checkpoint.listLosses();
-        long storedEndOffset = input.readZigzag();
-        // The records that replace lost ones were appended after a backfill's submission, so they are no part of it.
-        long endOffset = storedEndOffset == Long.MAX_VALUE
-                ? storedEndOffset
-                : losses.stream().mapToLong(InputLoss::offset).reduce(storedEndOffset, Math::min);
         PartitionState state =
-                new PartitionState(source, checkpoint.partition(), nextOffset, endOffset, committedWatermark);
-        state.losses.addAll(losses);
-        state.gapStates.addAll(checkpoint.listGapStates());
-        long maxEventTimeMs = checkpoint.hasMaxEventTime() ? input.readZigzag() : Watermarks.MAX;
-        // Lost records after the checkpoint may have rows.
-        state.maxEventTimeMs = endOffset < storedEndOffset ? Watermarks.MAX : maxEventTimeMs;
+                new PartitionState(source, checkpoint.partition(), nextOffset, input.readZigzag(), committedWatermark);
+        state.maxEventTimeMs = checkpoint.hasMaxEventTime() ? input.readZigzag() : Watermarks.MAX;
         return state;
     }
 
@@ -167,48 +117,12 @@ final class PartitionState {
         output.writeZigzag(clockMs);
         output.writeZigzag(legacyClassesUntil);
         watermark.writeState(output);
-        byte[] state = output.toByteArray();
-        for (GapState gapState : gapStates) {
-            state = gapState.addPrefix(state);
-        }
-        for (InputLoss loss : losses) {
-            state = loss.addPrefix(state);
-        }
-        return new SourceCheckpoint(partition, nextOffset, state);
+        return new SourceCheckpoint(partition, nextOffset, output.toByteArray());
     }
 
     /** The watermark against which the record at {@code offset} is classified. */
     long findWatermark(long offset) {
-        if (isBackfilled(offset)) {
-            return Watermarks.MIN;
-        }
-        long result = getPartitionWatermark();
-        for (int index = 0; index < losses.size(); index++) {
-            InputLoss loss = losses.get(index);
-            result = offset >= loss.offset() ? Math.max(result, loss.minWatermark()) : result;
-        }
-        return result;
-    }
-
-    /**
-     * Whether the record at {@code offset} may repeat a lost one with rows for an event at {@code eventTimeMs}. The losses of
-     * releases before 0.5.0 left no gap, and the records after them keep their classes. No job writes a lost row again.
-     */
-    boolean mayRepeatLostRecord(long offset, long eventTimeMs) {
-        for (InputLoss loss : losses) {
-            // In an intact partition, records with a lower watermark may have rows, so a replay keeps their classes.
-            boolean followsLoss = loss.offset() == InputLoss.NO_LOST_OFFSET
-                    ? findWatermark(offset) >= loss.minWatermark()
-                    : OffsetGaps.spansGap(loss.offset(), offset);
-            // If the rows end where the backfill's did, only its events have rows. They may precede that end by a
-            // window size.
-            boolean mayHaveRows = eventTimeMs < loss.minWatermark()
-                    && (loss.minWatermark() > minWatermark || eventTimeMs < backfillEventsEndMs);
-            if (mayHaveRows && followsLoss) {
-                return !readsOutput;
-            }
-        }
-        return false;
+        return isBackfilled(offset) ? Watermarks.MIN : getPartitionWatermark();
     }
 
     /** Whether producers can hold the watermark of the record at {@code offset}. */
@@ -220,7 +134,7 @@ final class PartitionState {
         return offset < backfillEndOffset;
     }
 
-    /** The watermark at {@link #nextOffset}, without the effect of {@link #losses}. */
+    /** The watermark at {@link #nextOffset}. */
     long getPartitionWatermark() {
         return isBackfilled(nextOffset) ? Watermarks.MIN : Math.max(minWatermark, watermark.getWatermark());
     }

@@ -95,12 +95,6 @@ final class RecordClassifier {
             return;
         }
         boolean late = eventTimeMs < watermark;
-        if (late && state.mayRepeatLostRecord(offset, eventTimeMs)) {
-            // Bridges and applications send lost records again, and the job may lack their ids.
-            reportException(
-                    state, offset, Reason.EXPIRED, decoder.getReadableId(), timeDetails.describePossibleRepeat());
-            return;
-        }
         long effectiveTime = Math.max(eventTimeMs, watermark);
         if (filter.admitRecord(effectiveTime, length)) {
             counts.countRecord(StepCounts.Kind.VALID, effectiveTime);

@@ -29,11 +29,6 @@ final class TimeDetails {
                 + "; " + expiredAdvice;
     }
 
-    String describePossibleRepeat() {
-        return field + " is before the end of the job's rows at an accepted loss of input; the record may repeat"
-                + " a lost one that has rows";
-    }
-
     private static String describeUnit(long eventTimeMs, long referenceMs) {
         long magnitude = Math.round(Math.log10((double) eventTimeMs / referenceMs));
         String expected = "the unit must be epoch milliseconds";

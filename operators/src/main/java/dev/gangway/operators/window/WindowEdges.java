@@ -83,7 +83,7 @@ public final class WindowEdges implements EventEdge {
         if (EventRecords.hasProblems(status)) {
             offset = reportProblems(array, record, offset, end, effectiveTime);
         }
-        if (eventTime != effectiveTime && !EventRecords.isRestored(array, record)) {
+        if (eventTime != effectiveTime) {
             reportLateEvent(array, record, eventTime, effectiveTime);
         }
         return offset;

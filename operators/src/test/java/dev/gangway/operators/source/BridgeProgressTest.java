@@ -4,11 +4,8 @@ import static dev.gangway.operators.source.SourceJobs.DISORDER_MS;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.protocol.cluster.InputLoss;
-import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
-import dev.gangway.protocol.log.OffsetGaps;
 import dev.gangway.protocol.log.ProgressHeader;
 import dev.gangway.protocol.log.RecordBatches;
 import dev.gangway.protocol.log.WatermarkHold;
@@ -60,42 +57,6 @@ class BridgeProgressTest {
                 createRecord(null, Long.MAX_VALUE / 10));
         assertThat(sink.getClasses()).containsExactly("on_time", "on_time", "malformed");
         assertThat(reader.getWatermark()).isEqualTo(NOW + OUTAGE_MS - DISORDER_MS);
-    }
-
-    @ParameterizedTest
-    @EnumSource(names = {"LIVE", "BRIDGED"})
-    void recordThatMayRepeatALostOneIsExpired(JobSpec.Mode mode) {
-        startReader(mode);
-        readBatch(NOW, createRecord(null, NOW));
-        long rowsEndMs = NOW - DISORDER_MS - 10;
-        byte[] state = reader.state
-                .createCheckpoint()
-                .addLoss(new InputLoss(1, rowsEndMs))
-                .state();
-        for (long offset : new long[] {OffsetGaps.computeFloor(1), 1}) {
-            reader = source.restoreReader(new SourceCheckpoint(0, offset, state), rowsEndMs);
-            readBatch(NOW, createRecord(null, NOW - 1_000));
-            reader = source.restoreReader(reader.state.createCheckpoint(), rowsEndMs);
-            readBatch(NOW, createRecord(rowsEndMs - 1, null), createRecord(rowsEndMs, NOW - 1_000));
-            readBatch(NOW, createRecord(rowsEndMs - 1, null));
-        }
-        assertThat(sink.getClasses()).containsExactly("expired", "late", "expired", "late", "late", "late");
-    }
-
-    @ParameterizedTest
-    @EnumSource(names = {"LIVE", "BRIDGED"})
-    void intactPartitionExpiresOnlyRecordsWithoutRows(JobSpec.Mode mode) {
-        startReader(mode);
-        readBatch(NOW, createRecord(null, NOW));
-        long rowsEndMs = reader.getWatermark() + 1;
-        SourceCheckpoint checkpoint =
-                reader.state.createCheckpoint().addLoss(new InputLoss(InputLoss.NO_LOST_OFFSET, rowsEndMs));
-        reader = source.restoreReader(checkpoint, rowsEndMs - 1);
-        readBatch(NOW, createRecord(rowsEndMs - 10, NOW));
-        readBatch(NOW + 10, createRecord(null, NOW + 10));
-        reader = source.restoreReader(reader.state.createCheckpoint(), rowsEndMs);
-        readBatch(NOW + 10, createRecord(rowsEndMs - 1, null), createRecord(rowsEndMs, NOW + 10));
-        assertThat(sink.getClasses()).containsExactly("late", "expired", "late");
     }
 
     @Test

@@ -87,12 +87,10 @@ public record Deployment(
      *     committed. So no row depends on such input. {@link Watermarks#MIN} for no check
      * @param endWatermark no barrier exceeds it
      * @param fill whether the attempt only fills stages that an update has added to another job
-     * @param uniqueTopicId the unique topic of the job, or of a fill's parent, whose rows replace lost input; or {@link #NO_TOPIC}
      */
-    public record Bounds(
-            long readFromMs, long startMs, long checkUntilMs, long endWatermark, boolean fill, int uniqueTopicId) {
+    public record Bounds(long readFromMs, long startMs, long checkUntilMs, long endWatermark, boolean fill) {
         public static final Bounds UNBOUNDED =
-                new Bounds(Long.MIN_VALUE, Watermarks.MIN, Watermarks.MIN, Watermarks.MAX, false, NO_TOPIC);
+                new Bounds(Long.MIN_VALUE, Watermarks.MIN, Watermarks.MIN, Watermarks.MAX, false);
     }
 
     /** The tasks on data loop {@code loopIndex} of a worker. Each task takes one slot. */

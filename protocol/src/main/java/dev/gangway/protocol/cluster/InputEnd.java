@@ -5,6 +5,13 @@ import java.util.Map;
 /**
  * Where one replica of an input or output shard ends. Later records are lost if the shard continues from it.
  *
+ * @param clockMs the log's clock at its last entry
+ * @param startOffsets where the partitions begin if the loss of a sealed segment is accepted; otherwise 0
  * @param endOffsets by topic id and partition, without the partitions that have had no batch
  */
-public record InputEnd(int shardId, LogPosition position, Map<Integer, Map<Integer, Long>> endOffsets) {}
+public record InputEnd(
+        int shardId,
+        LogPosition position,
+        long clockMs,
+        Map<Integer, Map<Integer, Long>> startOffsets,
+        Map<Integer, Map<Integer, Long>> endOffsets) {}

@@ -1,16 +1,12 @@
 package dev.gangway.protocol.cluster;
 
 import dev.gangway.protocol.job.Watermarks;
-import dev.gangway.protocol.log.OffsetGaps;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
+import org.apache.avro.io.BinaryData;
 import org.apache.avro.io.Decoder;
 import org.apache.avro.io.DecoderFactory;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Where the replay of one input partition starts. Every record before {@code offset} has an effective time below the
@@ -25,40 +21,8 @@ public record SourceCheckpoint(int partition, long offset, byte[] state) {
     /** The first version of the state that has a backfill's highest event time. */
     private static final int FIRST_MAX_EVENT_TIME_VERSION = 6;
 
-    public List<InputLoss> listLosses() {
-        List<InputLoss> losses = new ArrayList<>();
-        byte[] bytes = state;
-        for (InputLoss loss = InputLoss.readPrefix(bytes); loss != null; loss = InputLoss.readPrefix(bytes)) {
-            losses.add(loss);
-            bytes = InputLoss.removePrefix(bytes);
-        }
-        return losses;
-    }
-
-    public List<GapState> listGapStates() {
-        return GapState.readPrefixes(ByteBuffer.wrap(removeLossPrefixes()));
-    }
-
-    /** Returns {@code state} without its {@link InputLoss} and {@link GapState} prefixes. */
-    public byte[] removePrefixes() {
-        byte[] bytes = removeLossPrefixes();
-        ByteBuffer buffer = ByteBuffer.wrap(bytes);
-        return GapState.readPrefixes(buffer).isEmpty()
-                ? bytes
-                : Arrays.copyOfRange(bytes, buffer.position(), bytes.length);
-    }
-
-    private byte[] removeLossPrefixes() {
-        byte[] bytes = state;
-        while (InputLoss.readPrefix(bytes) != null) {
-            bytes = InputLoss.removePrefix(bytes);
-        }
-        return bytes;
-    }
-
     public boolean hasLegacyVersion() {
-        byte[] bytes = removePrefixes();
-        return bytes.length > 0 && bytes[0] <= LAST_LEGACY_VERSION;
+        return state.length > 0 && state[0] <= LAST_LEGACY_VERSION;
     }
 
     /** The offset at which a backfill ends. */
@@ -72,14 +36,30 @@ public record SourceCheckpoint(int partition, long offset, byte[] state) {
     }
 
     public boolean hasMaxEventTime() {
-        return removePrefixes()[0] >= FIRST_MAX_EVENT_TIME_VERSION && readEndOffset() != Long.MAX_VALUE;
+        return state[0] >= FIRST_MAX_EVENT_TIME_VERSION && readEndOffset() != Long.MAX_VALUE;
+    }
+
+    /** Makes a backfill end at {@code maxOffset} at the latest. */
+    public SourceCheckpoint limitEndOffset(long maxOffset) {
+        long endOffset = readEndOffset();
+        if (endOffset == Long.MAX_VALUE || endOffset <= maxOffset) {
+            return this;
+        }
+        byte[] newState = new byte[state.length];
+        int tailStart = 1 + BinaryData.encodeLong(endOffset, newState, 0);
+        int headerBytes = 1 + BinaryData.encodeLong(maxOffset, newState, 1);
+        newState[0] = state[0];
+        System.arraycopy(state, tailStart, newState, headerBytes, state.length - tailStart);
+        return new SourceCheckpoint(
+                partition,
+                Math.min(offset, maxOffset),
+                Arrays.copyOf(newState, headerBytes + state.length - tailStart));
     }
 
     /** The header's fields follow the version, as zigzag varints. */
     private long readHeaderField(int fieldIndex) {
-        byte[] bytes = removePrefixes();
         try {
-            Decoder decoder = DecoderFactory.get().binaryDecoder(bytes, 1, bytes.length - 1, null);
+            Decoder decoder = DecoderFactory.get().binaryDecoder(state, 1, state.length - 1, null);
             for (int index = 0; index < fieldIndex; index++) {
                 decoder.readLong();
             }
@@ -88,44 +68,5 @@ public record SourceCheckpoint(int partition, long offset, byte[] state) {
             throw new UncheckedIOException(
                     "the checkpoint of partition=" + partition + " has no header field at fieldIndex=" + fieldIndex, e);
         }
-    }
-
-    /** Returns null unless no batch remains between {@code offset} and a pending loss. */
-    public @Nullable GapState createGapState() {
-        boolean isAtLoss = listLosses().stream()
-                .anyMatch(loss ->
-                        loss.minWatermark() == InputLoss.PENDING && OffsetGaps.canFollow(offset, loss.offset()));
-        return isAtLoss && !hasLegacyVersion() ? new GapState(offset, removePrefixes()) : null;
-    }
-
-    /** {@code gapState} replaces those from its offset on, and the reader's state if that is at its offset. */
-    public SourceCheckpoint addGapState(GapState gapState) {
-        byte[] newState = gapState.addPrefix(offset == gapState.offset() ? gapState.state() : removePrefixes());
-        for (GapState earlier : listGapStates()) {
-            if (earlier.offset() < gapState.offset()) {
-                newState = earlier.addPrefix(newState);
-            }
-        }
-        for (InputLoss loss : listLosses()) {
-            newState = loss.addPrefix(newState);
-        }
-        return new SourceCheckpoint(partition, offset, newState);
-    }
-
-    /** Continues at {@code loss.offset()} at the latest. {@code loss} absorbs a pending one, if both or neither have a lost offset. */
-    public SourceCheckpoint addLoss(InputLoss loss) {
-        byte[] newState = removeLossPrefixes();
-        long lostOffset = loss.offset();
-        for (InputLoss earlier : listLosses()) {
-            if (earlier.minWatermark() == InputLoss.PENDING && earlier.hasLostOffset() == loss.hasLostOffset()) {
-                lostOffset = Math.min(lostOffset, earlier.offset());
-            } else {
-                newState = earlier.addPrefix(newState);
-            }
-        }
-        return new SourceCheckpoint(
-                partition,
-                Math.min(offset, loss.offset()),
-                new InputLoss(lostOffset, loss.minWatermark()).addPrefix(newState));
     }
 }

@@ -24,12 +24,8 @@ public final class OffsetGaps {
         return baseOffset == endOffset || (baseOffset > endOffset && isPossibleFloor(baseOffset));
     }
 
-    public static boolean spansGap(long startOffset, long endOffset) {
-        return endOffset - startOffset > FLOOR_UNIT;
-    }
-
     /** Across a gap, it counts only the records after the gap. */
     public static long countRecords(long startOffset, long endOffset) {
-        return spansGap(startOffset, endOffset) ? endOffset % FLOOR_UNIT : Math.max(0, endOffset - startOffset);
+        return endOffset - startOffset > FLOOR_UNIT ? endOffset % FLOOR_UNIT : Math.max(0, endOffset - startOffset);
     }
 }

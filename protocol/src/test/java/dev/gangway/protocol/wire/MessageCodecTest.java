@@ -100,7 +100,7 @@ final class MessageCodecTest {
                 16,
                 17,
                 18,
-                new Deployment.Bounds(19, 20, 22, 21, true, 31),
+                new Deployment.Bounds(19, 20, 22, 21, true),
                 new Deployment.CommittedEpoch(
                         22,
                         23,

@@ -30,15 +30,20 @@ public final class JobReader {
         return readJobWithSchema(file, startFrom, name -> null);
     }
 
-    /** {@code statusFile} has the output of {@code job status --json}. */
+    /** {@code statusFile} has the output of {@code job status --json}, and with it the start of a successor. */
     public static Job readJob(Path file, @Nullable String startFrom, Path statusFile) throws IOException {
-        JsonNode history = new ObjectMapper().readTree(statusFile.toFile()).path("history");
+        JsonNode status = new ObjectMapper().readTree(statusFile.toFile());
+        JsonNode history = status.path("history");
+        String successorStart =
+                status.hasNonNull("predecessor") ? status.path("start_ms").asText("earliest") : null;
         if (!history.isObject()) {
             throw new IllegalArgumentException(statusFile + " is not the output of 'job status --json'");
         }
         return addHistory(
                 readJobWithSchema(
-                        file, startFrom, name -> history.path("schema").textValue()),
+                        file,
+                        startFrom != null ? startFrom : successorStart,
+                        name -> history.path("schema").textValue()),
                 history);
     }
 

@@ -41,7 +41,6 @@ final class ExceptionIndex {
             KeyHash eventId,
             long location,
             boolean hasMissingSchema,
-            boolean citesLoss,
             String fieldBeforeTrailingBytes) {}
 
     private static final ObjectReader READER =
@@ -95,7 +94,6 @@ final class ExceptionIndex {
                 readEventId(record, value),
                 record.packLocation(),
                 hasRegistry && reason == Reason.MALFORMED && detail.endsWith("does not exist in the registry"),
-                reason == Reason.EXPIRED && detail.endsWith("may repeat a lost one that has rows"),
                 !hasRegistry && reason == Reason.MALFORMED && trailingBytes.lookingAt() ? trailingBytes.group(1) : "");
         storeRow(value.path("partition").asInt(), value.path("offset").asLong(), row, record.timestampMs(), detail);
         return row.watermarkMs();

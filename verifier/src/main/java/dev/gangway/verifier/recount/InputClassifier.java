@@ -7,7 +7,6 @@ import dev.gangway.verifier.format.RecordDecoder;
 import dev.gangway.verifier.job.DurationHistory;
 import dev.gangway.verifier.job.Job;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -26,10 +25,6 @@ final class InputClassifier {
     private static final class PartitionState {
         long appendTimeMs = Long.MIN_VALUE;
         long minWatermarkMs = Recount.START_MS;
-        long nextOffsetFloor = TopicSink.OFFSET_FLOOR_UNIT;
-
-        /** Of the records that have expired as possible repeats. That limit applies to all later records too. */
-        long maxRepeatEventTimeMs = Long.MIN_VALUE;
     }
 
     private final Int2ObjectOpenHashMap<PartitionState> partitions = new Int2ObjectOpenHashMap<>();
@@ -41,7 +36,6 @@ final class InputClassifier {
     private final long maxRetentionMs;
     private final DurationHistory outOfOrderness;
     private final long liveFromMs;
-    private final Long2LongLinkedOpenHashMap repeatEventTimesByLocation = new Long2LongLinkedOpenHashMap();
     private final RecordDecoder decoder;
     private final @Nullable KeyHash eventId;
 
@@ -54,7 +48,6 @@ final class InputClassifier {
     private final ExceptionIndex exceptions;
     private final LongSupplier horizonMs;
     private final Violations violations;
-    private long maxRepeatTimeMs = Long.MIN_VALUE;
     private long maxDelayMs;
 
     InputClassifier(
@@ -113,24 +106,6 @@ final class InputClassifier {
         return maxDelayMs;
     }
 
-    /** Bounds the end of the job's rows at each loss that an offset shows. {@link Long#MIN_VALUE} without one. */
-    long getMaxRepeatTimeMs() {
-        return maxRepeatTimeMs;
-    }
-
-    /** A late record expires as a possible repeat only if its event time precedes an accepted loss of input. */
-    void reportPossibleRepeats(long maxEventTimeMs) {
-        repeatEventTimesByLocation.long2LongEntrySet().forEach(repeat -> {
-            if (repeat.getLongValue() > maxEventTimeMs) {
-                violations.addViolation(
-                        Violation.UNVERIFIABLE_LOSS,
-                        source.topic(),
-                        () -> Locations.describeLocation(repeat.getLongKey())
-                                + " is late, and no offset shows the loss that its row cites");
-            }
-        });
-    }
-
     /** Returns the partition's progress: the append time, or in backfill mode the watermark. */
     long addRecord(LogRecord record) {
         PartitionState partition = partitions.computeIfAbsent(record.partition(), unused -> new PartitionState());
@@ -140,11 +115,6 @@ final class InputClassifier {
             reportRecord(Violation.APPEND_TIME_DECREASED, record, "follows append time " + partition.appendTimeMs);
         }
         partition.appendTimeMs = record.timestampMs();
-        if (record.offset() >= partition.nextOffsetFloor) {
-            partition.nextOffsetFloor =
-                    (record.offset() / TopicSink.OFFSET_FLOOR_UNIT + 1) * TopicSink.OFFSET_FLOOR_UNIT;
-            maxRepeatTimeMs = Math.max(maxRepeatTimeMs, Math.max(liveFromMs, record.timestampMs()));
-        }
         if (!record.isOnlyProgress()) {
             classifyRecord(record, valueHash, partition);
         }
@@ -184,16 +154,6 @@ final class InputClassifier {
         }
         long watermarkMs = partition.minWatermarkMs;
         Reason reason = isValid ? classifyTime(eventTimeMs, record.timestampMs(), watermarkMs) : Reason.MALFORMED;
-        if (reason == Reason.LATE && exception != null && exception.citesLoss()) {
-            repeatEventTimesByLocation.put(record.packLocation(), eventTimeMs);
-            partition.maxRepeatEventTimeMs = Math.max(partition.maxRepeatEventTimeMs, eventTimeMs);
-            reason = Reason.EXPIRED;
-        } else if (reason == Reason.LATE && exception != null && eventTimeMs <= partition.maxRepeatEventTimeMs) {
-            reportRecord(
-                    Violation.WRONG_EXCEPTION,
-                    record,
-                    "may repeat a lost record, like every event time up to " + partition.maxRepeatEventTimeMs);
-        }
         if (exception != null) {
             checkException(record, exception, reason);
         } else if (reason != Reason.ON_TIME

@@ -198,10 +198,6 @@ public final class Recount {
     public RecountResult finishRecount(LogDigest acknowledged, LogDigest.RangeReader inputReader) {
         matchers.forEach(matcher -> matcher.reportUnmatchedThrough(Long.MAX_VALUE));
         exceptions.reportUnmatchedRows();
-        long maxRepeatTimeMs = classifiers.stream()
-                .mapToLong(InputClassifier::getMaxRepeatTimeMs)
-                .reduce(Long.MIN_VALUE, Math::max);
-        classifiers.forEach(classifier -> classifier.reportPossibleRepeats(maxRepeatTimeMs));
         exceptions
                 .getFieldProblems()
                 .values()

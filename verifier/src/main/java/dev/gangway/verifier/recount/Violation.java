@@ -24,8 +24,6 @@ public enum Violation {
     UNVERIFIABLE_SCHEMA_EXTENSION,
     /** The job may read another schema than the recount. That could explain each violation that {@link #dependsOnSchema}. */
     UNVERIFIABLE_SCHEMA,
-    /** An exception cites an accepted loss that no offset shows, as before the first new record of the loss's shard. */
-    UNVERIFIABLE_LOSS,
     /** Acknowledged records share a block with others, and their offsets are unknown or no longer retained. */
     UNVERIFIABLE_ACKNOWLEDGED_RECORD,
     /**
@@ -40,7 +38,6 @@ public enum Violation {
             case UNVERIFIABLE_SCHEMA_ID,
                     UNVERIFIABLE_SCHEMA_EXTENSION,
                     UNVERIFIABLE_SCHEMA,
-                    UNVERIFIABLE_LOSS,
                     UNVERIFIABLE_ACKNOWLEDGED_RECORD,
                     AMBIGUOUS_COPY -> true;
             default -> false;

@@ -173,42 +173,6 @@ class RecountTest {
                 .isEqualTo(isAccepted ? List.of("topic=" + topic + " partition=0 offset=" + secondOffset) : List.of());
     }
 
-    @ParameterizedTest
-    @CsvSource({"200000000000,true", "7,false"})
-    void acceptsAPossibleRepeatOnlyAfterALoss(long offset, boolean isExact) {
-        LogRecord row = records.get(findIndex(record ->
-                record.topic().equals("exceptions") && readValue(record).contains("\"late\"")));
-        LateRecord late = Recount.checkRecords(reference.getJob(), List.of(row))
-                .lateRecords()
-                .get(0);
-        String topic = reference.getJob().source().topic();
-        LogRecord input = records.get(findIndex(record -> record.topic().equals(topic)
-                && record.partition() == late.partition()
-                && record.offset() == late.offset()));
-        String expired = readValue(row)
-                .replaceFirst("\"reason\": ?\"late\"", "\"reason\":\"expired\"")
-                .replaceFirst("\"offset\": ?[0-9]+", "\"offset\":" + offset)
-                .replaceFirst(
-                        "\"detail\": ?(null|\"[^\"]*\")",
-                        "\"detail\":\"the record may repeat a lost one that has rows\"");
-
-        RecountResult result = Recount.checkRecords(
-                reference.getJob(),
-                List.of(
-                        new LogRecord(
-                                topic, input.partition(), offset, input.timestampMs(), input.key(), input.value()),
-                        new LogRecord(
-                                row.topic(),
-                                row.partition(),
-                                0,
-                                row.timestampMs(),
-                                row.key(),
-                                expired.getBytes(UTF_8))));
-
-        assertThat(result.isExact()).as(result.describeMismatches()).isEqualTo(isExact);
-        assertThat(result.provesMismatch()).as(result.describeMismatches()).isFalse();
-    }
-
     @Test
     void reportsOffsetGapWithItsLocation() {
         records.remove(findIndex(

@@ -62,7 +62,6 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     private final EpochReporter epochs;
     private final SourceTask source;
     private final PlanTasks stages;
-    private final @Nullable UniqueRowReplay replay;
     private final MemberMeter meter;
     private final MemberScheduler.Registration registration;
     private State state = State.PREPARED;
@@ -111,7 +110,6 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
 
             source = new SourceTask(this, stopwatch, budget);
             stages = new PlanTasks(this, changelog, stopwatch, replicas, budget);
-            replay = UniqueRowReplay.createIfNeeded(this, source.getOperator(), stages);
             epochs = new EpochReporter(this, source, stages, stopwatch);
             meter = new MemberMeter(memberIndex, source, stages);
         } catch (RuntimeException | StackOverflowError error) {
@@ -178,9 +176,6 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
             appender.close();
             changelog.close();
             source.close();
-            if (replay != null) {
-                replay.close();
-            }
             memory.close();
         }
     }
@@ -227,7 +222,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
                 TimeUnit.NANOSECONDS.toMillis(nowNs - lastProgressNs),
                 listAwaitedNodes(watermark),
                 shuffle.countCompleteHops(watermark),
-                stages.isRestoring() || isAwaitingUniqueRows(),
+                stages.isRestoring(),
                 TimeUnit.NANOSECONDS.toMillis(stages.takeLongestPassNs()),
                 metrics);
     }
@@ -259,11 +254,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         } else {
             stopwatch.finishStep(EpochStep.SECOND_SHUFFLE, watermark);
         }
-        if (replay != null && round == SourceTask.ROUND) {
-            replay.addBarrier(watermark);
-        } else {
-            stages.addBarrier(round, watermark);
-        }
+        stages.addBarrier(round, watermark);
         schedulePoll();
     }
 
@@ -371,9 +362,6 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
 
     /** Returns false when idle. */
     private boolean runOperatorSlice() {
-        if (replay != null) {
-            replay.advanceReplay();
-        }
         PlanTasks.Progress progress = stages.runSlice();
         if (state == State.RUNNING && progress == PlanTasks.Progress.ROWS) {
             appender.flushRanges();
@@ -384,10 +372,6 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
             appender.flushFullRequests();
         }
         return progress != PlanTasks.Progress.NONE;
-    }
-
-    private boolean isAwaitingUniqueRows() {
-        return replay != null && replay.isAwaitingRows();
     }
 
     private void handleAppended() {
@@ -421,9 +405,6 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         }
         if (stages.isRestoring()) {
             return services.log().listAwaitedNodes(changelog);
-        }
-        if (replay != null && replay.isAwaitingRows()) {
-            return services.log().listAwaitedNodes(replay);
         }
         return Arrays.stream(shuffle.listAwaitedMembers(watermark))
                 .mapToObj(member -> deployment.members().get(member).workerId())

@@ -268,7 +268,7 @@ final class PlanTasks {
         return getRoundWatermark(rounds.size() - 1);
     }
 
-    long getRoundWatermark(int round) {
+    private long getRoundWatermark(int round) {
         return rounds.get(round).pass.getWatermark();
     }
 

@@ -44,7 +44,7 @@ final class SourceTask {
     /** The average for one partition. A checkpoint grows with the partition's producers, and is then renewed less often. */
     private static final int CHECKPOINT_BYTES_PER_EPOCH = 512;
 
-    static final long SCHEMA_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long SCHEMA_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final TaskContext context;
     private final BarrierStopwatch stopwatch;

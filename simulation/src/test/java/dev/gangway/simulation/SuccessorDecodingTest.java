@@ -13,17 +13,15 @@ import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.protocol.registry.SchemaPrefix;
 import dev.gangway.protocol.registry.SchemaRegistry;
 import dev.gangway.simulatedruntime.Simulator;
-import dev.gangway.testsupport.KnownIssue;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** After an accepted loss, a job restores an event from its unique row, which lacks the append time that selected the decoder. */
-class RestoredRowDecodingTest {
+/** A successor decodes the input from its own records, across schema updates and the upgrade of its predecessor. */
+class SuccessorDecodingTest {
     private static final int KEY_GROUP_COUNT = 4;
     private static final long EVENT_ID = 1;
     private static final String BASE_SCHEMA = createSchema("{'name':'id','type':'long'}");
@@ -31,74 +29,33 @@ class RestoredRowDecodingTest {
     private final RecoveryFixture base = new RecoveryFixture(new Simulator(1), 3, "");
     private final CountingFixture fixture = new CountingFixture(base);
 
+    /** The event lacks a required field of the current schema, so only the former one can read it. */
     @Test
-    void eventTimeBeforeTheUpdateHasTheNewSchema() {
-        String fields =
-                "{'name':'id','type':'long'},{'name':'kind','type':{'type':'enum','name':'Kind','symbols':[%s]}}";
-        String extended = createSchema(fields.formatted("'CARD','WALLET'"));
-        submitJob(createSchema(fields.formatted("'CARD'")));
-        long eventTimeMs = fixture.getTimeMs() - 500;
-        fixture.updateJob(createJob(extended));
-
-        resendAfterLoss(extended, eventTimeMs, EVENT_ID, 1);
-
-        assertThat(fixture.readValues("job-unique")).hasSize(1);
-    }
-
-    @Test
-    void eventTimeAfterTheUpdateHasTheFormerSchema() {
-        String extended = createSchema("{'name':'id','type':'long'},{'name':'amount','type':'long'}");
+    void lostRowIsComputedWithTheFormerSchema() {
         submitJob(BASE_SCHEMA);
-        loseInput(() -> {
-            appendEvent(base.cluster.schemaRegistry.addSchema(BASE_SCHEMA), fixture.getTimeMs() + 5_000, EVENT_ID);
+        loseShards(TopicKind.OUTPUT, () -> {
+            appendEvent(base.cluster.schemaRegistry.addSchema(BASE_SCHEMA), fixture.getTimeMs(), EVENT_ID);
             base.runForSeconds(1);
-            fixture.updateJob(createJob(extended));
+            fixture.updateJob(createJob(createSchema("{'name':'id','type':'long'},{'name':'amount','type':'long'}")));
         });
-
-        appendEvent(base.cluster.schemaRegistry.addSchema(extended), fixture.getTimeMs(), EVENT_ID, 9);
         fixture.stopSending("job");
 
-        assertThat(fixture.readValues("job-unique")).hasSize(1);
-    }
-
-    @Test
-    void eventTimeMayPrecedeADenialOfItsSchemaId() {
-        String writer = createSchema("{'name':'id','type':'int'}");
-        submitJob(BASE_SCHEMA);
-        long eventTimeMs = fixture.getTimeMs() - 500;
-        appendEvent(base.cluster.schemaRegistry.addSchema(BASE_SCHEMA) + 1, eventTimeMs, EVENT_ID);
-        base.runForSeconds(3);
-
-        resendAfterLoss(writer, eventTimeMs, EVENT_ID);
-
-        assertThat(fixture.readRows("job-exceptions"))
-                .singleElement()
-                .asString()
-                .contains("does not exist");
-        assertThat(fixture.readValues("job-unique")).hasSize(1);
+        assertThat(fixture.readValues("job-unique")).isEmpty();
+        assertThat(fixture.readValues("job-unique.successor-1")).hasSize(1);
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void partitionOfTheRowSelectsTheRules(boolean precedesUpgrade) {
-        resendEventWithTwoIds(precedesUpgrade, false);
+    void eventWithTwoIdsInOneKeyGroupIsEmittedOnce(boolean precedesUpgrade) {
+        resendEventWithTwoIds(precedesUpgrade);
 
-        assertThat(fixture.readValues("job-unique")).hasSize(1);
-    }
-
-    @Test
-    void eventWithTwoIdsInOneKeyGroupIsEmittedOnce() throws Exception {
-        resendEventWithTwoIds(false, true);
-
-        List<byte[]> rows = fixture.readValues("job-unique");
-        KnownIssue.expectFailure(
-                "ambiguous-unique-row", "but was: 2", () -> assertThat(rows).hasSize(1));
+        assertThat(fixture.readSplicedRows("job-unique")).hasSize(1);
     }
 
     /** The id is the writer's field {@code serial} under the former rules, and its field {@code id} under the current ones. */
-    private void resendEventWithTwoIds(boolean precedesUpgrade, boolean sharesKeyGroup) {
+    private void resendEventWithTwoIds(boolean precedesUpgrade) {
         long serial = LongStream.range(EVENT_ID + 1, 100)
-                .filter(id -> (computeKeyGroup(id) == computeKeyGroup(EVENT_ID)) == sharesKeyGroup)
+                .filter(id -> computeKeyGroup(id) == computeKeyGroup(EVENT_ID))
                 .findFirst()
                 .orElseThrow();
         submitJob(createSchema(
@@ -107,7 +64,7 @@ class RestoredRowDecodingTest {
                 createSchema("{'name':'id','type':'long'},{'name':'serial','type':'long'}"));
         base.callAdmin((service, requestId) -> service.suspendJob(new AdminRequest.ChangeJob(requestId, "job")));
         fixture.waitForJob("job", status -> status.state() == JobState.SUSPENDED);
-        loseInput(() -> {
+        loseShards(TopicKind.INPUT, () -> {
             if (precedesUpgrade) {
                 appendEvent(schemaId, fixture.getTimeMs(), EVENT_ID, serial);
             }
@@ -127,19 +84,8 @@ class RestoredRowDecodingTest {
         return new Key().setLong(id).computeKeyGroup(KEY_GROUP_COUNT);
     }
 
-    /** The copy has a new event time, so only its id identifies it. */
-    private void resendAfterLoss(String writerSchema, long eventTimeMs, long... fieldValues) {
-        int schemaId = base.cluster.schemaRegistry.addSchema(writerSchema);
-        loseInput(() -> appendEvent(schemaId, eventTimeMs, fieldValues));
-        appendEvent(schemaId, fixture.getTimeMs(), fieldValues);
-        fixture.stopSending("job");
-    }
-
-    /** Only the unique row remains of the event that {@code producer} appends. */
-    private void loseInput(Runnable producer) {
-        Runnable restore = base.saveDirectories(Stream.of(TopicKind.INPUT, TopicKind.CHANGELOG)
-                .flatMap(kind -> base.listShardDirectories(kind).stream())
-                .toList());
+    private void loseShards(TopicKind kind, Runnable producer) {
+        Runnable restore = base.saveShards(kind);
         producer.run();
         base.runForSeconds(5);
         fixture.stopSending("job");
