@@ -4,16 +4,12 @@ import static dev.gangway.protocol.job.JobSpec.Source.EARLIEST;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.FormerRules;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
-import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.DecodingRules;
 import dev.gangway.protocol.job.JobSpec;
-import dev.gangway.protocol.job.UpdateHistory;
 import dev.gangway.protocol.job.WindowRules;
-import dev.gangway.testsupport.KnownIssue;
 import dev.gangway.verifier.recount.LogRecord;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -42,90 +38,6 @@ class DecodingUpgradeTest {
 
     private void resumeJob(String name) {
         base.callAdmin((service, requestId) -> service.resumeJob(new AdminRequest.ChangeJob(requestId, name)));
-    }
-
-    /** The job's checkpoints are not those of release 0.2.0, so a later release may have added the second stage. */
-    @Test
-    void legacyInputNeedsNoKeyOfAStageThatALaterReleaseHasAdded() {
-        JobSpec.Window cards = CountingFixture.createWindow("card", "cards");
-        fixture.submitJob(CountingFixture.createJob("writer", null, JobSpec.Mode.LIVE, EARLIEST, cards));
-        fixture.startTraffic();
-        base.runForSeconds(4);
-        updateWriter(cards, CountingFixture.createWindow("merchant", "merchants"));
-        fixture.stopSending("writer");
-
-        assertThat(upgradeLegacyWriter()).containsExactly("card");
-    }
-
-    @Test
-    void legacyInputNeedsTheKeyOfARemovedStage() {
-        updateWriterWithTwoStages(CountingFixture.createWindow("card", "cards"));
-
-        assertThat(upgradeLegacyWriter()).containsExactly("card", "merchant");
-    }
-
-    @Test
-    void legacyInputNeedsTheKeyOfAStageWithUpdatedSizes() {
-        updateWriterWithTwoStages(
-                CountingFixture.createWindow("card", "cards"),
-                CountingFixture.createWindow("merchant", 30, "merchants"));
-
-        assertThat(upgradeLegacyWriter()).containsExactly("card", "merchant");
-    }
-
-    /** An update drops the record of a removed stage whose topic is deleted. Release 0.2.0 stored no such record. */
-    @Test
-    void legacyInputNeedsTheKeyOfAnUnrecordedStage() throws Exception {
-        updateWriterWithTwoStages(CountingFixture.createWindow("card", "cards"));
-        base.callAdmin(
-                (service, requestId) -> service.deleteTopic(new AdminRequest.DeleteTopic(requestId, "merchants")));
-        updateWriter(CountingFixture.createWindow("card", 30, "cards"));
-        base.runForSeconds(5);
-
-        List<String> keyFields = upgradeLegacyWriter();
-
-        KnownIssue.expectFailure(
-                "legacy-stage-keys", "merchant", () -> assertThat(keyFields).contains("merchant"));
-    }
-
-    /** Submits the writer with a stage for {@code card} and one for {@code merchant}, and replaces them by {@code windows}. */
-    private void updateWriterWithTwoStages(JobSpec.Window... windows) {
-        fixture.submitJob(CountingFixture.createJob(
-                "writer",
-                null,
-                JobSpec.Mode.LIVE,
-                EARLIEST,
-                CountingFixture.createWindow("card", "cards"),
-                CountingFixture.createWindow("merchant", "merchants")));
-        base.runForSeconds(2);
-        updateWriter(windows);
-        base.runForSeconds(2);
-    }
-
-    /** Returns the key fields that the input of release 0.2.0 must have. */
-    private List<String> upgradeLegacyWriter() {
-        base.cluster
-                .getConsensus()
-                .injectCommand(commands -> FormerRules.encodeCommand(
-                        commands,
-                        metadata -> metadata.getJobs().stream()
-                                .<Change>map(job -> new Change.PutDecoding(
-                                        job.id(),
-                                        new Decoding(
-                                                true,
-                                                List.of(),
-                                                null,
-                                                UpdateHistory.EMPTY,
-                                                false,
-                                                DecodingRules.FORMER)))
-                                .toList()));
-        base.runForSeconds(5);
-
-        return FormerRules.readRules(base.cluster.getConsensus().listCommittedCommands(), "writer")
-                .legacyStages()
-                .stream()
-                .map(stage -> stage.window().keyField())
-                .toList();
     }
 
     /** Under the current rules, no exception has an id that is a window key. */

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Data survives a stop and an upgrade. {@code system-tests/create-stored-data} describes the fixture's content. */
 class StoredDataTest {
@@ -46,29 +47,47 @@ class StoredDataTest {
         }
     }
 
+    /** The job has been suspended since the fixture was created, with a window end in every millisecond since then. */
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5, 6})
+    void suspendedJobOfTheFixtureResumesWithItsState(int formatVersion) throws Exception {
+        TestJob job = openFixture(formatVersion, "SUSPENDED");
+
+        resumeAndAssertRows(job, 0);
+    }
+
     /**
-     * The job has been suspended since the fixture was created, with a window end in every millisecond since then. In
-     * version 3, event 2 is on time only because of the stored sparse flags and the {@code PRODUCER_PAUSED} event.
+     * The successor's rows begin one retention before the job's commit. In version 3, event 2 is on time only because of
+     * the stored sparse flags and the {@code PRODUCER_PAUSED} event.
      */
     @ParameterizedTest
-    @CsvSource({
-        "stored-data-v1.tar.gz, 1",
-        "stored-data-v2.tar.gz, 1",
-        "stored-data-v3.tar.gz, 0",
-        "stored-data-v4.tar.gz, 0",
-        "stored-data-v5.tar.gz, 0",
-        "stored-data-v6.tar.gz, 0"
-    })
-    void suspendedJobOfTheFixtureResumesWithItsState(String fixtureName, int expectedLateCount) throws Exception {
+    @CsvSource({"1, 1", "2, 1", "3, 0"})
+    void jobThatNeedsDeletedRulesKeepsItsRowsAndGetsASuccessor(int formatVersion, int expectedLateCount)
+            throws Exception {
+        TestJob job = openFixture(formatVersion, "CANCELED");
+        assertThat(job.getStatus().path("reason").asText())
+                .contains("the rules of releases 0.1.0 and 0.2.0", "stored.successor-1");
+        assertThat(job.readTopic(UNIQUE)).hasSize(1);
+
+        job.switchToSuccessor();
+        job.waitForState("SUSPENDED", 0);
+
+        resumeAndAssertRows(job, expectedLateCount);
+    }
+
+    private static TestJob openFixture(int formatVersion, String expectedState) throws Exception {
         cluster.stopCluster();
-        cluster.replaceData(fixtureName);
+        cluster.replaceData("stored-data-v" + formatVersion + ".tar.gz");
         cluster.startCluster("");
         TestJob job = cluster.defineJob("stored");
-        job.waitForState("SUSPENDED", 0);
+        job.waitForState(expectedState, 0);
         assertThat(job.readCountRows(CARD_COUNTS))
                 .map(CountRow::largeWindowCount)
                 .containsExactly(1L);
+        return job;
+    }
 
+    private static void resumeAndAssertRows(TestJob job, int expectedLateCount) throws Exception {
         job.resumeJob();
         long timeMs = Event.getUpcomingTimeMs();
         Event secondEvent = new Event(2, 7, timeMs);

@@ -54,7 +54,7 @@ interface AvroScalarWriter {
         boolean isLong = schema.getType() == Schema.Type.LONG;
         String logicalType = Objects.requireNonNullElse(schema.getProp("logicalType"), "timestamp-millis");
         boolean isEpochMillis = isLong && logicalType.equals("timestamp-millis");
-        TimeParser times = new TimeParser(false);
+        TimeParser times = new TimeParser();
         return (text, start, end, isString, output) -> {
             long value = KeyText.parseCanonicalDecimal(text, start, end - start);
             if (value == Long.MIN_VALUE

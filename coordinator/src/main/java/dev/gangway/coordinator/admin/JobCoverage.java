@@ -46,6 +46,15 @@ final class JobCoverage {
                             + " may be incomplete, because retention had deleted the input up to "
                             + formatTime(deletedThroughMs)));
         }
+        long legacyUntilMs = job.spec().source().decoding().rules().outputBatchTimesUntilMs();
+        if (job.definition().rebuilt()
+                && Math.max(Watermarks.MIN, job.definition().findReadFromMs()) < legacyUntilMs) {
+            limits.add(new JobStatus.Coverage(
+                    null,
+                    legacyUntilMs + job.spec().computeReadBackMs(),
+                    "the rebuilt state may have records until " + formatTime(legacyUntilMs)
+                            + " that release 0.1.0 or 0.2.0 reported as malformed"));
+        }
         for (JobSpec.Window window : job.spec().windows()) {
             JobDefinition.Stage stage = requireNonNull(job.definition().findStage(window.stageId()));
             long firstRowMs = window.findRowTime(

@@ -14,18 +14,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The rules of {@code job update}: which fields may change, and which stages continue. */
 final class JobUpdates {
-    private static final long FORMER_MAX_OUT_OF_ORDERNESS_MS = 50;
-    private static final long FORMER_FAILOVER_TIMEOUT_MS = 45_000;
-
     private JobUpdates() {}
 
     /** Returns {@code update} with the job's source, key group count and stage ids, or refuses it by field name. */
     static JobSpec mergeUpdate(JobDefinition job, AdminRequest.UpdateJob request) {
         JobSpec update = request.spec();
-        List<String> explicitFields = request.explicitFields();
         JobSpec old = job.spec();
         // A file that names no max_parallelism has a default that follows its parallelism.
-        if (explicitFields.contains("max_parallelism")
+        if (request.explicitFields().contains("max_parallelism")
                 || update.maxParallelism() != JobSpec.computeDefaultMaxParallelism(update.parallelism())) {
             requireEqual("max_parallelism", old, update, JobSpec::maxParallelism);
         }
@@ -35,7 +31,7 @@ final class JobUpdates {
                     "parallelism=" + update.parallelism() + " exceeds the job's max_parallelism="
                             + old.maxParallelism());
         }
-        requireEqualSource(old.source(), update.source(), explicitFields);
+        requireEqualSource(old.source(), update.source());
         requireEqual("deduplicate", old, update, spec -> spec.deduplicate() == null);
         if (old.deduplicate() != null && update.deduplicate() != null) {
             requireEqualDeduplicate(old.deduplicate(), update.deduplicate());
@@ -48,7 +44,7 @@ final class JobUpdates {
                 old.maxParallelism(),
                 old.source()
                         .replaceTiming(
-                                mergeOutOfOrderness(old.source(), update.source(), explicitFields),
+                                update.source().maxOutOfOrdernessMs(),
                                 update.source().mode()),
                 update.deduplicate(),
                 mergeWindows(job, update.windows()),
@@ -70,16 +66,7 @@ final class JobUpdates {
                 old.outputTopic(), old.explicitOutput(), update.maxLatenessMs(), old.formerMaxLateness());
     }
 
-    /** A job of release 0.2.0 keeps that release's default, although its unchanged file now yields another. */
-    private static long mergeOutOfOrderness(JobSpec.Source old, JobSpec.Source update, List<String> explicitFields) {
-        boolean unchanged = !explicitFields.contains("source.max_out_of_orderness")
-                && old.decoding().legacyRules()
-                && old.maxOutOfOrdernessMs() == FORMER_MAX_OUT_OF_ORDERNESS_MS
-                && update.maxOutOfOrdernessMs() == JobSpec.Source.DEFAULT_MAX_OUT_OF_ORDERNESS_MS;
-        return (unchanged ? old : update).maxOutOfOrdernessMs();
-    }
-
-    private static void requireEqualSource(JobSpec.Source old, JobSpec.Source update, List<String> explicitFields) {
+    private static void requireEqualSource(JobSpec.Source old, JobSpec.Source update) {
         requireEqual("source.topic", old, update, JobSpec.Source::topic);
         requireEqual("source.format", old, update, JobSpec.Source::format);
 
@@ -94,12 +81,7 @@ final class JobUpdates {
         requireEqual("source.producer_timeout", old, update, JobSpec.Source::producerTimeoutMs);
         requireEqual("source.retry_timeout", old, update, JobSpec.Source::retryTimeoutMs);
         requireEqual("source.reconnect_timeout", old, update, JobSpec.Source::reconnectTimeoutMs);
-        // A job of release 0.2.0 keeps that release's default, although its unchanged file now yields another.
-        if (explicitFields.contains("source.failover_timeout")
-                || old.failoverTimeoutMs() != FORMER_FAILOVER_TIMEOUT_MS
-                || update.failoverTimeoutMs() != JobSpec.Source.DEFAULT_FAILOVER_TIMEOUT_MS) {
-            requireEqual("source.failover_timeout", old, update, JobSpec.Source::failoverTimeoutMs);
-        }
+        requireEqual("source.failover_timeout", old, update, JobSpec.Source::failoverTimeoutMs);
 
         requireEqual("source.start_from", old, update, JobSpec.Source::startFromMs);
     }

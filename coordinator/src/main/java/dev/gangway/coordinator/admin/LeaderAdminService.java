@@ -75,6 +75,7 @@ public final class LeaderAdminService implements AdminService {
         jobReader = new JobStatusReader(clock, store, membership, executor, movePlanner);
         new IncidentRecorder(clock, store, membership, jobReader).start();
         new ReadBackSupervisor(clock, store, executor, scheduler).start();
+        new JobUpgrades(store, membership).start(clock);
         clusterReader = new ClusterStatusReader(store, membership, executor, coordinators);
         requests = new RequestExecutor(clock, store, membership, dataLossOperations, topicLimit);
         clock.schedulePeriodicTask(TRANSFER_INTERVAL_MS, this::transferIfDraining);

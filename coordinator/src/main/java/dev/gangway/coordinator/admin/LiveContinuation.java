@@ -136,7 +136,7 @@ final class LiveContinuation {
 
     private static void requireContinuable(Metadata metadata, Job job, JobSpec spec) {
         JobDefinition old = job.definition();
-        require(!spec.source().decoding().legacyRules(), "an earlier release stored it");
+        require(!spec.source().decoding().legacyRules(), "release 0.1.0 or 0.2.0 ran it");
         require(!job.committed().checkpoints().isEmpty(), "an accepted loss has taken its input or its end offsets");
         require(job.lineage().successor() == null, "it has a successor");
         metadata.getTopics().stream()

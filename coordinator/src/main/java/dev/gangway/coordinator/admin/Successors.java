@@ -64,7 +64,8 @@ public final class Successors {
         selectJob(metadata.getJob(job.firstCopyId()), Watermarks.MAX, lossTimeMs, cause);
     }
 
-    private void selectJob(Job job, long maxStartMs, long lossTimeMs, String cause) {
+    /** Like {@link #addJob}, and the successor starts at {@code maxStartMs} at the latest. */
+    void selectJob(Job job, long maxStartMs, long lossTimeMs, String cause) {
         long startMs = Math.min(maxStartMs, Math.max(findFirstStartMs(job), findIntactWatermark(job, lossTimeMs)));
         Succession succession = job.lineage().successor();
         if (succession != null) {

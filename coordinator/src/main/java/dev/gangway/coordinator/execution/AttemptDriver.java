@@ -159,7 +159,7 @@ public final class AttemptDriver {
                 && !stopped
                 && metadata.findFence(job).endWatermark() != null
                 && !job.awaitsFirstCopy()
-                && !Deployments.findRules(metadata, job).awaitsUpgrade()
+                && !Deployments.awaitsUpgrade(metadata, job)
                 && hasOutputSchemaIds()) {
             fenced = true;
             deployment = buildCurrentDeployment();

@@ -9,7 +9,7 @@ import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.TaskGroup;
 import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.protocol.cluster.Deployment;
-import dev.gangway.protocol.job.DecodingRules;
+import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
@@ -48,7 +48,11 @@ final class Deployments {
                 spec.replaceDecoding(spec.source()
                         .decoding()
                         .replaceRegistry(metadata.findRegistry(job))
-                        .replaceRules(findRules(metadata, job))),
+                        .replaceRules(findParent(metadata, job)
+                                .spec()
+                                .source()
+                                .decoding()
+                                .rules())),
                 members,
                 definition.inputTopicId(),
                 definition.exceptionsTopicId(),
@@ -69,14 +73,19 @@ final class Deployments {
                 job.committed());
     }
 
+    static boolean awaitsUpgrade(Metadata metadata, Job job) {
+        Job parent = findParent(metadata, job);
+        Decoding decoding = parent.spec().source().decoding();
+        return decoding.legacyRules()
+                || decoding.rules().awaitsUpgrade()
+                || job.hasLegacyWatermark()
+                || parent.dependsOnFormerLoss();
+    }
+
     /** A fill and the definition before a pending switch have only copies of the job's rules. */
-    static DecodingRules findRules(Metadata metadata, Job job) {
+    private static Job findParent(Metadata metadata, Job job) {
         long parentId = job.definition().parentId();
-        return (parentId == 0 ? job : metadata.getJob(parentId))
-                .spec()
-                .source()
-                .decoding()
-                .rules();
+        return parentId == 0 ? job : metadata.getJob(parentId);
     }
 
     /** A fill's stages start only when its first commit has shown how much input is retained. */

@@ -244,6 +244,16 @@ public record Job(
                 && definition.findReadFromMs(progress.visibleWatermark()) <= lineage.formerLossWatermark();
     }
 
+    /** Whether the commit continues only under the watermark rules of release 0.2.0, which this release does not have. */
+    public boolean hasLegacyWatermark() {
+        JobSpec.Source source = spec().source();
+        return committed().epoch() > 0
+                && source.mode() == JobSpec.Mode.LIVE
+                && source.eventTimeField() != null
+                && !source.decoding().readsOutput()
+                && committed().checkpoints().stream().anyMatch(SourceCheckpoint::hasLegacyWatermark);
+    }
+
     /** What the job's attempts run now. */
     public JobDefinition findRunningDefinition() {
         return fence.pendingSwitch() == null

@@ -106,10 +106,8 @@ final class MetadataUpgrade {
                     .forEach(stage -> ((ObjectNode) stage).set("correctionsStart", stage.get("historyStart")));
             LossUpgrade.convertLosses(record);
         }
-        if (version < 6) {
-            record.findParents("currentFromMs").stream()
-                    .filter(rules -> !rules.has("legacyStages"))
-                    .forEach(rules -> ((ObjectNode) rules).putArray("legacyStages"));
+        if (version < 9) {
+            record.findParents("legacyStages").forEach(rules -> ((ObjectNode) rules).remove("legacyStages"));
         }
         if (version < 9) {
             for (JsonNode commit : record.findParents("inputDeletedThroughMs")) {

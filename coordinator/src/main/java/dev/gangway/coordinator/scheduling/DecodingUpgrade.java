@@ -6,20 +6,15 @@ import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Job;
-import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.protocol.admin.JobState;
-import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.DecodingRules;
-import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.registry.SchemaRegistry;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -82,33 +77,6 @@ final class DecodingUpgrade {
                 : Math.min(requireNonNull(writer.fence().endWatermark()) + 1, DecodingRules.PENDING - 1);
     }
 
-    /**
-     * The stages of the submission, even if a later release has removed or resized them, and those that release 0.2.0 added. A
-     * stage with rules or a fill is of a later release. So may be any added stage, if such a release has run the job.
-     */
-    private static List<DecodingRules.LegacyStage> listLegacyStages(Job job) {
-        if (!job.spec().source().decoding().legacyRules()) {
-            return List.of();
-        }
-        JobDefinition definition = job.findRunningDefinition();
-        boolean isDirectUpgrade = job.committed().checkpoints().stream().allMatch(SourceCheckpoint::hasLegacyVersion);
-        List<DecodingRules.LegacyStage> stages = new ArrayList<>();
-        for (JobDefinition.Stage stage : definition.stages()) {
-            long startMs = definition.isSubmittedTopic(stage.outputTopicId()) ? Watermarks.MIN : stage.historyStart();
-            boolean isLegacy = definition.isSubmittedTopic(stage.outputTopicId())
-                    || (!stage.filling() && (isDirectUpgrade || startMs == Watermarks.MIN));
-            if (isLegacy && stage.stageId() != JobSpec.DEDUPLICATE_STAGE_ID) {
-                stages.add(new DecodingRules.LegacyStage(definition.findWindow(stage.stageId()), startMs));
-            }
-        }
-        for (JobDefinition.RemovedStage stage : definition.removedStages()) {
-            if (definition.isSubmittedTopic(stage.outputTopicId())) {
-                stages.add(new DecodingRules.LegacyStage(stage.window(), Watermarks.MIN));
-            }
-        }
-        return stages.stream().filter(stage -> !stage.window().hasRules()).toList();
-    }
-
     private static void upgradeJob(Transaction transaction, Job job, long timeMs) {
         Metadata metadata = transaction.getMetadata();
         long fromMs = findInputEndMs(metadata, job, timeMs);
@@ -119,8 +87,7 @@ final class DecodingUpgrade {
                 fromMs,
                 RowTimes.findBatchTimesUntilMs(job),
                 Watermarks.MIN,
-                input == null ? 0 : RowTimes.findInputDelayMs(metadata, input, job.spec()),
-                listLegacyStages(job));
+                input == null ? 0 : RowTimes.findInputDelayMs(metadata, input, job.spec()));
         transaction.addChange(new Change.PutDecoding(
                 job.id(),
                 decoding.replaceRules(rules)

@@ -3,6 +3,8 @@ package dev.gangway.coordinator.scheduling;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.protocol.admin.AdminError;
+import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.JobState;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,7 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Proposes the steps that a supervisor takes for one job. A step that throws or is refused changes nothing, and fails
- * its job. It must not halt the process, since every later leader would take the same step.
+ * its job. It must not halt the process, since every later leader would take the same step. One that finds too few
+ * nodes is only postponed.
  */
 public final class JobSteps {
     private static final Logger LOG = LoggerFactory.getLogger(JobSteps.class);
@@ -47,6 +50,9 @@ public final class JobSteps {
                 store.proposeChanges(transaction.getChanges(), onCommit);
             }
         } catch (RuntimeException e) {
+            if (e instanceof AdminException refusal && refusal.getError().kind() == AdminError.Kind.UNAVAILABLE) {
+                return;
+            }
             LOG.error("Step '{}' of job {} has failed", name, job.spec().name(), e);
             if (!job.state().hasEnded() && job.state() != JobState.FAILED) {
                 Transaction transaction = store.beginTransaction();

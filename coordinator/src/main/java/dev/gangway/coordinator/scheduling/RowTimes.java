@@ -9,7 +9,6 @@ import dev.gangway.protocol.job.DecodingRules;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.RowLayout;
 import dev.gangway.protocol.job.Watermarks;
-import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +26,7 @@ public final class RowTimes {
                         Watermarks.MIN,
                         Watermarks.MIN,
                         spec.source().eventTimeField() == null ? Watermarks.MIN : findBatchTimesUntilMs(writer),
-                        findInputDelayMs(metadata, input, spec) + findOutOfOrdernessMs(writer, spec),
-                        List.of())));
+                        findInputDelayMs(metadata, input, spec) + findOutOfOrdernessMs(writer, spec))));
     }
 
     /** The timestamps of the rows bound only the {@code event_time} of {@code writer}, and {@code window_end}. */
@@ -43,7 +41,7 @@ public final class RowTimes {
     /** See {@link DecodingRules#outputBatchTimesUntilMs}. The job has no commit of this release before its upgrade. */
     static long findBatchTimesUntilMs(Job job) {
         Decoding decoding = job.spec().source().decoding();
-        return decoding.usesLegacyValidation()
+        return decoding.legacyRules() && decoding.rules().awaitsUpgrade()
                 ? job.committed().watermark()
                 : decoding.rules().outputBatchTimesUntilMs();
     }

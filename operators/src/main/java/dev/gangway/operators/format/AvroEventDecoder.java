@@ -3,8 +3,6 @@ package dev.gangway.operators.format;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.gangway.protocol.job.AvroSchemas;
-import dev.gangway.protocol.job.Decoding;
-import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.runtime.memory.LargeStack;
 import java.util.List;
 import java.util.Objects;
@@ -44,29 +42,17 @@ final class AvroEventDecoder implements EventDecoder {
     private final AvroType.Compiler typeCompiler = new AvroType.Compiler();
     private final Step[] steps;
     private final ByteReader input = new ByteReader();
-    private final TimeParser timeParser;
-    private final boolean legacyRules;
+    private final TimeParser timeParser = new TimeParser();
     private boolean idReadable;
 
     /** The first field of the current value that is required and null. */
     private @Nullable String nullField;
 
     /** {@code schemaText} is the job's schema or a former one, which may lack some of {@code usages}. They are bound to {@code event}. */
-    AvroEventDecoder(JobSpec job, String schemaText, DecodedEvent event, List<EventField> usages) {
+    AvroEventDecoder(String schemaText, DecodedEvent event, List<EventField> usages) {
         this.event = event;
-        legacyRules = job.source().decoding().legacyRules();
-        boolean legacyValidation = job.source().decoding().usesLegacyValidation();
-        timeParser = new TimeParser(legacyValidation);
         Schema schema = AvroSchemas.parseSchema(schemaText);
-        // A legacy job may omit only the fields that an update has appended.
-        int requiredFieldCount = legacyValidation
-                ? AvroSchemas.parseSchema(job.source().decoding().formerSchemas().stream()
-                                .findFirst()
-                                .map(Decoding.FormerSchema::schema)
-                                .orElse(schemaText))
-                        .getFields()
-                        .size()
-                : AvroSchemas.countRequiredFields(schema);
+        int requiredFieldCount = AvroSchemas.countRequiredFields(schema);
         steps = schema.getFields().stream()
                 .map(field -> compileStep("", field, usages, field.pos() >= requiredFieldCount))
                 .toArray(Step[]::new);
@@ -101,7 +87,7 @@ final class AvroEventDecoder implements EventDecoder {
                         && field.schema().getFixedSize() == KeyText.UUID_BYTES,
                 usage != null && usage.keys().length == 1 && !usage.eventTime() ? usage.keys()[0] : null,
                 optional && !required ? AvroSchemas.encodeDefault(field) : null,
-                legacyRules ? "" : Objects.requireNonNullElse(valueSchema.getProp("logicalType"), ""),
+                Objects.requireNonNullElse(valueSchema.getProp("logicalType"), ""),
                 readsValue ? new AvroValueReader(valueSchema) : null,
                 nestedUsages.isEmpty()
                         ? List.of()

@@ -10,7 +10,7 @@ public interface CountRowEncoder {
             case AVRO ->
                 new AvroCountRowEncoder(
                         RowLayout.createLayout(job, window), AvroCountRowEncoder.createPrefix(job, window));
-            case JSON -> new JsonCountRowEncoder(window, job.source().decoding().legacyRules());
+            case JSON -> new JsonCountRowEncoder(window);
         };
     }
 

@@ -11,7 +11,7 @@ public interface EventDecoder {
             case AVRO -> {
                 DecodedEvent event = new DecodedEvent(job);
                 yield new AvroEventDecoder(
-                        job, Objects.requireNonNull(job.source().schema()), event, EventField.bindFields(job, event));
+                        Objects.requireNonNull(job.source().schema()), event, EventField.bindFields(job, event));
             }
             case JSON -> new JsonEventDecoder(job);
         };

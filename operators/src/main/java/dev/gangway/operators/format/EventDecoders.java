@@ -85,7 +85,7 @@ public final class EventDecoders {
             List<EventField> fields,
             @Nullable WriterSchemas schemas) {
         return schemas == null
-                ? new AvroEventDecoder(job, schemaText, event, fields)
+                ? new AvroEventDecoder(schemaText, event, fields)
                 : new PrefixedEventDecoder(job, schemaText, event, fields, schemas);
     }
 

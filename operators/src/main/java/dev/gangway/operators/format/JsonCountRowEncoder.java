@@ -5,13 +5,11 @@ import dev.gangway.protocol.job.RowLayout;
 
 /** An integer key is a JSON number, whether the input had {@code 42} or {@code "42"}. Any other key is a string, and so is an integer that a double would round. */
 final class JsonCountRowEncoder implements CountRowEncoder {
-    private final boolean legacyRules;
     private final byte[] keyPrefix;
     private final byte[] windowEndPrefix = JsonText.encodeFieldPrefix(',', RowLayout.WINDOW_END);
     private final byte[][] countPrefixes;
 
-    JsonCountRowEncoder(JobSpec.Window window, boolean legacyRules) {
-        this.legacyRules = legacyRules;
+    JsonCountRowEncoder(JobSpec.Window window) {
         keyPrefix = JsonText.encodeFieldPrefix('{', window.keyField());
         countPrefixes = window.countFields().stream()
                 .map(name -> JsonText.encodeFieldPrefix(',', name))
@@ -26,7 +24,7 @@ final class JsonCountRowEncoder implements CountRowEncoder {
     @Override
     public void writeRow(Key key, long windowEnd, long[] counts, int countsOffset, ByteWriter row) {
         row.writeBytes(keyPrefix);
-        JsonText.writeKey(key, legacyRules, row);
+        JsonText.writeKey(key, row);
         row.writeBytes(windowEndPrefix);
         row.writeDecimal(windowEnd);
         for (int index = 0; index < countPrefixes.length; index++) {

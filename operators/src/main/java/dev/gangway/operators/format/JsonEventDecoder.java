@@ -63,30 +63,17 @@ final class JsonEventDecoder implements EventDecoder {
     private final Member root = new Member("");
     private final Binding[] bindings;
     private final JsonScanner scanner = new JsonScanner();
-    private final TimeParser timeParser;
-    private final boolean legacyRules;
+    private final TimeParser timeParser = new TimeParser();
     private byte[] text = new byte[0];
 
     JsonEventDecoder(JobSpec job) {
-        legacyRules = job.source().decoding().usesLegacyValidation();
-        timeParser = new TimeParser(legacyRules);
         event = new DecodedEvent(job);
-        bindings = EventField.bindFields(job, event).stream()
-                .map(field -> bindField(job, field))
-                .toArray(Binding[]::new);
+        bindings =
+                EventField.bindFields(job, event).stream().map(this::bindField).toArray(Binding[]::new);
     }
 
-    private Binding bindField(JobSpec job, EventField field) {
+    private Binding bindField(EventField field) {
         Member member = root.getOrAddChild(field.name());
-        // Earlier releases had no nested fields, and a replay must classify and count as they did.
-        boolean isLegacyField = legacyRules
-                && (field.isRequired()
-                        || job.windows().stream()
-                                .anyMatch(window ->
-                                        !window.hasRules() && window.keyField().equals(field.name())));
-        if (isLegacyField) {
-            return new Binding(field, member, member);
-        }
         Member nested = root;
         for (String name : field.name().split("\\.", -1)) {
             nested = nested.getOrAddChild(name);
@@ -114,8 +101,7 @@ final class JsonEventDecoder implements EventDecoder {
     }
 
     private void scanObject() {
-        if (!scanner.consumeIfPresent('{')
-                && (legacyRules || !scanner.consumeByteOrderMark() || !scanner.consumeIfPresent('{'))) {
+        if (!scanner.consumeIfPresent('{') && (!scanner.consumeByteOrderMark() || !scanner.consumeIfPresent('{'))) {
             throw new MalformedDataException("value is not a JSON object");
         }
         scanMembers(root, 1);

@@ -12,11 +12,9 @@ final class JsonRuleRowEncoder extends RuleRowEncoder {
     private static final byte[] NULL = "null".getBytes(UTF_8);
 
     private final byte[][] prefixes;
-    private final boolean legacyRules;
 
-    JsonRuleRowEncoder(RowLayout layout, List<String> reservedNames, boolean legacyRules) {
+    JsonRuleRowEncoder(RowLayout layout, List<String> reservedNames) {
         super(layout);
-        this.legacyRules = legacyRules;
         List<String> names = layout.listNames().stream()
                 .map(name -> reservedNames.contains(name) ? "value_" + name : name)
                 .toList();
@@ -31,7 +29,7 @@ final class JsonRuleRowEncoder extends RuleRowEncoder {
         if (type != null && type.getType() == Schema.Type.STRING) {
             JsonText.writeString(part, row);
         } else {
-            JsonText.writeKey(part, legacyRules, row);
+            JsonText.writeKey(part, row);
         }
     }
 

@@ -24,8 +24,8 @@ public final class JsonText {
     }
 
     /** An integer key is a number, unless a reader of doubles would round it. Any other key is a string. */
-    static void writeKey(Key key, boolean legacyRules, ByteWriter row) {
-        if (key.isInteger() && (legacyRules || CountRowEncoder.isSafeInteger(key.getLong()))) {
+    static void writeKey(Key key, ByteWriter row) {
+        if (key.isInteger() && CountRowEncoder.isSafeInteger(key.getLong())) {
             key.writeText(row);
         } else {
             writeString(key, row);

@@ -29,7 +29,7 @@ final class PrefixedEventDecoder implements EventDecoder {
             JobSpec job, String schemaText, DecodedEvent event, List<EventField> usages, WriterSchemas schemas) {
         this.schemas = schemas;
         usesFormerRules = job.source().decoding().rules().awaitsUpgrade();
-        datumDecoder = new AvroEventDecoder(job, schemaText, event, usages);
+        datumDecoder = new AvroEventDecoder(schemaText, event, usages);
         reader = AvroSchemas.parseSchema(schemaText);
         requiredFields = Stream.concat(
                         usages.stream().filter(EventField::eventTime),

@@ -21,15 +21,13 @@ public abstract sealed class RuleRowEncoder permits AvroRuleRowEncoder, JsonRule
         RowLayout layout = RowLayout.createLayout(job, window);
         return switch (job.source().format()) {
             case AVRO -> new AvroRuleRowEncoder(layout, AvroCountRowEncoder.createPrefix(job, window));
-            case JSON ->
-                new JsonRuleRowEncoder(
-                        layout, List.of(), job.source().decoding().legacyRules());
+            case JSON -> new JsonRuleRowEncoder(layout, List.of());
         };
     }
 
     /** Writes JSON whatever the job's format. A field with one of {@code reservedNames} gets the prefix {@code value_}. */
     public static RuleRowEncoder createJsonEncoder(RowLayout layout, List<String> reservedNames) {
-        return new JsonRuleRowEncoder(layout, reservedNames, false);
+        return new JsonRuleRowEncoder(layout, reservedNames);
     }
 
     public final RowLayout getLayout() {

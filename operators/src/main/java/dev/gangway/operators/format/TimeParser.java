@@ -27,11 +27,6 @@ public final class TimeParser {
     private record CachedDay(byte[] dateText, byte[] offsetText, long epochMs) {}
 
     private final CachedDay[] cache = new CachedDay[CACHE_SIZE];
-    private final boolean legacyRules;
-
-    public TimeParser(boolean legacyRules) {
-        this.legacyRules = legacyRules;
-    }
 
     public long parseTime(byte[] text, int offset, int length) {
         long epochMs = KeyText.parseCanonicalDecimal(text, offset, length);
@@ -102,7 +97,7 @@ public final class TimeParser {
             return (long) Math.floor(Double.parseDouble(text));
         }
         try {
-            return (legacyRules ? IsoTimes.parseStrictTime(text) : IsoTimes.parseTime(text)).toEpochMilli();
+            return IsoTimes.parseTime(text).toEpochMilli();
         } catch (DateTimeException | ArithmeticException e) {
             throw createFailure();
         }

@@ -10,7 +10,7 @@ import dev.gangway.protocol.job.Watermarks;
 /**
  * The progress of one partition reader.
  *
- * <p>A checkpoint's state is a version byte, the end offset, {@link #maxEventTimeMs} if that offset is finite, the clock, {@link #legacyClassesUntil} and the watermark's state. The metadata log that
+ * <p>A checkpoint's state is a version byte, the end offset, {@link #maxEventTimeMs} if that offset is finite, the clock and the watermark's state. The metadata log that
  * stores it adds the checksum.
  */
 final class PartitionState {
@@ -36,12 +36,6 @@ final class PartitionState {
     long nextOffset;
     long clockMs = Watermarks.MIN;
 
-    /**
-     * The watermark that release 0.2.0 or an earlier one had committed. Below it, a replay must give records that
-     * release's classes: one that lacks a window key is malformed, and one with an empty id is not.
-     */
-    long legacyClassesUntil = Watermarks.MIN;
-
     PartitionState(JobSpec.Source source, int partition, long nextOffset, long endOffset, long committedWatermark) {
         this.partition = partition;
         readsOutput = source.decoding().readsOutput();
@@ -66,25 +60,18 @@ final class PartitionState {
         }
         PartitionState state = readHeader(source, checkpoint, input, checkpoint.offset(), committedWatermark);
         state.clockMs = input.readZigzag();
-        state.legacyClassesUntil =
-                version <= SourceCheckpoint.LAST_LEGACY_VERSION ? committedWatermark : input.readZigzag();
-        state.watermark.readState(input, version, committedWatermark);
+        if (checkpoint.hasLegacyClassesField()) {
+            input.readZigzag();
+        }
+        state.watermark.readState(input, version);
         return state;
     }
 
-    /** Takes only the end offset and {@link #legacyClassesUntil} from {@code checkpoint}, which may be of another mode. */
+    /** Takes only the end offset from {@code checkpoint}, which may be of another mode. */
     static PartitionState restartState(JobSpec.Source source, SourceCheckpoint checkpoint, long startOffset) {
         ByteReader input = openState(checkpoint);
-        byte version = input.readByte();
-        PartitionState state = readHeader(source, checkpoint, input, startOffset, Watermarks.MIN);
-        if (version <= SourceCheckpoint.LAST_LEGACY_VERSION) {
-            // The job has not committed since its upgrade, which has stored the committed watermark.
-            state.legacyClassesUntil = source.decoding().rules().outputBatchTimesUntilMs();
-        } else {
-            input.readZigzag(); // clock
-            state.legacyClassesUntil = input.readZigzag();
-        }
-        return state;
+        input.readByte(); // version
+        return readHeader(source, checkpoint, input, startOffset, Watermarks.MIN);
     }
 
     private static ByteReader openState(SourceCheckpoint checkpoint) {
@@ -115,7 +102,6 @@ final class PartitionState {
             output.writeZigzag(maxEventTimeMs);
         }
         output.writeZigzag(clockMs);
-        output.writeZigzag(legacyClassesUntil);
         watermark.writeState(output);
         return new SourceCheckpoint(partition, nextOffset, output.toByteArray());
     }

@@ -25,7 +25,6 @@ final class RecordClassifier {
     static final int MAX_VALUE_BYTES = 1 << 20;
 
     private final EventDecoders decoders;
-    private final LegacyKeyCheck legacyKeyCheck;
     private final RecordFilter filter;
     private final EventSink sink;
     private final TimeDetails timeDetails;
@@ -41,7 +40,6 @@ final class RecordClassifier {
         this.sink = sink;
         exceptionRows = new ExceptionRows(job);
         decoders = new EventDecoders(job, schemas);
-        legacyKeyCheck = new LegacyKeyCheck(job);
         timeDetails = new TimeDetails(job);
         usesAppendTime = job.source().eventTimeField() == null;
         maxClockSkewMs = job.source().maxClockSkewMs();
@@ -66,12 +64,7 @@ final class RecordClassifier {
             reportException(state, offset, Reason.MALFORMED, decoder.getReadableId(), e.getDetail());
             return;
         }
-        if (watermark < state.legacyClassesUntil) {
-            if (legacyKeyCheck.wasMalformed(record, watermark, appendTimeMs)) {
-                // Its malformed row is committed.
-                return;
-            }
-        } else if (deduplicate != null && event.getId().isEmpty()) {
+        if (deduplicate != null && event.getId().isEmpty()) {
             String detail = "field " + deduplicate.keyField() + ": value is empty";
             reportException(state, offset, Reason.MALFORMED, event.getId(), detail);
             return;
@@ -105,7 +98,6 @@ final class RecordClassifier {
             event.setValue(record.getArray(), record.getValueOffset(), length);
             sink.onEvent(event, effectiveTime, late, state.partition, offset);
         }
-        state.watermark.observeEventTime(eventTimeMs);
         state.maxEventTimeMs = Math.max(state.maxEventTimeMs, eventTimeMs);
     }
 

@@ -3,11 +3,10 @@ package dev.gangway.operators.source;
 import dev.gangway.operators.watermark.AppendTimeWatermark;
 import dev.gangway.operators.watermark.BackfillWatermark;
 import dev.gangway.operators.watermark.BridgedWatermark;
+import dev.gangway.operators.watermark.LiveWatermark;
 import dev.gangway.operators.watermark.PartitionWatermark;
 import dev.gangway.operators.watermark.RowWatermark;
-import dev.gangway.operators.watermark.legacy.UpgradingWatermark;
 import dev.gangway.protocol.job.JobSpec;
-import dev.gangway.protocol.job.Watermarks;
 
 /** Selects the watermark rules of a source. */
 public final class WatermarkFactory {
@@ -19,9 +18,9 @@ public final class WatermarkFactory {
         }
         boolean followsTimestamps = source.eventTimeField() == null;
         return switch (source.mode()) {
-            case LIVE -> followsTimestamps ? new AppendTimeWatermark() : new UpgradingWatermark(source);
+            case LIVE -> followsTimestamps ? new AppendTimeWatermark() : new LiveWatermark(source);
             case BRIDGED -> followsTimestamps ? new AppendTimeWatermark() : new BridgedWatermark(source);
-            case BACKFILL -> new BackfillWatermark(source.buildOutOfOrderness().findValueAt(Watermarks.MIN));
+            case BACKFILL -> new BackfillWatermark();
         };
     }
 }

@@ -24,7 +24,7 @@ public final class AppendTimeWatermark implements PartitionWatermark {
     }
 
     @Override
-    public void readState(ByteReader input, int stateVersion, long committedWatermark) {
+    public void readState(ByteReader input, int stateVersion) {
         watermark = input.readZigzag();
     }
 }

@@ -32,7 +32,7 @@ public final class BatchSummary {
         this.producerId = producerId;
         this.appendTimeMs = appendTimeMs;
         this.baseSequence = baseSequence;
-        this.attributes = attributes;
+        this.attributes = RecordBatches.upgradeAttributes(attributes);
         recentRecordCount = 0;
         futureRecordCount = 0;
         lateRecords.clearRecords();
@@ -60,7 +60,6 @@ public final class BatchSummary {
     /** A future time says nothing about the producer's delay, so it is among the latest only if the batch has no other. */
     private void addRecentTime(long eventTimeMs) {
         boolean isFuture = eventTimeMs > appendTimeMs + ProducerGaps.REGULAR_GAP_MS
-                && hasFlag(RecordBatches.FAULT_REPORTS_FLAG)
                 && hasFlag(RecordBatches.IGNORES_FUTURE_TIMES_FLAG);
         if (!isFuture && hasOnlyFutureTimes()) {
             latestTimes.clearTimes();

@@ -58,7 +58,7 @@ public final class BridgedWatermark implements PartitionWatermark {
     }
 
     @Override
-    public void readState(ByteReader input, int stateVersion, long committedWatermark) {
+    public void readState(ByteReader input, int stateVersion) {
         progressMs = input.readZigzag();
     }
 }

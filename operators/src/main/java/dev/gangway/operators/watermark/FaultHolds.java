@@ -83,8 +83,8 @@ final class FaultHolds {
         this.source = source;
     }
 
-    /** Requires {@link #removeExpiredHolds} with {@code sinceMs}. New holds begin at {@code startMs}. */
-    void observeReport(FaultReport report, long startMs, long sinceMs, long timeMs) {
+    /** Requires {@link #removeExpiredHolds} with {@code sinceMs}, at which new holds begin. */
+    void observeReport(FaultReport report, long sinceMs, long timeMs) {
         boolean clockJumped = report.containsFault(Fault.UNAVAILABLE) || report.containsFault(Fault.LEADER_CHANGE);
         long suspendedMs = isSuspended() ? timeMs - lastReportMs : clockJumped ? timeMs - sinceMs : 0;
         for (Hold hold : holds) {
@@ -92,9 +92,9 @@ final class FaultHolds {
         }
         for (Fault fault : FAULTS) {
             if (fault == Fault.SILENT_NODE && report.separatesSilences()) {
-                observeSilence(report, startMs, timeMs);
+                observeSilence(report, sinceMs, timeMs);
             } else if (report.containsFault(fault) && findOngoingHold(fault) == null) {
-                long holdStartMs = fault == Fault.REFUSAL ? Math.min(startMs, findCreationMs(report, timeMs)) : startMs;
+                long holdStartMs = fault == Fault.REFUSAL ? Math.min(sinceMs, findCreationMs(report, timeMs)) : sinceMs;
                 addHold(new Hold(fault, holdStartMs, timeMs), report);
             }
         }

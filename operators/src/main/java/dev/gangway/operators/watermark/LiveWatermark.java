@@ -5,6 +5,7 @@ import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.UpdatedDuration;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.log.Fault;
 import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.protocol.log.ProgressHeader;
@@ -13,6 +14,7 @@ import dev.gangway.protocol.log.WatermarkHold;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,10 @@ public final class LiveWatermark implements PartitionWatermark {
     /** Release 0.3.0 stored neither a read clock nor a {@link ProducerPosition}. */
     static final int LAST_LEGACY_STATE_VERSION = 4;
 
+    /** Releases 0.1.0 and 0.2.0 stored only that producers may have been unable to append, so the longest wait applies. */
+    private static final FaultReport OUTAGE_REPORT =
+            new FaultReport(Set.of(Fault.SILENT_NODE), Set.of(), true, 0, 0, false, false);
+
     private final JobSpec.Source source;
     private final UpdatedDuration outOfOrderness;
     private final FaultHolds faults;
@@ -48,17 +54,13 @@ public final class LiveWatermark implements PartitionWatermark {
     /** Whether {@code producers} is not empty, and all are steady. The clock alone does not change it. */
     private boolean allSteady;
 
+    /** Whether a batch or a fault has been observed. The read clock applies from then on. */
+    private boolean hasInput;
+
     public LiveWatermark(JobSpec.Source source) {
         this.source = source;
         outOfOrderness = source.buildOutOfOrderness();
         faults = new FaultHolds(source);
-    }
-
-    /** Continues from a watermark that other rules have computed. */
-    public LiveWatermark(JobSpec.Source source, long watermark) {
-        this(source);
-        this.watermark = watermark;
-        heldWatermark = watermark;
     }
 
     @Override
@@ -82,13 +84,13 @@ public final class LiveWatermark implements PartitionWatermark {
 
     @Override
     public void advanceClocks(long newClockMs, long newReadClockMs) {
-        readClockMs = Math.max(readClockMs, newReadClockMs);
+        readClockMs = hasInput ? Math.max(readClockMs, newReadClockMs) : readClockMs;
         applyClock(newClockMs);
     }
 
     @Override
     public long getReadClockMs() {
-        return readClockMs;
+        return hasInput ? readClockMs : Long.MAX_VALUE;
     }
 
     private void applyClock(long newClockMs) {
@@ -104,7 +106,7 @@ public final class LiveWatermark implements PartitionWatermark {
         boundMs = Math.max(
                 producer == null ? boundMs : producer.getProgressMs(clockMs), faults.getMinimumClockMs(clockMs));
         heldWatermark = Math.max(heldWatermark, outOfOrderness.subtractFrom(boundMs));
-        watermark = Math.max(watermark, Math.min(heldWatermark, outOfOrderness.subtractFrom(readClockMs)));
+        watermark = Math.max(watermark, Math.min(heldWatermark, outOfOrderness.subtractFrom(getReadClockMs())));
     }
 
     /** The producer that holds the watermark furthest below {@code limitMs}, if one does. */
@@ -124,6 +126,7 @@ public final class LiveWatermark implements PartitionWatermark {
 
     @Override
     public void observeBatch(BatchSummary batch) {
+        hasInput = true;
         batch.completeSummary();
         bridgeProgressMs = batch.getBridgeProgressMs();
         if (bridgeProgressMs != ProgressHeader.NONE) {
@@ -176,7 +179,7 @@ public final class LiveWatermark implements PartitionWatermark {
             case PRODUCER_CLOSED -> findProducer(event).ifPresent(producer -> producer.observeClose(clockMs));
             case PRODUCER_PAUSED -> findProducer(event).ifPresent(producer -> producer.setPaused(true, clockMs));
             case PRODUCER_RESUMED -> findProducer(event).ifPresent(producer -> producer.setPaused(false, clockMs));
-            case OUTAGE -> throw new IllegalArgumentException("kind=OUTAGE needs the rules of an earlier release");
+            case OUTAGE -> observeFaults(OUTAGE_REPORT, event.sinceMs(), event.timeMs());
         }
     }
 
@@ -189,14 +192,9 @@ public final class LiveWatermark implements PartitionWatermark {
     }
 
     private void observeFaults(FaultReport report, long sinceMs, long timeMs) {
-        long startMs = sinceMs;
-        if (clockMs == Watermarks.MIN && watermark != Watermarks.MIN) {
-            // The rules of an earlier release may have been waiting for a producer.
-            startMs = Math.min(sinceMs, watermark + outOfOrderness.findValueAt(watermark));
-        } else {
-            applyClock(sinceMs);
-        }
-        faults.observeReport(report, startMs, sinceMs, timeMs);
+        applyClock(sinceMs);
+        hasInput = true;
+        faults.observeReport(report, sinceMs, timeMs);
         long faultStartMs = faults.getEarliestStartMs();
         producers.removeIf(producer -> producer.isObsolete(clockMs, faultStartMs));
         producers.forEach(producer -> producer.observeFaults(report, timeMs));
@@ -206,8 +204,12 @@ public final class LiveWatermark implements PartitionWatermark {
 
     @Override
     public void writeState(ByteWriter output) {
+        output.writeByte(hasInput ? 1 : 0);
         output.writeZigzag(watermark);
         output.writeZigzag(clockMs);
+        if (!hasInput) {
+            return;
+        }
         output.writeZigzag(bridgeProgressMs);
         faults.writeState(output);
         output.writeVarint(producers.size());
@@ -219,9 +221,14 @@ public final class LiveWatermark implements PartitionWatermark {
     }
 
     @Override
-    public void readState(ByteReader input, int stateVersion, long committedWatermark) {
+    public void readState(ByteReader input, int stateVersion) {
+        hasInput = input.readByte() != 0;
         watermark = input.readZigzag();
         clockMs = input.readZigzag();
+        if (!hasInput) {
+            heldWatermark = watermark;
+            return;
+        }
         bridgeProgressMs = input.readZigzag();
         faults.readState(input);
         for (long count = input.readVarint(); count > 0; count--) {

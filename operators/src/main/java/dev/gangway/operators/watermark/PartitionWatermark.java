@@ -10,8 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The watermark of one input partition. It never decreases, and its value at a record depends only on the job file and
  * on the batches and log events before that record: additional {@link #advanceClock} calls change nothing.
  *
- * <p>For each batch, call {@link #advanceClock} with its append time, then {@link #observeEventTime} after each record
- * that is neither malformed nor future, then {@link #observeBatch}.
+ * <p>For each batch, call {@link #advanceClock} with its append time, and after its records {@link #observeBatch}.
  */
 public interface PartitionWatermark {
     /**
@@ -39,18 +38,12 @@ public interface PartitionWatermark {
         return Long.MAX_VALUE;
     }
 
-    default void observeEventTime(long eventTimeMs) {}
-
     default void observeBatch(BatchSummary batch) {}
 
     default void observeLogEvent(LogEvent event) {}
 
     void writeState(ByteWriter output);
 
-    /**
-     * Restores a new instance from the output of {@link #writeState}.
-     *
-     * @param committedWatermark up to which the rules of {@code stateVersion} have decided committed results
-     */
-    void readState(ByteReader input, int stateVersion, long committedWatermark);
+    /** Restores a new instance from the output of {@link #writeState}. */
+    void readState(ByteReader input, int stateVersion);
 }

@@ -49,7 +49,7 @@ public final class RowWatermark implements PartitionWatermark {
     }
 
     @Override
-    public void readState(ByteReader input, int stateVersion, long committedWatermark) {
+    public void readState(ByteReader input, int stateVersion) {
         watermark = input.readZigzag();
     }
 }

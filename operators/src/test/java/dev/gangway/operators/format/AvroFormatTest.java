@@ -5,15 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gangway.operators.source.SourceJobs;
-import dev.gangway.protocol.job.Decoding;
-import dev.gangway.protocol.job.DecodingRules;
 import dev.gangway.protocol.job.JobSpec;
-import dev.gangway.protocol.job.UpdateHistory;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Random;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
@@ -166,14 +162,6 @@ class AvroFormatTest {
         assertThat(decoder.getReadableId().getLong()).isEqualTo(42);
     }
 
-    private static EventDecoder createLegacyDecoder(String schema) {
-        JobSpec job = SourceJobs.createAvroJob(schema);
-        return EventDecoder.createDecoder(job.replaceSource(job.source()
-                .replaceSchema(
-                        schema,
-                        new Decoding(true, List.of(), null, UpdateHistory.EMPTY, false, DecodingRules.FORMER))));
-    }
-
     private static String decodeCard(EventDecoder decoder, byte[] card) {
         return decodeHex(
                         decoder,
@@ -189,11 +177,10 @@ class AvroFormatTest {
                 "6f1c2a9e3b7d4e159a420c8d5e7f1b01",
                 "{6f1c2a9e-3b7d-4e15-9a42-0c8d5e7f1b01}"
             })
-    void uuidHasOneKeyExceptInAJobOfAnEarlierRelease(String spelling) {
+    void uuidHasOneKey(String spelling) {
         String schema = createSchema("'null'", "{'type': 'string', 'logicalType': 'uuid'}", "'long'");
         byte[] card = spelling.getBytes(UTF_8);
         assertThat(decodeCard(createDecoder(schema), card)).isEqualTo("6f1c2a9e-3b7d-4e15-9a42-0c8d5e7f1b01");
-        assertThat(decodeCard(createLegacyDecoder(schema), card)).isEqualTo(spelling);
         assertThat(decodeCard(createDecoder(createSchema("'null'", "'string'", "'long'")), card))
                 .isEqualTo(spelling);
     }
@@ -223,7 +210,5 @@ class AvroFormatTest {
         assertThat(decodeHex(decoder, "02 02 00 54").getWindowKey(0).getLong()).isEqualTo(42);
         assertThat(decodeHex(decoder, "02 02").getWindowKey(0).getLong()).isEqualTo(9);
         assertThatThrownBy(() -> decodeHex(decoder, "02 02 02")).hasMessage("field note: truncated data");
-        assertThatThrownBy(() -> decodeHex(createLegacyDecoder(schema), "02 02"))
-                .hasMessage("field note: truncated data");
     }
 }

@@ -8,10 +8,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.gangway.operators.source.SourceJobs;
-import dev.gangway.protocol.job.Decoding;
-import dev.gangway.protocol.job.DecodingRules;
 import dev.gangway.protocol.job.JobSpec;
-import dev.gangway.protocol.job.UpdateHistory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -153,23 +150,19 @@ class JsonFormatTest {
     }
 
     @Test
-    void onlyAJobOfAnEarlierReleaseKeepsItsRules() {
-        JobSpec legacyJob = job.replaceSource(job.source()
-                .replaceSchema(
-                        null, new Decoding(true, List.of(), null, UpdateHistory.EMPTY, false, DecodingRules.FORMER)));
+    void acceptsAByteOrderMarkAndAZoneName() {
         for (String text : List.of("\uFEFF{\"id\":1,\"time\":0}", "{\"id\":1,\"time\":\"1970-01-01 00:00:00 UTC\"}")) {
             byte[] value = text.getBytes(UTF_8);
             assertThat(decoder.decodeValue(value, 0, value.length).getEventTimeMs())
                     .isZero();
-            assertThatThrownBy(() -> EventDecoder.createDecoder(legacyJob).decodeValue(value, 0, value.length))
-                    .isInstanceOf(MalformedDataException.class);
         }
-        ByteWriter rows = new ByteWriter(0);
-        for (JobSpec spec : List.of(job, legacyJob)) {
-            CountRowEncoder.createEncoder(spec, spec.windows().get(0))
-                    .writeRow(new Key().setLong(1L << 53), 1, new long[] {2}, 0, rows);
-        }
-        assertThat(new String(rows.toByteArray(), UTF_8))
-                .containsSubsequence(":\"9007199254740992\",", ":9007199254740992,");
+    }
+
+    @Test
+    void integerKeyThatADoubleWouldRoundIsAString() {
+        ByteWriter row = new ByteWriter(0);
+        CountRowEncoder.createEncoder(job, job.windows().get(0))
+                .writeRow(new Key().setLong(1L << 53), 1, new long[] {2}, 0, row);
+        assertThat(new String(row.toByteArray(), UTF_8)).contains(":\"9007199254740992\",");
     }
 }

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class TimeParserTest {
     @Test
     void cachedDaysGiveTheTimesOfTheJdk() {
-        TimeParser parser = new TimeParser(false);
+        TimeParser parser = new TimeParser();
         Random random = new Random(1);
         for (int count = 0; count < 50_000; count++) {
             long timeMs = random.nextLong(-50 * 86_400_000L, 800 * 86_400_000L);

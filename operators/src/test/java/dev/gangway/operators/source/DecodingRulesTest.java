@@ -12,7 +12,6 @@ import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.DecodingRules;
 import dev.gangway.protocol.job.JobSpec;
-import dev.gangway.protocol.job.UpdateHistory;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.RecordBatches;
 import dev.gangway.protocol.registry.SchemaPrefix;
@@ -30,15 +29,11 @@ import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.MemoryRecords;
 import org.apache.kafka.common.record.SimpleRecord;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Input before a job's {@link DecodingRules#currentFromMs} keeps its classes, and later input has the current ones. */
 class DecodingRulesTest {
     private static final long UPGRADE_MS = 1_800_000_000_000L;
-    private static final DecodingRules UPGRADED =
-            new DecodingRules(UPGRADE_MS, Watermarks.MIN, Watermarks.MIN, 0, List.of());
-    private static final Decoding LEGACY = new Decoding(true, List.of(), null, UpdateHistory.EMPTY, false, UPGRADED);
+    private static final DecodingRules UPGRADED = new DecodingRules(UPGRADE_MS, Watermarks.MIN, Watermarks.MIN, 0);
     private static final String FIELDS = "{'name':'id','type':'long'},{'name':'card','aliases':['pan'],'type':'long'}";
 
     private final CollectingSink sink = new CollectingSink();
@@ -92,38 +87,25 @@ class DecodingRulesTest {
                 .containsExactly("malformed", "on_time");
     }
 
-    /** The former job counted by shop, and from 10 s before the upgrade also by till. The restarted one counts by card. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void restartedReaderOfALegacyJobRequiresTheFormerWindowKeys(boolean hasCommitted) {
-        List<DecodingRules.LegacyStage> stages =
-                List.of(createLegacyStage("shop", Watermarks.MIN), createLegacyStage("till", UPGRADE_MS - 10_000));
+    /** In release 0.2.0, a record without the key of any stage was malformed, and the metadata does not name them all. */
+    @Test
+    void addedStageOfALegacyJobClassifiesStoredInputAsANewJobDoes() {
         JobSpec job = SourceJobs.createAppendTimeJob(null)
                 .replaceDecoding(
-                        LEGACY.replaceRules(new DecodingRules(UPGRADE_MS, UPGRADE_MS, Watermarks.MIN, 0, stages)));
+                        Decoding.CURRENT.replaceRules(new DecodingRules(UPGRADE_MS, UPGRADE_MS, Watermarks.MIN, 0)));
         ByteWriter state = new ByteWriter(16);
         state.writeByte(3); // version
         state.writeZigzag(Long.MAX_VALUE); // end offset
         SourceOperator source = new SourceOperator(job, sink);
-        PartitionReader reader = source.restartReader(new SourceCheckpoint(0, 0, state.toByteArray()), 0);
-        if (hasCommitted) {
-            PartitionState committedState = new PartitionState(job.source(), 0, 0, Long.MAX_VALUE, UPGRADE_MS);
-            committedState.legacyClassesUntil = UPGRADE_MS;
-            reader = source.restartReader(committedState.createCheckpoint(), 0);
+
+        for (PartitionReader reader : List.of(
+                source.restartReader(new SourceCheckpoint(0, 0, state.toByteArray()), 0),
+                new SourceOperator(SourceJobs.createAppendTimeJob(null), sink).startReader(0, 0, Long.MAX_VALUE))) {
+            sink.results.clear();
+            readValues(reader, 0, UPGRADE_MS - 20_000, "{'id':1,'card':1}", "{'id':2,'shop':1}", "{'id':''}");
+
+            assertThat(sink.getClasses()).containsExactly("on_time", "on_time", "malformed");
         }
-
-        readValues(reader, 0, UPGRADE_MS - 20_000, "{'id':1,'card':1}", "{'id':2,'shop':1}");
-        readValues(reader, 2, UPGRADE_MS - 5_000, "{'id':3,'shop':1}", "{'id':4,'shop':1,'till':1}");
-        readValues(reader, 4, UPGRADE_MS + 600_000, "{'id':5}");
-
-        assertThat(sink.results).extracting(Result::id).containsExactly("2", "4", "5");
-    }
-
-    private static DecodingRules.LegacyStage createLegacyStage(String keyField, long startMs) {
-        return new DecodingRules.LegacyStage(
-                new JobSpec.Window(
-                        1, keyField, List.of(1_000L), List.of("count_1s"), 1, JobSpec.Emit.ON_EVENT, keyField),
-                startMs);
     }
 
     private static void readValues(PartitionReader reader, long offset, long appendTimeMs, String... texts) {
@@ -134,35 +116,16 @@ class DecodingRulesTest {
     }
 
     @Test
-    void legacyJobAcceptsAByteOrderMarkFromTheUpgradeOn() {
-        JobSpec job = SourceJobs.createAppendTimeJob(null).replaceDecoding(LEGACY);
-
-        assertThat(classifyValue(job, List.of(), "\uFEFF{\"id\":1}".getBytes(UTF_8)))
-                .containsExactly("malformed", "on_time");
-    }
-
-    @Test
-    void legacyJobAcceptsAnAbsentOptionalFieldFromTheUpgradeOn() {
-        String schema = createSchema("Sale", FIELDS + ",{'name':'note','type':['null','string']}");
-        JobSpec job = SourceJobs.createAppendTimeJob(schema).replaceDecoding(LEGACY);
-
-        assertThat(classifyValue(job, List.of(), new byte[] {2, 14})).containsExactly("malformed", "on_time");
-    }
-
-    @Test
-    void legacyJobNormalizesAUuidFromTheUpgradeOn() throws Exception {
+    void uuidIsNormalizedBeforeAndAfterTheUpgrade() {
         String schema = createSchema(
                 "Sale", "{'name':'id','type':{'type':'string','logicalType':'uuid'}},{'name':'card','type':'long'}");
         String uuid = "6F1C2A9E-3B7D-4E15-9A42-0C8D5E7F1B01";
         classifyValue(
-                SourceJobs.createAppendTimeJob(schema).replaceDecoding(LEGACY),
+                SourceJobs.createAppendTimeJob(schema).replaceDecoding(Decoding.CURRENT.replaceRules(UPGRADED)),
                 List.of(),
                 ((char) (2 * uuid.length()) + uuid + (char) 14).getBytes(UTF_8));
 
-        KnownIssue.expectFailure(
-                "K15",
-                uuid,
-                () -> assertThat(sink.results.get(1).id()).isEqualTo("6f1c2a9e-3b7d-4e15-9a42-0c8d5e7f1b01"));
+        assertThat(sink.results).extracting(Result::id).hasSize(2).containsOnly("6f1c2a9e-3b7d-4e15-9a42-0c8d5e7f1b01");
     }
 
     /** The truncated bytes are also a complete datum of the schema without {@code note}, which must be accepted. */
@@ -207,7 +170,7 @@ class DecodingRulesTest {
 
     @Test
     void timestampOfALegacyBatchHoldsOnlyAfterIt() {
-        DecodingRules rules = new DecodingRules(Watermarks.MIN, Watermarks.MIN, UPGRADE_MS, 0, List.of());
+        DecodingRules rules = new DecodingRules(Watermarks.MIN, Watermarks.MIN, UPGRADE_MS, 0);
         readRows(rules, UPGRADE_MS - 20, UPGRADE_MS - 18, UPGRADE_MS + 10);
 
         assertThat(sink.getClasses()).containsExactly("on_time", "on_time", "late", "on_time", "late", "on_time");
@@ -215,7 +178,7 @@ class DecodingRulesTest {
 
     @Test
     void watermarkOfCountRowsIsDelayedFromTheUpgradeOn() {
-        DecodingRules rules = new DecodingRules(UPGRADE_MS, Watermarks.MIN, Watermarks.MIN, 5, List.of());
+        DecodingRules rules = new DecodingRules(UPGRADE_MS, Watermarks.MIN, Watermarks.MIN, 5);
         PartitionReader reader = readRows(rules, UPGRADE_MS - 20, UPGRADE_MS + 10);
 
         assertThat(sink.getClasses()).containsExactly("late", "on_time", "on_time", "on_time");

@@ -8,11 +8,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.operators.source.CollectingSink.Result;
 import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
-import dev.gangway.protocol.job.DecodingRules;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.Fault;
@@ -25,7 +23,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SourceOperatorTest {
@@ -173,48 +170,6 @@ class SourceOperatorTest {
         reader.readBatches(createBatch(103, NOW + 1001, encodeEvents(NOW + 20)), List.of(), NOW + 1001);
 
         assertThat(sink.getClasses()).endsWith("on_time", "future", "on_time");
-    }
-
-    /** A reader whose checkpoint of version 3 was rewritten once by this version. */
-    private PartitionReader restoreStoredBackfill(long watermark, long committedWatermark) {
-        JobSpec job = SourceJobs.createJob(null, JobSpec.Mode.BACKFILL, true);
-        DecodingRules rules = new DecodingRules(
-                Watermarks.MIN,
-                Watermarks.MIN,
-                Watermarks.MIN,
-                0,
-                List.of(new DecodingRules.LegacyStage(job.windows().get(0), Watermarks.MIN)));
-        source = new SourceOperator(job.replaceDecoding(job.source().decoding().replaceRules(rules)), sink);
-        ByteWriter version3 = new ByteWriter(0);
-        version3.writeByte(3);
-        LongStream.of(5, NOW, watermark).forEach(version3::writeZigzag); // end offset, clock, watermark
-        SourceCheckpoint rewritten = source.restoreReader(
-                        new SourceCheckpoint(0, 0, version3.toByteArray()), committedWatermark)
-                .takeCheckpoint(committedWatermark);
-        return source.restoreReader(rewritten, committedWatermark);
-    }
-
-    @Test
-    void storedJobKeepsItsClassesBelowItsCommittedWatermark() {
-        List<byte[]> values = Stream.of(
-                        "{'id':1,'time':1000}",
-                        "{'id':'','card':7,'time':1000}",
-                        "{'id':3,'time':1000}",
-                        "{'id':'','card':7,'time':1000}")
-                .map(value -> value.replace('\'', '"').getBytes(ISO_8859_1))
-                .toList();
-        restoreStoredBackfill(800, 900).readBatches(createBatch(0, NOW, values), List.of(), NOW);
-
-        assertThat(sink.results).extracting(Result::offset).containsExactly(1L, 2L, 3L);
-        assertThat(sink.getClasses()).containsExactly("on_time", "on_time", "malformed");
-    }
-
-    @Test
-    void storedBackfillKeepsFollowingEventTime() {
-        restoreStoredBackfill(950, 900)
-                .readBatches(createBatch(0, NOW, encodeEvents(949, 950, 2000, 1949, -RETENTION_MS)), List.of(), NOW);
-
-        assertThat(sink.getClasses()).containsExactly("late", "on_time", "on_time", "late", "expired");
     }
 
     @Test

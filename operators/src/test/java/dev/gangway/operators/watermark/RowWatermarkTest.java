@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.protocol.job.DecodingRules;
 import dev.gangway.protocol.job.Watermarks;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RowWatermarkTest {
@@ -20,8 +19,7 @@ class RowWatermarkTest {
 
     @Test
     void readerOfAnEarlierReleaseReplaysWithItsFormerWatermark() {
-        RowWatermark watermark =
-                new RowWatermark(new DecodingRules(1_000, Watermarks.MIN, Watermarks.MIN, 0, List.of()));
+        RowWatermark watermark = new RowWatermark(new DecodingRules(1_000, Watermarks.MIN, Watermarks.MIN, 0));
 
         watermark.advanceClock(0);
 

@@ -16,7 +16,7 @@ public sealed interface AdminRequest {
     /**
      * Changes a job.
      *
-     * @param explicitFields the paths of the fields that the job file states, such as {@code source.max_out_of_orderness}.
+     * @param explicitFields the paths of the fields that the job file states, such as {@code max_parallelism}.
      *     For any other field, today's default does not replace the default that the job was submitted with
      */
     record UpdateJob(String requestId, JobSpec spec, List<String> explicitFields) implements AdminRequest {

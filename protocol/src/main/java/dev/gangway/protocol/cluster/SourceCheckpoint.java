@@ -12,17 +12,46 @@ import org.apache.avro.io.DecoderFactory;
  * Where the replay of one input partition starts. Every record before {@code offset} has an effective time below the
  * committed watermark. An older checkpoint stays valid, so an epoch need not renew it.
  *
- * @param state the reader's watermark state at {@code offset}; only its version, end offset and highest event time are read outside the source operator
+ * @param state the reader's watermark state at {@code offset}; only its header, and whether it is of release 0.2.0, are read outside the source operator
  */
 public record SourceCheckpoint(int partition, long offset, byte[] state) {
     /** The version of the state that release 0.2.0 wrote. */
     public static final int LAST_LEGACY_VERSION = 3;
+
+    /** The last version of the state that can hold a watermark of release 0.2.0. */
+    private static final int LAST_MIXED_VERSION = 6;
 
     /** The first version of the state that has a backfill's highest event time. */
     private static final int FIRST_MAX_EVENT_TIME_VERSION = 6;
 
     public boolean hasLegacyVersion() {
         return state.length > 0 && state[0] <= LAST_LEGACY_VERSION;
+    }
+
+    /** Whether the clock is followed by the watermark below which records had the classes of release 0.2.0. */
+    public boolean hasLegacyClassesField() {
+        return !hasLegacyVersion() && state[0] <= LAST_MIXED_VERSION;
+    }
+
+    /**
+     * Whether the state of a live reader with an event time holds batches or outages under the watermark rules of release
+     * 0.2.0. After the header it has 0 for those rules, the watermark, its clock, the last outage, two more times and the
+     * producer count.
+     */
+    public boolean hasLegacyWatermark() {
+        return hasLegacyVersion()
+                || (hasLegacyClassesField()
+                        && readFieldAfterClock(2) == 0
+                        && (readFieldAfterClock(5) != Watermarks.MIN || readFieldAfterClock(8) != 0));
+    }
+
+    /** The reader has seen the log up to this time. */
+    public long readClockMs() {
+        return readFieldAfterClock(0);
+    }
+
+    private long readFieldAfterClock(int distance) {
+        return readHeaderField((hasMaxEventTime() ? 2 : 1) + distance);
     }
 
     /** The offset at which a backfill ends. */

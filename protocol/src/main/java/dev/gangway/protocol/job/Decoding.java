@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * What a job's history adds to its file, so that every replay decodes a record as the first reading did. The
  * coordinator sets it, and ignores the value in a request.
  *
- * @param legacyRules whether release 0.2.0 or an earlier one stored the job. Its state and its rows contain keys as
- *     that release normalized them, so it keeps those rules for keys
+ * @param legacyRules whether release 0.2.0 or an earlier one stored the job, and no coordinator has found that it
+ *     can continue without that release's rules. No attempt starts before that
  * @param formerSchemas oldest first. The fields of each are a prefix of the fields of the next, and of the job's schema,
  *     unless the job has a registry
  * @param registry null if values are raw datums. Its URL is the only part of this record that the job file sets
@@ -44,9 +44,8 @@ public record Decoding(
         return new Decoding(legacyRules, newSchemas, registry, updates, readsOutput, rules);
     }
 
-    /** Whether values are also validated as in release 0.2.0. */
-    public boolean usesLegacyValidation() {
-        return legacyRules && rules.awaitsUpgrade();
+    public Decoding clearLegacyRules() {
+        return new Decoding(false, formerSchemas, registry, updates, readsOutput, rules);
     }
 
     public Decoding replaceUpdates(UpdateHistory newUpdates) {

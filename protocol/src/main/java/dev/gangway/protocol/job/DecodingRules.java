@@ -1,7 +1,5 @@
 package dev.gangway.protocol.job;
 
-import java.util.List;
-
 /**
  * From which point of its input a job applies this release's rules for classifying records. Earlier input keeps the
  * rules of release 0.4.0, so that it replays to the rows that it gave.
@@ -12,25 +10,16 @@ import java.util.List;
  *     last row, as release 0.2.0 and earlier ones wrote it
  * @param inputBatchTimesUntilMs that value of the job that writes the input
  * @param inputDelayMs how far an event's effective time may precede the timestamp of its row in the input
- * @param legacyStages the window stages at the upgrade, if release 0.2.0 or an earlier one stored the job
  */
 public record DecodingRules(
-        long currentFromMs,
-        long outputBatchTimesUntilMs,
-        long inputBatchTimesUntilMs,
-        long inputDelayMs,
-        List<LegacyStage> legacyStages) {
-    /** The stage has had the events with an effective time from {@code startMs} on. */
-    public record LegacyStage(JobSpec.Window window, long startMs) {}
-
+        long currentFromMs, long outputBatchTimesUntilMs, long inputBatchTimesUntilMs, long inputDelayMs) {
     public static final long PENDING = Watermarks.MAX;
 
     /** The rules of a new job. */
-    public static final DecodingRules CURRENT =
-            new DecodingRules(Watermarks.MIN, Watermarks.MIN, Watermarks.MIN, 0, List.of());
+    public static final DecodingRules CURRENT = new DecodingRules(Watermarks.MIN, Watermarks.MIN, Watermarks.MIN, 0);
 
     /** The rules of a job that release 0.4.0 or an earlier one stored. */
-    public static final DecodingRules FORMER = new DecodingRules(PENDING, Watermarks.MIN, Watermarks.MIN, 0, List.of());
+    public static final DecodingRules FORMER = new DecodingRules(PENDING, Watermarks.MIN, Watermarks.MIN, 0);
 
     /** Whether all input has the former rules. */
     public boolean awaitsUpgrade() {

@@ -20,7 +20,7 @@ public final class IsoTimes {
     private IsoTimes() {}
 
     /** Throws {@link DateTimeException} unless {@code text} is extended ISO 8601 with an offset, and T or a space. */
-    public static Instant parseStrictTime(String text) {
+    private static Instant parseStrictTime(String text) {
         return OffsetDateTime.parse(text.replace(' ', 'T'), ISO_TIME).toInstant();
     }
 

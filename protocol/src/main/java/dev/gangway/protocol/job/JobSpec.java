@@ -358,7 +358,7 @@ public record JobSpec(
             WindowRules rules) {
         private static final long MIN_CORRECTION_INTERVAL_MS = 1_000;
 
-        /** A client of an earlier release sends no rules. */
+        /** A request may omit the rules. */
         public Window {
             rules = Objects.requireNonNullElse(rules, WindowRules.NONE);
         }

@@ -65,10 +65,17 @@ public final class RecordBatches {
      */
     public static final int BUSY_PRODUCER_FLAG = 0x0100;
 
-    /** The attribute bits that only the leader sets. Releases 0.1.0 and 0.2.0 gave 0x2000 and 0x1000 other meanings. */
+    /** The attribute bits that only the leader sets. */
     public static final int LEADER_FLAGS = 0x7d00;
 
     private RecordBatches() {}
+
+    /** Release 0.2.0 stored {@link #CONTINUOUS_PRODUCER_FLAG} as 0x1000, and gave 0x2000 a meaning that no rule has today. */
+    public static int upgradeAttributes(int attributes) {
+        return (attributes & FAULT_REPORTS_FLAG) != 0
+                ? attributes
+                : (attributes & ~0x3000) | ((attributes & 0x1000) != 0 ? CONTINUOUS_PRODUCER_FLAG : 0);
+    }
 
     /** See {@link #READ_CLOCK_FLAG}. */
     public static boolean hasReadClock(int attributes) {

@@ -32,12 +32,15 @@ public final class TestJob {
     private static final long LARGEST_SLIDE_MS = 100;
 
     private final TestCluster cluster;
-    private final String name;
+    private String name;
     private final ObjectNode definition;
+    private final String topicPrefix;
+    private String topicSuffix = "";
 
     TestJob(TestCluster cluster, String name) throws IOException {
         this.cluster = cluster;
         this.name = name;
+        topicPrefix = name + "-";
         Path examples = Command.HOME_DIRECTORY.resolve("examples");
         String text = Files.readString(examples.resolve("card-velocity.yaml"));
         definition = (ObjectNode) YAML.readTree(text.replaceAll("(topic|output): ", "$0" + name + "-"));
@@ -52,7 +55,13 @@ public final class TestJob {
     }
 
     public String getTopic(String exampleTopic) {
-        return name + "-" + exampleTopic;
+        return topicPrefix + exampleTopic + (exampleTopic.equals(INPUT) ? "" : topicSuffix);
+    }
+
+    /** Makes commands and reads refer to the job's first successor and its topics. */
+    public void switchToSuccessor() {
+        topicSuffix = ".successor-1";
+        name += topicSuffix;
     }
 
     /** Sets the field at the JSON pointer {@code path} of the job file to the YAML text {@code value}. */

@@ -1,11 +1,9 @@
-package dev.gangway.operators.watermark.legacy;
+package dev.gangway.operators.watermark;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.operators.source.SourceJobs;
 import dev.gangway.operators.source.WatermarkFactory;
-import dev.gangway.operators.watermark.BatchSummary;
-import dev.gangway.operators.watermark.PartitionWatermark;
 import dev.gangway.protocol.log.Fault;
 import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.LogEvent;
