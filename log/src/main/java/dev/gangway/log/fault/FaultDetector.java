@@ -34,7 +34,7 @@ public final class FaultDetector {
     static final long NO_SILENCE = Long.MAX_VALUE;
 
     /** A stock producer's longest delivery timeout. */
-    private static final long VANISHED_MEMORY_MS = 300_000;
+    static final long VANISHED_MEMORY_MS = 300_000;
 
     /** For how long slow producers are expected to find out, one by one, that a former leader has ended. */
     static final long UNSEEN_REFUSAL_PERIOD_MS = 10_000;
@@ -57,6 +57,7 @@ public final class FaultDetector {
     private final ClientQueueMonitor clientQueues;
     private final NetworkUptime networkUptime;
     private final FormerAddresses formerAddresses;
+    private final FailoverMonitor failovers;
     private final long startTimeMs;
     private final Map<Integer, InputShard> shardsById = new LinkedHashMap<>();
     private final Map<Integer, List<InputShard>> shardsByTopicId = new HashMap<>();
@@ -91,6 +92,7 @@ public final class FaultDetector {
         readBarrier = new ReadBarrier(node.getLoop());
         clientQueues = new ClientQueueMonitor(node.getLoop());
         formerAddresses = new FormerAddresses(node, pauses::getRunningTimeMs, SILENCE_THRESHOLD_MS, VANISHED_MEMORY_MS);
+        failovers = new FailoverMonitor(node, pauses::getTimeMs, peersById);
         startTimeMs = getTimeMs();
     }
 
@@ -115,6 +117,7 @@ public final class FaultDetector {
 
     public void updateTopology() {
         networkUptime.storeNamespace();
+        failovers.updateTopology();
         long nowMs = getTimeMs();
         formerAddresses.updateTopology(
                 peerId -> {
@@ -141,7 +144,7 @@ public final class FaultDetector {
         shardsByTopicId.clear();
         for (TopicInfo topic : node.getTopology().topics()) {
             if (topic.kind() == TopicKind.INPUT) {
-                topicsById.putIfAbsent(topic.id(), new TopicFaults());
+                topicsById.computeIfAbsent(topic.id(), TopicFaults::new);
                 for (int shardId : topic.shardIds()) {
                     shardsById.put(shardId, previous.getOrDefault(shardId, new InputShard(topic.id(), nowMs)));
                 }
@@ -182,6 +185,11 @@ public final class FaultDetector {
         long runningMs = pauses.getRunningTimeMs();
         protectStartingProducer();
         recordUnseenRefusals(runningMs);
+        topicsById.forEach((topicId, topic) -> failovers.updateTopic(
+                topicId,
+                findSilenceMs(topic),
+                !blockedTopicIds.contains(topicId)
+                        && failovers.filterSilenceMs(topicId, findAnyFormerSilenceMs(topic)) == NO_SILENCE));
         topicsById.forEach(this::updateMetadataRefresh);
         // A Java client whose connections close while a node is silent may then retry only that node.
         if (findPeerSilenceMs() == NO_SILENCE && runningMs <= rejoinDeadlineMs) {
@@ -246,7 +254,7 @@ public final class FaultDetector {
     }
 
     /** Only first-hand reports of shards are relayed, so none can circulate. */
-    public NodeReport createReport(List<Integer> availableShardIds) {
+    public NodeReport createReport(List<Integer> availableShardIds, boolean includesProducers) {
         long nowMs = getTimeMs();
         return new NodeReport(
                 node.getIncarnation(),
@@ -265,7 +273,8 @@ public final class FaultDetector {
                                 entry.getKey(),
                                 entry.getValue().getIrregularForMs(nowMs),
                                 findFormerSilenceMs(entry.getValue())))
-                        .toList());
+                        .toList(),
+                includesProducers ? failovers.createReports() : null);
     }
 
     public void addReport(String peerId, long pingSentNs, NodeReport report) {
@@ -283,6 +292,9 @@ public final class FaultDetector {
         }
         recordContact(peer, answer, false);
         peer.recordAnswer(report, pauses.getRunningTimeMs());
+        if (report.producers() != null) {
+            failovers.addReports(peer, report.producers());
+        }
         report.peers().forEach(state -> addPeerState(state, pingSentMs));
         // The stored topology may be of any age. A peer that started earlier reports the silences that still matter.
         if (report.runningTimeMs() > pauses.getRunningTimeMs() + RECONNECT_THRESHOLD_MS) {
@@ -474,9 +486,13 @@ public final class FaultDetector {
                 : 0;
     }
 
-    /** The shortest silence of a node that this node or a peer knows, or {@code NO_SILENCE}. */
+    /** The shortest silence that this node or a peer knows, unless the topic's producers have left it, or {@code NO_SILENCE}. */
     long findSilenceMs(TopicFaults topic) {
-        long shortestMs = Math.min(findPeerSilenceMs(), findFormerSilenceMs(topic));
+        return failovers.filterSilenceMs(topic.id, Math.min(findPeerSilenceMs(), findAnyFormerSilenceMs(topic)));
+    }
+
+    private long findAnyFormerSilenceMs(TopicFaults topic) {
+        long shortestMs = findFormerSilenceMs(topic);
         for (long startMs : topic.formerSilenceStartsByReporterMs.values()) {
             shortestMs = Math.min(shortestMs, getTimeMs() - startMs);
         }
@@ -500,7 +516,11 @@ public final class FaultDetector {
     /** What is recorded for an unknown topic is discarded. */
     TopicFaults getTopic(int topicId) {
         TopicFaults topic = topicsById.get(topicId);
-        return topic == null ? new TopicFaults() : topic;
+        return topic == null ? new TopicFaults(topicId) : topic;
+    }
+
+    public FailoverMonitor getFailovers() {
+        return failovers;
     }
 
     public ReadBarrier getReadBarrier() {

@@ -1,6 +1,8 @@
 package dev.gangway.log.fault;
 
 import dev.gangway.log.replication.NodeReport;
+import java.util.HashMap;
+import java.util.Map;
 
 /** What this node observes of another log node on its own connection. Times are running times. */
 final class PeerPresence {
@@ -12,6 +14,11 @@ final class PeerPresence {
 
     /** What all nodes together observe. */
     final PeerSilence silence;
+
+    /** The peer's last {@link ProducerRoster}s, and the monotonic time of their arrival. */
+    final Map<Integer, NodeReport.Roster> rostersByTopicId = new HashMap<>();
+
+    long rosterTimeMs = Long.MIN_VALUE;
 
     private long lastAnswerMs;
     private long incarnation;

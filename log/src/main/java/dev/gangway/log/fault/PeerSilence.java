@@ -116,6 +116,11 @@ final class PeerSilence {
         return contact.ended();
     }
 
+    /** Whether the process has ended, and its clients have seen their connections close. */
+    boolean hasClosed() {
+        return contact.ended() && contact.closed();
+    }
+
     boolean isSilent() {
         if (!contact.ended()) {
             detectSilence();

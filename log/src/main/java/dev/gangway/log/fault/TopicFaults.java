@@ -25,6 +25,8 @@ final class TopicFaults {
     /** The default of stock clients. */
     private static final long MAX_METADATA_AGE_MS = 300_000;
 
+    final int id;
+
     /** When a former process or address fell silent, by the peer that reports it. The silence continues if that peer ends. */
     final Map<String, Long> formerSilenceStartsByReporterMs = new HashMap<>();
 
@@ -48,6 +50,10 @@ final class TopicFaults {
 
     /** Null unless the metadata of the topic's producers may name a silent node. */
     private @Nullable Set<Long> refreshedConnectionIds;
+
+    TopicFaults(int id) {
+        this.id = id;
+    }
 
     void setMetadataStale(boolean stale) {
         refreshedConnectionIds = stale ? Objects.requireNonNullElseGet(refreshedConnectionIds, HashSet::new) : null;

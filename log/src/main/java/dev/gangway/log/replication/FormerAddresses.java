@@ -120,7 +120,7 @@ public final class FormerAddresses {
         removeProbes(Probe::isFinished);
         for (Probe probe : probes) {
             probe.connection.maintainConnection();
-            probe.connection.sendMessage(new PeerMessage.Ping(node.getNanoTime(), null));
+            probe.connection.sendMessage(new PeerMessage.Ping(node.getNanoTime(), null, false));
         }
     }
 

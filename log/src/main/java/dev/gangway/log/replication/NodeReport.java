@@ -1,6 +1,8 @@
 package dev.gangway.log.replication;
 
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a log node tells its peers about the input topics.
@@ -9,6 +11,7 @@ import java.util.List;
  * @param availableShardIds the input shards that it leads and that accept producers' batches
  * @param relayedShardIds the input shards that other nodes have just reported to it as available, so that one broken
  *     link is not taken for a fault
+ * @param producers null unless the ping has requested them
  */
 public record NodeReport(
         long incarnation,
@@ -16,7 +19,8 @@ public record NodeReport(
         List<Integer> availableShardIds,
         List<Integer> relayedShardIds,
         List<PeerState> peers,
-        List<WrittenTopic> writtenTopics) {
+        List<WrittenTopic> writtenTopics,
+        @Nullable List<TopicProducers> producers) {
 
     /**
      * The latest contact that any node is known to have had with {@code nodeId}.
@@ -44,6 +48,23 @@ public record NodeReport(
      *     observe, or {@link Long#MAX_VALUE}
      */
     public record WrittenTopic(int topicId, long irregularForMs, long formerSilenceMs) {}
+
+    /**
+     * Producers of one topic.
+     *
+     * @param waitsByProducerIdMs for how long after the start of a silence each may wait for the silent node
+     * @param anonymousCount the connections of redirected producers that have no id
+     */
+    public record Roster(Map<Long, Long> waitsByProducerIdMs, long anonymousCount) {}
+
+    /**
+     * What a node knows about the producers of one topic.
+     *
+     * @param roster the producers that are connected to the node
+     * @param evidence those that have left the nodes of a silence, which began {@code silenceMs} ago
+     */
+    public record TopicProducers(
+            int topicId, Roster roster, @Nullable Roster evidence, long silenceMs) {}
 
     /**
      * A node has refused a batch, because it lacks space or else because it is not the serving leader.

@@ -63,7 +63,7 @@ public sealed interface PeerMessage {
     record SegmentList(long[] bases) implements PeerMessage {}
 
     /** {@code refusal} is set in the additional ping that announces it. */
-    record Ping(long sentNs, NodeReport.@Nullable Refusal refusal) implements PeerMessage {}
+    record Ping(long sentNs, NodeReport.@Nullable Refusal refusal, boolean requestsProducers) implements PeerMessage {}
 
     /** A node's status. {@code deadNodeIds} are those of its topology, which has {@code topologyVersion}. */
     record Pong(

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class PeerMonitor {
     private static final long UNREACHABLE_MS = 500;
     private static final long CONNECT_TIMEOUT_MS = 250;
+    private static final int PINGS_PER_PRODUCER_REPORT = 5;
 
     /** With {@code CONNECT_TIMEOUT_MS}, the time until the shutdown of an ended peer's host is detected. */
     static final long RECONNECT_INTERVAL_MS = 50;
@@ -33,6 +34,8 @@ public final class PeerMonitor {
 
         /** The version of its last topology if that lists this node as dead, or else -1. */
         long versionWithoutThisNode = -1;
+
+        long pingCount;
 
         Peer(String id) {
             this.id = id;
@@ -101,7 +104,8 @@ public final class PeerMonitor {
     }
 
     public void pingPeers(NodeReport.Refusal refusal) {
-        peers.values().forEach(peer -> peer.connection.sendMessage(new PeerMessage.Ping(node.getNanoTime(), refusal)));
+        peers.values()
+                .forEach(peer -> peer.connection.sendMessage(new PeerMessage.Ping(node.getNanoTime(), refusal, false)));
     }
 
     private void sendPing(Peer peer) {
@@ -109,7 +113,8 @@ public final class PeerMonitor {
         if (peer.connection.getConnectingMs() > CONNECT_TIMEOUT_MS) {
             connectTimeoutListener.accept(peer.id);
         }
-        peer.connection.sendMessage(new PeerMessage.Ping(node.getNanoTime(), null));
+        boolean requestsProducers = peer.pingCount++ % PINGS_PER_PRODUCER_REPORT == 0;
+        peer.connection.sendMessage(new PeerMessage.Ping(node.getNanoTime(), null, requestsProducers));
     }
 
     public List<String> findUnreachablePeers() {

@@ -1,6 +1,7 @@
 package dev.gangway.log.service;
 
 import dev.gangway.log.fault.ClientQueue;
+import dev.gangway.log.fault.ProducerClient;
 import dev.gangway.log.partition.BatchQuery;
 import dev.gangway.log.partition.ProducerTable;
 import dev.gangway.log.partition.ShardIndex;
@@ -92,7 +93,7 @@ final class LocalPartitionService implements PartitionService {
     }
 
     @Override
-    public void appendBatches(long connectionId, int topicId, List<ProducedBatch> batches) {
+    public void appendBatches(long connectionId, ProducerClient client, int topicId, List<ProducedBatch> batches) {
         Map<Integer, List<ProducedBatch>> batchesByShardId = new TreeMap<>();
         for (ProducedBatch batch : batches) {
             TopicInfo topic = findTopic(topicId, batch.partition());
@@ -104,8 +105,25 @@ final class LocalPartitionService implements PartitionService {
                         .add(batch);
             }
         }
-        batchesByShardId.forEach(
-                (shardId, shardBatches) -> produceToShard(connectionId, topicId, shardId, shardBatches));
+        batchesByShardId.forEach((shardId, shardBatches) -> {
+            // A redirect reaches its client without a refusal.
+            boolean requestsRefresh = client.kind() != ProducerClient.Kind.REDIRECTED
+                    && isIdempotent(shardBatches)
+                    && services.faults().claimMetadataRefresh(topicId, connectionId);
+            for (ProducedBatch batch : shardBatches) {
+                services.faults()
+                        .getFailovers()
+                        .recordBatch(
+                                connectionId,
+                                client,
+                                topicId,
+                                shardId,
+                                batch.partition(),
+                                batch.data(),
+                                requestsRefresh);
+            }
+            produceToShard(connectionId, topicId, shardId, shardBatches, requestsRefresh);
+        });
     }
 
     @Override
@@ -117,20 +135,29 @@ final class LocalPartitionService implements PartitionService {
         }
     }
 
-    private void produceToShard(long connectionId, int topicId, int shardId, List<ProducedBatch> batches) {
+    private void produceToShard(
+            long connectionId, int topicId, int shardId, List<ProducedBatch> batches, boolean requestsRefresh) {
         Shard shard = shards.findShard(shardId);
         if (shard != null && shard.isBecomingLeader()) {
             // The producer's other batches wait behind these, as they would after a refusal.
             services.reportRefusal(topicId, batches, Status.NOT_LEADER);
             shard.getWaitingRequests()
                     .submitRequest(new QueuedProduce(
-                            node, shard, batches, () -> appendOrRefuse(connectionId, topicId, shard, batches)));
+                            node,
+                            shard,
+                            batches,
+                            () -> appendOrRefuse(connectionId, topicId, shard, batches, requestsRefresh)));
         } else {
-            appendOrRefuse(connectionId, topicId, shard, batches);
+            appendOrRefuse(connectionId, topicId, shard, batches, requestsRefresh);
         }
     }
 
-    private void appendOrRefuse(long connectionId, int topicId, @Nullable Shard shard, List<ProducedBatch> batches) {
+    private void appendOrRefuse(
+            long connectionId,
+            int topicId,
+            @Nullable Shard shard,
+            List<ProducedBatch> batches,
+            boolean requestsRefresh) {
         Leader leader = shard == null ? null : shard.getServingLeader();
         InputWriter writer = shard == null ? null : shard.getInputWriter();
         if (shard == null
@@ -138,7 +165,7 @@ final class LocalPartitionService implements PartitionService {
                 || writer == null
                 || !leader.hasCapacity()
                 || !shard.admitTimestamp(leader, batches.get(0).data())
-                || (isIdempotent(batches) && services.faults().claimMetadataRefresh(topicId, connectionId))) {
+                || requestsRefresh) {
             refuseBatches(topicId, batches, Status.NOT_LEADER);
         } else if (!shard.hasSpace()) {
             refuseBatches(topicId, batches, Status.NO_SPACE);
@@ -179,6 +206,7 @@ final class LocalPartitionService implements PartitionService {
 
     @Override
     public void closeProducerConnection(long connectionId, boolean orderly) {
+        services.faults().getFailovers().removeConnection(connectionId);
         for (Shard shard : shards.getShards()) {
             InputWriter writer = shard.getInputWriter();
             if (orderly && writer != null) {

@@ -1,6 +1,7 @@
 package dev.gangway.log.service;
 
 import dev.gangway.log.fault.ClientQueue;
+import dev.gangway.log.fault.ProducerClient;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
@@ -28,7 +29,11 @@ public interface PartitionService {
      *
      * @param connectionId identifies the producer if a batch has no producer id
      */
-    void appendBatches(long connectionId, int topicId, List<ProducedBatch> batches);
+    void appendBatches(long connectionId, ProducerClient client, int topicId, List<ProducedBatch> batches);
+
+    default void appendBatches(long connectionId, int topicId, List<ProducedBatch> batches) {
+        appendBatches(connectionId, ProducerClient.UNKNOWN, topicId, batches);
+    }
 
     /** Reports a batch that was refused before {@link #appendBatches}. Its producer may retry or split it. */
     default void recordInvalidBatch(long connectionId, int shardId, int partition) {}

@@ -206,7 +206,7 @@ final class ShardRegistry implements PeerHandler.Node {
         return new PeerMessage.Pong(
                 ping.sentNs(),
                 services.clock().createReport(),
-                services.faults().createReport(findAvailableShardIds()),
+                services.faults().createReport(findAvailableShardIds(), ping.requestsProducers()),
                 services.budget().getReport(),
                 services.node().getTopology().version(),
                 services.node().getTopology().nodes().stream()

@@ -2,6 +2,7 @@ package dev.gangway.log.kafka;
 
 import dev.gangway.log.fault.ClientQueue;
 import dev.gangway.log.fault.ClientQueueMonitor;
+import dev.gangway.log.fault.ProducerClient;
 import dev.gangway.log.service.PartitionService;
 import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.cluster.LogTopology;
@@ -215,7 +216,7 @@ final class InMemoryCluster {
         }
 
         @Override
-        public void appendBatches(long connectionId, int topicId, List<ProducedBatch> batches) {
+        public void appendBatches(long connectionId, ProducerClient client, int topicId, List<ProducedBatch> batches) {
             batches.forEach(batch ->
                     appendBatch(topicId, batch.partition(), batch.data().retain(), batch.callback()));
         }

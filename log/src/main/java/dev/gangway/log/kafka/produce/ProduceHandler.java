@@ -1,5 +1,6 @@
 package dev.gangway.log.kafka.produce;
 
+import dev.gangway.log.fault.ProducerClient;
 import dev.gangway.log.kafka.topology.ClientView;
 import dev.gangway.log.kafka.topology.ClientView.LeaderHint;
 import dev.gangway.log.kafka.topology.ClusterViewCache;
@@ -78,6 +79,9 @@ public final class ProduceHandler {
         validator.beginRequest();
         request.getClientView().updateView(views.getView());
         boolean carriesHints = request.getVersion() >= LEADER_HINT_VERSION && request.expectsResponse();
+        ProducerClient client = new ProducerClient(
+                request.getClientView().classifyProducer(carriesHints),
+                request.getBody().timeoutMs());
         for (TopicProduceData topic : request.getBody().topicData()) {
             TopicProduceResponse topicResponse =
                     new TopicProduceResponse().setName(topic.name()).setTopicId(topic.topicId());
@@ -105,7 +109,7 @@ public final class ProduceHandler {
                 }
             }
             if (info != null) {
-                service.appendBatches(request.getConnectionId(), info.id(), batches);
+                service.appendBatches(request.getConnectionId(), client, info.id(), batches);
                 // After the append, so that the batch stores a read clock from before its own records.
                 trackClientQueue(request, info.id(), batches);
             }

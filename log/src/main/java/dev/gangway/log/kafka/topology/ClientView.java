@@ -1,5 +1,6 @@
 package dev.gangway.log.kafka.topology;
 
+import dev.gangway.log.fault.ProducerClient;
 import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.runtime.Address;
 import java.util.List;
@@ -29,6 +30,7 @@ public final class ClientView {
 
     private @Nullable ClusterView view;
     private boolean isLibrdkafka;
+    private boolean isJava;
     private boolean isRefreshDue;
 
     /** The leader of a partition and the addresses of brokers, for a Produce or Fetch response (KIP-951). */
@@ -37,10 +39,15 @@ public final class ClientView {
     /** The bindings of librdkafka replace its name, and most of them keep it in the version. */
     public void setSoftware(String name, String version) {
         isLibrdkafka = name.startsWith("confluent-kafka") || name.contains("rdkafka") || version.contains("rdkafka");
+        isJava = name.equals("apache-kafka-java");
     }
 
-    public boolean followsRedirects() {
-        return isLibrdkafka;
+    /** {@code carriesHints} tells whether the client's Produce responses can have a {@link LeaderHint}. */
+    public ProducerClient.Kind classifyProducer(boolean carriesHints) {
+        if (isLibrdkafka && carriesHints) {
+            return ProducerClient.Kind.REDIRECTED;
+        }
+        return isJava ? ProducerClient.Kind.JAVA : ProducerClient.Kind.OTHER;
     }
 
     /** Whether a node has failed since the previous call. */

@@ -1,0 +1,15 @@
+package dev.gangway.log.fault;
+
+/** What a Produce request reveals about its client. {@code requestTimeoutMs} is the client's own only in Java. */
+public record ProducerClient(Kind kind, int requestTimeoutMs) {
+    public static final ProducerClient UNKNOWN = new ProducerClient(Kind.OTHER, 0);
+
+    /** How a client leaves a silent node. */
+    public enum Kind {
+        /** At once, after any response from a live node: librdkafka 2.5 and later. */
+        REDIRECTED,
+        /** Within its request timeout after it has begun to refresh its metadata. */
+        JAVA,
+        OTHER
+    }
+}

@@ -1,0 +1,101 @@
+package dev.gangway.log.fault;
+
+import static dev.gangway.log.fault.ProducerRoster.ANONYMOUS;
+
+import dev.gangway.log.fault.ProducerClient.Kind;
+import dev.gangway.log.replication.NodeReport;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The evidence that the producers of one topic have left the nodes of one silence. It begins once those nodes lead nothing.
+ * Each node collects its own, and merges that of its peers. All waits count from the start of the silence.
+ *
+ * <ul>
+ *   <li>A redirected producer has left once a live node has answered it. Anonymous ones are only counted: as many must
+ *       write to the silent nodes' shards as did before.
+ *   <li>A Java producer has left one request timeout after it began to refresh its metadata, since by then it has closed any
+ *       connection with an unanswered request.
+ *   <li>Nothing shows that another client has left, or that no client is bootstrapping from a silent node. So a new
+ *       producer that follows no redirect prevents the end, like its unseen successors.
+ * </ul>
+ */
+final class ProducerFailover {
+    static final long NEVER = Long.MAX_VALUE;
+
+    private final long startMs;
+    private final Set<Integer> movedShardIds = new HashSet<>();
+    /** The waits without evidence, by producer id. */
+    private final Map<Long, Long> expectedWaitsMs = new HashMap<>();
+
+    private final Map<Long, Long> observedWaitsMs = new HashMap<>();
+    private final Set<Long> returnedConnectionIds = new HashSet<>();
+    private long expectedAnonymousCount;
+    private long returnedAnonymousCount;
+
+    /** {@code startMs} is the monotonic time at which the silence began. */
+    ProducerFailover(long startMs) {
+        this.startMs = startMs;
+    }
+
+    long getStartMs() {
+        return startMs;
+    }
+
+    void addMovedShard(int shardId) {
+        movedShardIds.add(shardId);
+    }
+
+    void addRoster(NodeReport.Roster roster, boolean isSilent) {
+        roster.waitsByProducerIdMs().forEach((id, waitMs) -> expectedWaitsMs.merge(id, waitMs, Math::max));
+        expectedAnonymousCount += isSilent ? roster.anonymousCount() : 0;
+    }
+
+    /** {@code sentMs} is when the client created the batch, and {@code refusedMs} when it was refused, or {@link #NEVER}. */
+    void recordBatch(
+            long connectionId, ProducerClient client, long producerId, int shardId, long sentMs, long refusedMs) {
+        boolean isMoved = movedShardIds.contains(shardId);
+        long refreshMs = isMoved ? sentMs : refusedMs;
+        if (client.kind() == Kind.REDIRECTED) {
+            if (producerId != ANONYMOUS) {
+                recordWait(producerId, 0);
+            } else if (isMoved && returnedConnectionIds.size() < expectedAnonymousCount) {
+                returnedConnectionIds.add(connectionId);
+                returnedAnonymousCount = Math.max(returnedAnonymousCount, returnedConnectionIds.size());
+            }
+        } else if (client.kind() != Kind.JAVA || producerId == ANONYMOUS || !expectedWaitsMs.containsKey(producerId)) {
+            recordWait(ANONYMOUS, NEVER);
+        } else if (refreshMs != NEVER) {
+            recordWait(producerId, refreshMs - startMs + client.requestTimeoutMs());
+        }
+    }
+
+    private void recordWait(long producerId, long waitMs) {
+        // The first condition bounds the map.
+        if (expectedWaitsMs.containsKey(producerId) || producerId == ANONYMOUS) {
+            observedWaitsMs.merge(producerId, waitMs, Math::min);
+            expectedWaitsMs.putIfAbsent(producerId, waitMs);
+        }
+    }
+
+    NodeReport.Roster createEvidence() {
+        return new NodeReport.Roster(new HashMap<>(observedWaitsMs), returnedAnonymousCount);
+    }
+
+    /** A producer may return to several nodes, so their counts do not add up. */
+    void addEvidence(NodeReport.Roster evidence) {
+        evidence.waitsByProducerIdMs().forEach(this::recordWait);
+        returnedAnonymousCount = Math.max(returnedAnonymousCount, evidence.anonymousCount());
+    }
+
+    /** A topic without a known producer has no evidence, since its first one may be waiting. */
+    boolean isComplete(long nowMs) {
+        return (!expectedWaitsMs.isEmpty() || expectedAnonymousCount > 0)
+                && returnedAnonymousCount >= expectedAnonymousCount
+                && expectedWaitsMs.entrySet().stream()
+                        .allMatch(entry ->
+                                observedWaitsMs.getOrDefault(entry.getKey(), entry.getValue()) <= nowMs - startMs);
+    }
+}

@@ -1,0 +1,96 @@
+package dev.gangway.log.fault;
+
+import static dev.gangway.log.fault.ProducerFailover.NEVER;
+
+import dev.gangway.log.fault.ProducerClient.Kind;
+import dev.gangway.log.replication.NodeReport;
+import dev.gangway.protocol.cluster.TopicInfo;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * The producers of one topic that are connected to this node. The peers keep a copy, so that they know whom to expect if
+ * this node falls silent. Times are monotonic.
+ */
+final class ProducerRoster {
+    /** The id of every producer that is not idempotent. No node can tell which of its connections belong together. */
+    static final long ANONYMOUS = -1;
+
+    private static final long IDLE_MS = 10_000;
+
+    /** An idle Java producer that sends to a silent node this early returns within the promised 60 s. */
+    private static final long FIRST_SEND_WAIT_MS = 25_000;
+
+    /** For how long a producer that has ended is expected to be replaced. */
+    private static final long REPLACEMENT_WAIT_MS = 60_000;
+
+    private static final int MAX_PRODUCER_COUNT = 4096;
+
+    private final int partitionsPerShard;
+    private final Map<Long, Producer> producersByConnectionId = new LinkedHashMap<>();
+    private long replacementDeadlineMs = Long.MIN_VALUE;
+
+    private static final class Producer {
+        final BitSet partitions = new BitSet();
+        ProducerClient client = ProducerClient.UNKNOWN;
+        long id;
+        long batchCount;
+        long lastBatchMs;
+    }
+
+    ProducerRoster(TopicInfo topic) {
+        partitionsPerShard = topic.partitionCount() / topic.shardIds().size();
+    }
+
+    void recordBatch(long connectionId, ProducerClient client, long producerId, int partition, long nowMs) {
+        Producer producer = producersByConnectionId.computeIfAbsent(connectionId, unused -> new Producer());
+        producer.client = client;
+        producer.id = producerId;
+        producer.partitions.set(partition);
+        producer.batchCount++;
+        producer.lastBatchMs = nowMs;
+    }
+
+    /** A client that follows no redirect also tries one bootstrap server at a time, so its successor may wait unseen. */
+    void removeConnection(long connectionId, long nowMs) {
+        Producer producer = producersByConnectionId.remove(connectionId);
+        if (producer != null && producer.client.kind() != Kind.REDIRECTED && nowMs - producer.lastBatchMs < IDLE_MS) {
+            replacementDeadlineMs = nowMs + REPLACEMENT_WAIT_MS;
+        }
+    }
+
+    boolean isEmpty(long nowMs) {
+        return producersByConnectionId.isEmpty() && nowMs >= replacementDeadlineMs;
+    }
+
+    NodeReport.Roster createReport(long nowMs) {
+        if (nowMs < replacementDeadlineMs || producersByConnectionId.size() > MAX_PRODUCER_COUNT) {
+            return new NodeReport.Roster(Map.of(ANONYMOUS, NEVER), 0);
+        }
+        Map<Long, Long> waitsMs = new HashMap<>();
+        long anonymousCount = 0;
+        for (Producer producer : producersByConnectionId.values()) {
+            ProducerClient client = producer.client;
+            if (client.kind() != Kind.REDIRECTED) {
+                boolean isBounded = client.kind() == Kind.JAVA && producer.id != ANONYMOUS;
+                waitsMs.put(producer.id, isBounded ? FIRST_SEND_WAIT_MS + client.requestTimeoutMs() : NEVER);
+            } else if (nowMs - producer.lastBatchMs < IDLE_MS || isDedicated(producer)) {
+                if (producer.id != ANONYMOUS) {
+                    waitsMs.put(producer.id, NEVER);
+                } else {
+                    // Producers that start would be counted in its place.
+                    anonymousCount += isDedicated(producer) ? Integer.MAX_VALUE : 1;
+                }
+            }
+        }
+        return new NodeReport.Roster(waitsMs, anonymousCount);
+    }
+
+    /** Whether it uses too few partitions for a partitioner that spreads its records, so that it may use no other node. */
+    private boolean isDedicated(Producer producer) {
+        int partitionCount = producer.partitions.cardinality();
+        return 2 * partitionCount <= partitionsPerShard && producer.batchCount >= 16 + 4L * partitionCount;
+    }
+}

@@ -1,0 +1,250 @@
+package dev.gangway.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.log.fault.ProducerClient;
+import dev.gangway.log.fixture.EventPoller;
+import dev.gangway.log.fixture.FakeCoordinator;
+import dev.gangway.log.fixture.LogCluster;
+import dev.gangway.log.fixture.TestBatches;
+import dev.gangway.log.service.PartitionService.ProduceResult;
+import dev.gangway.log.service.PartitionService.ProducedBatch;
+import dev.gangway.log.service.PartitionService.Status;
+import dev.gangway.protocol.log.Fault;
+import dev.gangway.protocol.log.FaultReport;
+import dev.gangway.protocol.log.LogEvent;
+import dev.gangway.protocol.log.RecordBatches;
+import io.netty.buffer.ByteBuf;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Observes shard 1, led by log0. log1 leads shard 2, with partitions 2 and 3, and loses power. log2 succeeds it. */
+class ProducerFailoverTest {
+    private static final ProducerClient REDIRECTED = new ProducerClient(ProducerClient.Kind.REDIRECTED, 30_000);
+    private static final ProducerClient JAVA = new ProducerClient(ProducerClient.Kind.JAVA, 30_000);
+    private static final int LIVE_PARTITION = 0;
+    private static final int MOVED_PARTITION = 2;
+
+    private final LogCluster cluster = new LogCluster(2);
+    private final EventPoller poller = new EventPoller(cluster);
+    private long failureMs;
+    private boolean isSilenceReported;
+
+    private final class Producer {
+        final long id;
+        final ProducerClient client;
+        final boolean isIdempotent;
+        final Map<Integer, Integer> sequencesByPartition = new HashMap<>();
+
+        Producer(long id, ProducerClient client, boolean isIdempotent) {
+            this.id = id;
+            this.client = client;
+            this.isIdempotent = isIdempotent;
+        }
+
+        Status sendBatch(int partition) {
+            return sendBatch(partition, getTimeMs());
+        }
+
+        Status sendBatch(int partition, long creationMs) {
+            int sequence = sequencesByPartition.getOrDefault(partition, 0);
+            ByteBuf batch = TestBatches.createBatch(isIdempotent ? id : -1, 0, sequence, 1, 0, 0, 0)
+                    .setLong(RecordBatches.BASE_TIMESTAMP_OFFSET, creationMs);
+            Status status = cluster.<ProduceResult>awaitResult(callback -> cluster.callService(
+                            cluster.getLeader(FakeCoordinator.findInputShard(partition)),
+                            service -> service.appendBatches(
+                                    id,
+                                    client,
+                                    FakeCoordinator.INPUT_TOPIC,
+                                    List.of(new ProducedBatch(partition, batch, callback)))))
+                    .status();
+            batch.release();
+            sequencesByPartition.put(partition, sequence + (status == Status.OK ? 1 : 0));
+            return status;
+        }
+    }
+
+    @BeforeEach
+    void waitForLeaders() {
+        poller.pollEvents(500);
+    }
+
+    private long getTimeMs() {
+        return cluster.getSimulator().getCurrentTimeMs();
+    }
+
+    /** Two batches that are a second apart make the topic's producers irregular. */
+    private Producer startProducer(long id, ProducerClient client, boolean isIdempotent, int... partitions) {
+        Producer producer = new Producer(id, client, isIdempotent);
+        for (int round = 0; round < 2; round++) {
+            for (int partition : partitions) {
+                assertThat(producer.sendBatch(partition)).isEqualTo(Status.OK);
+            }
+            cluster.runForMs(1_100);
+        }
+        return producer;
+    }
+
+    private void cutPower() {
+        failureMs = getTimeMs();
+        cluster.getHost("log1").cutPower();
+        cluster.getCoordinator().appointLeader(2, "log2");
+        cluster.getCoordinator().listAsDead("log1");
+        assertThat(isSilentAt(3_000)).isTrue();
+    }
+
+    /** Whether the shard's last report has a silence, {@code elapsedMs} after the failure. */
+    private boolean isSilentAt(long elapsedMs) {
+        cluster.runForMs(Math.max(0, failureMs + elapsedMs - getTimeMs() - 100));
+        for (LogEvent event : poller.pollEvents(100)) {
+            if (event.kind() == LogEvent.Kind.FAULTS) {
+                isSilenceReported =
+                        FaultReport.decodeReport(event.value()).ongoing().contains(Fault.SILENT_NODE);
+            }
+        }
+        return isSilenceReported;
+    }
+
+    @ParameterizedTest(name = "idempotent={0}")
+    @ValueSource(booleans = {false, true})
+    void silenceEndsOnceEveryRedirectedProducerHasReturned(boolean isIdempotent) {
+        Producer first = startProducer(1, REDIRECTED, isIdempotent, LIVE_PARTITION, MOVED_PARTITION);
+        Producer second = startProducer(2, REDIRECTED, isIdempotent, MOVED_PARTITION);
+        cutPower();
+
+        assertThat(first.sendBatch(MOVED_PARTITION)).as("needs no refusal").isEqualTo(Status.OK);
+        first.sendBatch(MOVED_PARTITION);
+        assertThat(isSilentAt(60_000)).isTrue();
+        second.sendBatch(MOVED_PARTITION);
+        assertThat(isSilentAt(60_600)).isFalse();
+    }
+
+    @ParameterizedTest(name = "idempotent={0} batchCount={1}")
+    @CsvSource({"false, 0, false", "true, 0, false", "false, 20, true", "true, 20, true"})
+    void idleRedirectedProducerIsAwaitedOnlyIfItIsDedicated(boolean isIdempotent, int batchCount, boolean isAwaited) {
+        Producer idle = startProducer(1, REDIRECTED, isIdempotent, MOVED_PARTITION);
+        for (int index = 0; index < batchCount; index++) {
+            idle.sendBatch(MOVED_PARTITION);
+        }
+        cluster.runForMs(10_000);
+        Producer active = startProducer(2, REDIRECTED, isIdempotent, LIVE_PARTITION, MOVED_PARTITION);
+        cutPower();
+
+        active.sendBatch(MOVED_PARTITION);
+        new Producer(3, REDIRECTED, isIdempotent).sendBatch(MOVED_PARTITION);
+
+        assertThat(isSilentAt(4_000)).isEqualTo(isAwaited);
+    }
+
+    /** Its requests to the silent node may have begun until the refusal, and even a batch for a moved shard ends none. */
+    @Test
+    void javaProducerIsAwaitedForItsRequestTimeoutAfterARefusal() {
+        Producer producer = startProducer(1, JAVA, true, LIVE_PARTITION, MOVED_PARTITION);
+        cutPower();
+
+        assertThat(producer.sendBatch(LIVE_PARTITION)).isEqualTo(Status.NOT_LEADER);
+        assertThat(isSilentAt(5_000)).isTrue();
+        producer.sendBatch(MOVED_PARTITION + 1);
+
+        assertThat(isSilentAt(32_900)).isTrue();
+        assertThat(isSilentAt(33_400)).isFalse();
+    }
+
+    @Test
+    void javaProducerHasLeftWithItsRetryAfterTheTimeout() {
+        Producer producer = startProducer(1, JAVA, true, MOVED_PARTITION);
+        cutPower();
+
+        assertThat(isSilentAt(40_000)).isTrue();
+        producer.sendBatch(MOVED_PARTITION, failureMs + 10_000);
+
+        assertThat(isSilentAt(40_600)).isFalse();
+    }
+
+    @Test
+    void idleJavaProducerIsAwaitedWithinThePromisedCatchUp() {
+        startProducer(1, JAVA, true, MOVED_PARTITION);
+        cutPower();
+
+        assertThat(isSilentAt(54_500)).isTrue();
+        assertThat(isSilentAt(55_500)).isFalse();
+    }
+
+    @Test
+    void idleJavaProducerThatResumesIsAwaitedForLonger() {
+        Producer producer = startProducer(1, JAVA, true, LIVE_PARTITION, MOVED_PARTITION);
+        cutPower();
+        assertThat(isSilentAt(28_000)).isTrue();
+        producer.sendBatch(LIVE_PARTITION);
+        assertThat(isSilentAt(29_000)).isTrue();
+        producer.sendBatch(LIVE_PARTITION);
+
+        assertThat(isSilentAt(57_500)).isTrue();
+        assertThat(isSilentAt(60_000)).isFalse();
+    }
+
+    /** The next Java producer may bootstrap from the silent host, which no node can see. */
+    @ParameterizedTest(name = "starts={0}")
+    @ValueSource(booleans = {false, true})
+    void javaProducerThatStartsOrHasJustEndedPreventsTheEnd(boolean starts) {
+        startProducer(1, JAVA, true, LIVE_PARTITION);
+        if (!starts) {
+            startProducer(2, JAVA, true, LIVE_PARTITION);
+            cluster.callService("log0", service -> service.closeProducerConnection(2, true));
+        }
+        cutPower();
+        if (starts) {
+            new Producer(2, JAVA, true).sendBatch(MOVED_PARTITION);
+        }
+
+        assertThat(isSilentAt(80_000)).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"JAVA, false", "OTHER, false", "OTHER, true"})
+    void producerThatMayKeepItsConnectionPreventsTheEnd(ProducerClient.Kind kind, boolean isIdempotent) {
+        Producer producer = startProducer(1, new ProducerClient(kind, 1_000), isIdempotent, LIVE_PARTITION);
+        cutPower();
+        producer.sendBatch(LIVE_PARTITION);
+        producer.sendBatch(MOVED_PARTITION);
+
+        assertThat(isSilentAt(80_000)).isTrue();
+    }
+
+    @Test
+    void topicWithoutAKnownProducerHasNoEvidence() {
+        cutPower();
+
+        assertThat(isSilentAt(10_000)).isTrue();
+    }
+
+    @Test
+    void silenceContinuesWhileTheNodeIsListedAsAlive() {
+        Producer producer = startProducer(1, REDIRECTED, true, MOVED_PARTITION);
+        failureMs = getTimeMs();
+        cluster.getHost("log1").cutPower();
+        assertThat(isSilentAt(3_000)).isTrue();
+        producer.sendBatch(MOVED_PARTITION);
+
+        assertThat(isSilentAt(5_000)).isTrue();
+    }
+
+    @Test
+    void endedSilenceOutlastsTheRebootAndHidesNoLaterOne() {
+        Producer producer = startProducer(1, REDIRECTED, true, MOVED_PARTITION);
+        cutPower();
+        producer.sendBatch(MOVED_PARTITION);
+        assertThat(isSilentAt(4_000)).isFalse();
+
+        cluster.getHost("log1").restartProcess();
+        assertThat(isSilentAt(10_000)).isFalse();
+        cluster.getHost("log2").pauseProcess();
+        assertThat(isSilentAt(15_000)).isTrue();
+    }
+}
