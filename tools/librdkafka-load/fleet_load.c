@@ -17,7 +17,8 @@ enum {
   GROUP_SIZE = 10, IDLE_INDEX = 9, RESTARTING_INDEX = 4, MIN_RATE = 5, MAX_RATE = 500,
   BURST_MS = 1000, MEAN_IDLE_MS = 20000, MEAN_RUN_MS = 20000, MEAN_STOP_MS = 10000, STARTUP_MS = 1000,
   DISORDER_MS = 20, DUPLICATE_DELAY_MS = 30000, LATE_AFTER_MS = 50, MIN_PAUSE_MS = 10, POLL_INTERVAL_MS = 100,
-  METADATA_TIMEOUT_MS = 60000, MAX_PARTITIONS = 4096, MAX_PROPERTIES = 32, MAX_VALUE_BYTES = 64, ID_BYTES = 16
+  METADATA_TIMEOUT_MS = 60000, MAX_PARTITIONS = 4096, MAX_PROPERTIES = 32, MAX_VALUE_BYTES = 64, ID_BYTES = 16,
+  FIRST_REDIRECTED_VERSION = 0x02050000
 };
 
 static const char USAGE[] =
@@ -312,6 +313,7 @@ int main(int argument_count, char **arguments) {
   send_record = fopen(options.send_record_path, "w");
   if (!send_record) exit_with_error(1, options.send_record_path, "cannot be created");
   fprintf(send_record, "producers,%d\n", options.producer_count);
+  if (rd_kafka_version() >= FIRST_REDIRECTED_VERSION) fputs("follows_redirects\n", send_record);
   producer_t *producers = allocate_zeroed(options.producer_count, sizeof *producers);
   double base_rate_sum = 0;
   for (int index = 0; index < options.producer_count; index++) {

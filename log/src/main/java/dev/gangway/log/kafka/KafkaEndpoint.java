@@ -41,7 +41,7 @@ public final class KafkaEndpoint {
         this.service = service;
         EventLoop loop = environment.loop();
         ClusterViewCache views = new ClusterViewCache(nodeId, service);
-        ProduceHandler produceHandler = new ProduceHandler(service, views, loop.getRandom());
+        ProduceHandler produceHandler = new ProduceHandler(service, views, loop);
         TopicAdminHandler topicAdminHandler = new TopicAdminHandler(service, views, loop);
         GroupRegistry groups = new GroupRegistry(service, views, loop);
         MembershipHandler membershipHandler = new MembershipHandler(groups);

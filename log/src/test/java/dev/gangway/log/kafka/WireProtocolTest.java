@@ -483,6 +483,28 @@ class WireProtocolTest {
     }
 
     @Test
+    void produceResponseWaitsForTheRedirectOfAFailoverInProgress() {
+        cluster.addNode("other", new Address("other", 9092), clientEnvironment.loop());
+        RawClient client = connectClient("librdkafka", "2.13.2");
+        RawClient javaClient = connectClient("apache-kafka-java", "4.2.1");
+        cluster.failingOver = true;
+        client.sendRequest(createProduce(-1, 0, 1), 10);
+        javaClient.sendRequest(createProduce(-1, 0, 1), 10);
+        simulator.runFor(Duration.ofMillis(500));
+        assertThat(javaClient.getResponseCount()).isOne();
+
+        cluster.setAlive(1, false);
+        cluster.failingOver = false;
+        waitForResponses(client, 1);
+
+        assertThat(client.takeResponse(ProduceResponseData.class)
+                        .nodeEndpoints()
+                        .find(1)
+                        .host())
+                .isEqualTo("log");
+    }
+
+    @Test
     void nextFetchResponseRedirectsAFailedBroker() {
         RawClient client = connectThroughFailure("librdkafka", "2.13.2");
 

@@ -25,15 +25,16 @@ class KnownLateRecordsTest extends PartitionDriver {
         expectLateRecord("K11");
     }
 
+    /** Until it arrives, the log is the same as without the record, in which case its rows are due. */
     @Test
-    void recordOfAClientThatFirstUsesASilentHostAfterTheHoldIsOnTime() throws Exception {
+    void recordOfAClientThatFirstUsesASilentHostAfterTheHoldIsReportedAsLate() {
         flags = 0;
         reportOngoingFaults(Fault.SILENT_NODE);
         advanceTime(120_000);
         long eventTimeMs = nowMs;
         advanceTime(10_000);
         appendEvents(eventTimeMs);
-        expectLateRecord("K5");
+        assertThat(lateCount).isOne();
     }
 
     @Test

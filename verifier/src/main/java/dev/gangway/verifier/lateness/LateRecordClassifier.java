@@ -99,7 +99,7 @@ public final class LateRecordClassifier {
 
     /** The clients cannot see the end of the wait, so this uses the earliest time at which it may end. */
     private boolean wasIdleDuring(Send send, Outage outage) {
-        long minWaitEndMs = outage.kind() == Outage.Kind.SILENCE
+        long minWaitEndMs = outage.kind() == Outage.Kind.SILENCE && !sendRecord.followsRedirects()
                 ? Math.min(outage.endMs(), outage.startMs() + failoverTimeoutMs)
                 : outage.startMs();
         return outage.kind() != Outage.Kind.NETWORK

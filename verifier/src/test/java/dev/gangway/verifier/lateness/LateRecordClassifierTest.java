@@ -47,6 +47,19 @@ class LateRecordClassifierTest {
         assertThat(createClassifier(sends, KILL).classifySends(sends)).containsOnly(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, SLOW_RETRY", "true, IDLE_PRODUCER"})
+    void waitForASilenceMayEndEarlyOnlyWithRedirects(boolean followsRedirects, LateCause expected) {
+        List<Send> sends = List.of(new Send(0, 0, 0, "id", false, 30_000, 30_000, 30_400, 0, 30_000, true));
+        var classifier = new LateRecordClassifier(
+                new SendRecord(200, sends, followsRedirects),
+                List.of(Outage.parseOutage("silence 10000")),
+                50,
+                FAILOVER_TIMEOUT_MS);
+
+        assertThat(classifier.classifySends(sends)).containsExactly(expected);
+    }
+
     @Test
     void rejectsLateBacklogAfterTimelyRetry() {
         List<Send> sends = List.of(createSend(0, 12_000), createSend(0, 15_000));

@@ -2,6 +2,7 @@ package dev.gangway.log.kafka.admin;
 
 import dev.gangway.log.kafka.topology.ClusterView;
 import dev.gangway.log.kafka.topology.ClusterViewCache;
+import dev.gangway.log.kafka.topology.FailoverWait;
 import dev.gangway.log.kafka.wire.AuthorizedOperations;
 import dev.gangway.log.kafka.wire.KafkaRequest;
 import dev.gangway.log.kafka.wire.ResponseBudget;
@@ -16,7 +17,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.EndpointType;
 import org.apache.kafka.common.Uuid;
@@ -30,17 +30,13 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBrok
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Handles Metadata and DescribeCluster. Dead nodes are not listed, except in a redirect, so that clients stop connecting to them. Every node names itself as the
  * controller, since every node forwards admin requests. No topic is created on demand.
  */
 public final class MetadataHandler {
-    /** Below the request timeout of tuned clients. */
-    private static final long MAX_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(750);
-
-    private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
-
     /** The first version of a Metadata response in which a topic's name may be null. */
     private static final int NULL_NAME_VERSION = 12;
     /** Older clients use no leader hints, and some keep a partition's epoch when the topic id changes. */
@@ -61,8 +57,10 @@ public final class MetadataHandler {
         this.budget = budget;
     }
 
+    /** A prompt answer would name the failed leader, and the client would back off or keep that until its next send. */
     public void handleMetadata(KafkaRequest<MetadataRequestData> request) {
-        answerAfterFailover(request, loop.getNanoTime() + MAX_DELAY_NS);
+        new FailoverWait(loop)
+                .runAfterFailover(() -> isFailingOver(request.getBody().topics()), () -> sendMetadata(request));
     }
 
     public void handleDescribeCluster(KafkaRequest<DescribeClusterRequestData> request) {
@@ -88,19 +86,12 @@ public final class MetadataHandler {
         request.sendResponse(response);
     }
 
-    /** A prompt answer would name the failed leader, and the client would back off or keep that until its next send. */
-    private void answerAfterFailover(KafkaRequest<MetadataRequestData> request, long deadlineNs) {
+    private boolean isFailingOver(@Nullable List<MetadataRequestTopic> requested) {
         ClusterView view = views.getView();
-        List<MetadataRequestTopic> requested = request.getBody().topics();
-        boolean failingOver = requested != null
+        return requested != null
                 && requested.stream()
                         .map(topic -> view.findTopic(topic.name(), topic.topicId()))
                         .anyMatch(topic -> topic != null && service.isFailingOver(topic.id()));
-        if (failingOver && loop.getNanoTime() - deadlineNs < 0) {
-            loop.scheduleTask(POLL_INTERVAL_NS, () -> answerAfterFailover(request, deadlineNs));
-        } else {
-            sendMetadata(request);
-        }
     }
 
     /** The budget counts a response once it is sent, so the reservation is empty. The view may change during the wait. */

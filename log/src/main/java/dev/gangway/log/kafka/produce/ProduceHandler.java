@@ -4,6 +4,7 @@ import dev.gangway.log.fault.ProducerClient;
 import dev.gangway.log.kafka.topology.ClientView;
 import dev.gangway.log.kafka.topology.ClientView.LeaderHint;
 import dev.gangway.log.kafka.topology.ClusterViewCache;
+import dev.gangway.log.kafka.topology.FailoverWait;
 import dev.gangway.log.kafka.wire.Countdown;
 import dev.gangway.log.kafka.wire.ErrorCodes;
 import dev.gangway.log.kafka.wire.KafkaRequest;
@@ -14,11 +15,12 @@ import dev.gangway.log.service.PartitionService.ProducedBatch;
 import dev.gangway.log.service.PartitionService.Status;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.runtime.EventLoop;
 import dev.gangway.runtime.Role;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.random.RandomGenerator;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
@@ -46,13 +48,13 @@ public final class ProduceHandler {
 
     private final PartitionService service;
     private final ClusterViewCache views;
-    private final RandomGenerator random;
+    private final EventLoop loop;
     private final BatchValidator validator = new BatchValidator();
 
-    public ProduceHandler(PartitionService service, ClusterViewCache views, RandomGenerator random) {
+    public ProduceHandler(PartitionService service, ClusterViewCache views, EventLoop loop) {
         this.service = service;
         this.views = views;
-        this.random = random;
+        this.loop = loop;
     }
 
     /** Ids are 63 random bits, so a producer can start while no coordinator is available. */
@@ -63,7 +65,7 @@ public final class ProduceHandler {
         } else if (!request.hasRole(Role.PRODUCE)) {
             response.setErrorCode(Errors.CLUSTER_AUTHORIZATION_FAILED.code());
         } else {
-            response.setProducerId(random.nextLong(Long.MAX_VALUE));
+            response.setProducerId(loop.getRandom().nextLong(Long.MAX_VALUE));
             service.recordProducerStart();
         }
         request.sendResponse(response);
@@ -82,12 +84,16 @@ public final class ProduceHandler {
         ProducerClient client = new ProducerClient(
                 request.getClientView().classifyProducer(carriesHints),
                 request.getBody().timeoutMs());
+        FailoverWait failoverWait = new FailoverWait(loop);
         for (TopicProduceData topic : request.getBody().topicData()) {
             TopicProduceResponse topicResponse =
                     new TopicProduceResponse().setName(topic.name()).setTopicId(topic.topicId());
             response.responses().add(topicResponse);
             List<ProducedBatch> batches = new ArrayList<>(topic.partitionData().size());
             TopicInfo info = views.getView().findTopic(topic.name(), topic.topicId());
+            // A producer that is about to close or become idle can get its redirect in no later response.
+            BooleanSupplier awaitsRedirect = () ->
+                    client.kind() == ProducerClient.Kind.REDIRECTED && info != null && service.isFailingOver(info.id());
             for (PartitionProduceData partition : topic.partitionData()) {
                 PartitionProduceResponse result = new PartitionProduceResponse()
                         .setIndex(partition.index())
@@ -98,10 +104,12 @@ public final class ProduceHandler {
                     batches.add(new ProducedBatch(
                             partition.index(), validateBatch(request, shardId, partition), produced -> {
                                 copyResult(produced, result);
-                                if (carriesHints) {
-                                    addLeaderHint(request.getClientView(), response, result, shardId);
-                                }
-                                countdown.completePart();
+                                failoverWait.runAfterFailover(awaitsRedirect, () -> {
+                                    if (carriesHints) {
+                                        addLeaderHint(request.getClientView(), response, result, shardId);
+                                    }
+                                    countdown.completePart();
+                                });
                             }));
                     countdown.addPart();
                 } catch (ApiException e) {
