@@ -152,7 +152,7 @@ public final class RetentionSearch {
             return IntStream.range(0, bounds.getOrdinalCount())
                     .anyMatch(ordinal -> bounds.getMaxTimestampMs(ordinal) > timestampMs);
         });
-        return index == segments.size() - 1
+        return index >= segments.size() - 1
                 ? 0
                 : store.getLog().getEndPosition() - segments.get(index).getEndPosition();
     }
