@@ -1,15 +1,19 @@
 package dev.gangway.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.gangway.coordinator.metadata.FormerRules;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.Succession;
+import dev.gangway.protocol.job.Decoding;
+import dev.gangway.protocol.job.DecodingRules;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
+import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.job.WindowRules;
 import dev.gangway.simulatedruntime.SimulatedHost;
-import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -66,44 +70,52 @@ class ChainedJobsTest {
     }
 
     @Test
-    void readerWithAnotherEventTimeAllowsItsOwnOutOfOrderness() {
-        submitJobsWithDifferentEventTimes(300);
-        sendDelayedEvents();
+    void onlyABackfillMayReadByAnotherEventTime() {
+        submitWriterWithoutEventTime();
+        fixture.startSending(() -> fixture.sendEvent(1, fixture.getTimeMs() - 20));
+        base.runForSeconds(1);
+        fixture.stopSending("writer");
+        JobSpec reader = createReader("writer-unique", "time", "merchant");
 
-        assertThat(fixture.readRows("reader-exceptions")).isEmpty();
+        assertThat(base.readRefusal((service, id) -> service.submitJob(new AdminRequest.SubmitJob(id, reader))))
+                .contains("writer has no event_time");
+
+        fixture.submitJob(reader.replaceSource(reader.source().replaceTiming(0, JobSpec.Mode.BACKFILL)));
+        fixture.waitForJob("reader", status -> status.state() == JobState.FINISHED);
         fixture.assertRows("chained", "merchant", EARLIEST);
+        assertThatThrownBy(() -> fixture.updateJob(reader)).hasMessageContaining("writer has no event_time");
     }
 
     @Test
-    void readerWithAnotherEventTimeAllowsAnUpdatedOutOfOrderness() throws Exception {
-        JobSpec reader = submitJobsWithDifferentEventTimes(0);
-        JobSpec update = reader.replaceSource(reader.source().replaceTiming(300, JobSpec.Mode.LIVE));
-        base.callAdmin((service, requestId) -> service.updateJob(new AdminRequest.UpdateJob(requestId, update)));
-        base.runForSeconds(2);
-        sendDelayedEvents();
-
-        KnownIssue.expectFailure(
-                "reader-event-time",
-                "time is 20 ms late",
-                () -> assertThat(fixture.readRows("reader-exceptions")).isEmpty());
-    }
-
-    /** Returns the reader. Its writer has no {@code event_time}. */
-    private JobSpec submitJobsWithDifferentEventTimes(long maxOutOfOrdernessMs) {
-        JobSpec writer = createWriter(JobSpec.Mode.LIVE);
-        fixture.submitJob(writer.replaceSource(
-                new SourceBuilder(writer.source()).setEventTimeField(null).buildSource()));
-        JobSpec template = createReader("writer-unique", "time", "merchant");
-        JobSpec reader =
-                template.replaceSource(template.source().replaceTiming(maxOutOfOrdernessMs, JobSpec.Mode.LIVE));
-        fixture.submitJob(reader);
-        return reader;
-    }
-
-    private void sendDelayedEvents() {
+    void storedReaderWithAnotherEventTimeKeepsItsDelayAndRefusesAnother() {
+        submitWriterWithoutEventTime();
+        fixture.submitJob(createReader("writer-unique", null, "merchant"));
+        JobSpec reader = createReader("writer-unique", "time", "merchant");
+        FormerRules.redefineJob(base.cluster.getConsensus(), "reader", old -> {
+            Decoding decoding = old.spec().source().decoding();
+            JobSpec spec = old.spec()
+                    .replaceSource(reader.source())
+                    .replaceDecoding(decoding.replaceRules(
+                            new DecodingRules(Watermarks.MIN, Watermarks.MIN, Watermarks.MIN, 300)));
+            return old.replaceStages(spec, stage -> stage);
+        });
+        base.runForSeconds(3);
+        base.callAdmin((service, requestId) -> service.suspendJob(new AdminRequest.ChangeJob(requestId, "reader")));
+        base.callAdmin((service, requestId) -> service.resumeJob(new AdminRequest.ChangeJob(requestId, "reader")));
         fixture.startSending(() -> fixture.sendEvent(1, fixture.getTimeMs() - 20));
         base.runForSeconds(1);
         fixture.stopSending("reader");
+
+        fixture.assertRows("chained", "merchant", EARLIEST);
+        assertThatThrownBy(() ->
+                        fixture.updateJob(reader.replaceSource(reader.source().replaceTiming(900, JobSpec.Mode.LIVE))))
+                .hasMessageContaining("writer has no event_time");
+    }
+
+    private void submitWriterWithoutEventTime() {
+        JobSpec writer = createWriter(JobSpec.Mode.LIVE);
+        fixture.submitJob(writer.replaceSource(
+                new SourceBuilder(writer.source()).setEventTimeField(null).buildSource()));
     }
 
     @Test

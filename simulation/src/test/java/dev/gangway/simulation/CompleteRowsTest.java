@@ -14,7 +14,7 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.JobSpec.Mode;
 import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.protocol.log.ProgressHeader;
-import dev.gangway.testsupport.KnownIssue;
+import dev.gangway.verifier.recount.LogRecord;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -342,27 +342,25 @@ class CompleteRowsTest {
         assertThat(base.getJob("job").coverage()).isEmpty();
     }
 
+    /** Which copies are canonical depends on the deleted first one, but any choice has one in each retention. */
     @Test
-    void jobThatStartsAmidRecurringIdsReportsTheirDeletedCopies() {
+    void jobThatStartsAmidRecurringIdsReportsTheirDeletedCopiesAndDeduplicatesTheOthers() {
         startRecurringIds();
         deleteOldInput();
         fixture.submitJob(createJob("job", null, Mode.LIVE, JobSpec.Source.LATEST, CARDS));
         base.runForSeconds(20);
+
         assertThat(base.getJob("job").coverage())
                 .anyMatch(limit -> limit.detail().contains("may differ from those of a job that ran all along"));
-    }
-
-    @Test
-    void jobThatStartsAmidRecurringIdsPicksTheSameCopiesAfterTheirDeletion() throws Exception {
-        fixture.submitJob(createLiveJob(CARDS));
-        startRecurringIds();
-        deleteOldInput();
-        fixture.submitJob(createJob("other", null, Mode.LIVE, JobSpec.Source.LATEST, createWindow("card", "other")));
-        base.runForSeconds(20);
-        fixture.stopSending("job");
-        fixture.stopSending("other");
-
-        KnownIssue.expectFailure("deleted-first-copies", "rows of other", () -> assertRowsOfReference("other"));
+        List<Long> timesMs = fixture.readRecords("job-unique").stream()
+                .filter(row -> new String(row.value(), US_ASCII).startsWith("{\"id\":0,"))
+                .map(LogRecord::timestampMs)
+                .toList();
+        assertThat(timesMs).hasSizeGreaterThan(4);
+        // The retention is 3 s, and the id recurs every 460 ms.
+        IntStream.range(1, timesMs.size())
+                .forEach(index ->
+                        assertThat(timesMs.get(index) - timesMs.get(index - 1)).isBetween(3_001L, 3_460L));
     }
 
     /** The copy makes the job read its input again, of which the topic retains less than one window. */
@@ -467,7 +465,7 @@ class CompleteRowsTest {
         startJob(CARDS);
         base.callAdmin((service, requestId) -> service.suspendJob(new AdminRequest.ChangeJob(requestId, "job")));
         fixture.updateJob(createLiveJob(CARDS, MERCHANTS));
-        sendEventWithoutMerchant();
+        sendEventWithoutMerchant(-1);
         base.runForSeconds(3);
         base.callAdmin((service, requestId) -> service.resumeJob(new AdminRequest.ChangeJob(requestId, "job")));
         fixture.stopSending("job");
@@ -476,19 +474,25 @@ class CompleteRowsTest {
     }
 
     @Test
-    void stageThatIsAddedAgainReportsMissingKeysOfItsAbsence() throws Exception {
+    void stageThatIsAddedAgainReportsMissingKeysOnlyFromItsSwitch() {
         startJob(CARDS, MERCHANTS);
         fixture.updateJob(createLiveJob(CARDS));
-        sendEventWithoutMerchant();
+        sendEventWithoutMerchant(-1);
         base.runForSeconds(3);
         fixture.updateJob(createLiveJob(CARDS, MERCHANTS));
+        base.runForSeconds(1);
+        long switchMs = fixture.getTimeMs();
+        sendEventWithoutMerchant(-2);
         fixture.stopSending("job");
 
-        KnownIssue.expectFailure("K16", "missing_key rows", this::assertOneMissingKeyRow);
+        assertOneMissingKeyRow();
+        assertThat(fixture.readRecords("job-exceptions")).allMatch(row -> row.timestampMs() >= switchMs - 1_000);
+        fixture.assertRows("merchants", "merchant", EARLIEST);
     }
 
-    private void sendEventWithoutMerchant() {
-        fixture.appendValue(0, ("{\"id\":-1,\"card\":1,\"time\":" + fixture.getTimeMs() + "}").getBytes(US_ASCII));
+    private void sendEventWithoutMerchant(int id) {
+        fixture.appendValue(
+                0, ("{\"id\":" + id + ",\"card\":1,\"time\":" + fixture.getTimeMs() + "}").getBytes(US_ASCII));
     }
 
     private void assertOneMissingKeyRow() {
@@ -498,18 +502,16 @@ class CompleteRowsTest {
     }
 
     @Test
-    void latestEmitsNoEarlierEventWithALongOutOfOrderness() throws Exception {
+    void latestStartsEarlierByTheOutOfOrdernessAboveTwoSeconds() {
         fixture.sendEvent(7, fixture.getTimeMs());
         base.runForSeconds(1);
+        long firstRowMs = fixture.sendEvent(7, fixture.getTimeMs()).timeMs();
+        base.simulator.runFor(Duration.ofMillis(2_500));
         JobSpec job = createJob("job", null, Mode.LIVE, JobSpec.Source.LATEST, CARDS);
         fixture.submitJob(job.replaceSource(job.source().replaceTiming(5_000, Mode.LIVE)));
+        fixture.sendEvent(7, fixture.getTimeMs());
         fixture.stopSending("job");
 
-        KnownIssue.expectFailure(
-                "K43",
-                "rows of earlier events",
-                () -> assertThat(fixture.readRows("cards"))
-                        .as("rows of earlier events")
-                        .isEmpty());
+        fixture.assertRows("cards", "card", firstRowMs);
     }
 }

@@ -12,13 +12,8 @@ import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulation.scenario.Experiments;
-import dev.gangway.testsupport.KnownIssue;
-import dev.gangway.verifier.recount.LogRecord;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -260,7 +255,7 @@ class PendingRowsTest {
 
     /** One key group of the fill lags when large keys exceed the memory limit. The other stage has no key in those events. */
     @Test
-    void stageThatIsRemovedWhileItsFillHasFailedEndsAtOneWatermark() throws Exception {
+    void stageThatIsRemovedWhileItsFillHasFailedGetsItsOtherRowsWhenAddedAgain() {
         base.cluster.setMemoryLimit(256 << 10);
         throttleStage(2, 1);
         base.runForSeconds(3);
@@ -279,16 +274,19 @@ class PendingRowsTest {
         fixture.stopSending("job");
 
         fixture.assertRows("merchants", "merchant", EARLIEST);
-        Map<Integer, Long> lastRowTimesByPartition = fixture.readRecords("cards").stream()
-                .collect(Collectors.toMap(LogRecord::partition, LogRecord::timestampMs, Math::max));
-        long endMs = Collections.max(lastRowTimesByPartition.values());
-        KnownIssue.expectFailure(
-                "failed-fill-removal",
-                "last rows",
-                () -> assertThat(lastRowTimesByPartition.values())
-                        .as("last rows")
-                        .hasSize(4)
-                        .allMatch(timeMs -> timeMs > endMs - 2_000));
+        List<String> earlierRows = fixture.readRows("cards");
+
+        base.cluster.setMemoryLimit(64 << 20);
+        base.cluster.removeSlowKeyGroup();
+        base.cluster.getWorkers().forEach(SimulatedHost::restartProcess);
+        fixture.updateJob(createJob(MERCHANTS, CARDS));
+        fixture.stopSending("job");
+
+        List<String> rows = fixture.readRows("cards");
+        assertThat(rows).hasSizeGreaterThan(earlierRows.size()).containsAll(earlierRows);
+        assertThat(rows).filteredOn(row -> row.length() > 250).hasSize(4_000).doesNotHaveDuplicates();
+        List<String> shortRows = rows.stream().filter(row -> row.length() < 250).toList();
+        assertThat(shortRows).isEqualTo(fixture.recountRows("card", findFirstRowTime(shortRows)));
     }
 
     /** The second update comes before the fill has any row. With recurring ids, that fill must then read all input. */

@@ -3,8 +3,10 @@ package dev.gangway.coordinator.admin;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.Topic;
+import dev.gangway.coordinator.scheduling.RowTimes;
 import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminException;
+import dev.gangway.protocol.job.JobSpec;
 
 /**
  * The rules for a job that reads another job's output. The reader's watermark is the writer's emitted one, so the topic
@@ -30,6 +32,24 @@ final class ChainedJobs {
                     AdminError.Kind.CONFLICT,
                     "source.topic: job " + writer.spec().name() + " is still computing "
                             + input.info().name() + " from retained input");
+        }
+    }
+
+    /** No watermark exists for an event time that the rows' timestamps do not bound. A backfill needs none. */
+    static void requireBoundedEventTime(Metadata metadata, Topic input, JobSpec reader) {
+        Job writer = metadata.findJob(input.jobId());
+        if (writer != null
+                && reader.source().mode() != JobSpec.Mode.BACKFILL
+                && !RowTimes.followsTimestamps(writer, reader)) {
+            String writerField = writer.spec().source().eventTimeField();
+            throw new AdminException(
+                    AdminError.Kind.INVALID,
+                    "source.event_time: the rows of topic " + input.info().name() + " are not ordered by "
+                            + reader.source().eventTimeField() + ", because their writer "
+                            + writer.spec().name()
+                            + (writerField == null ? " has no event_time" : " has event_time " + writerField)
+                            + ". Give both jobs the same event_time, or give this one none, window_end for count rows,"
+                            + " or mode: backfill");
         }
     }
 

@@ -76,6 +76,9 @@ final class JobOperations {
         Topic input = metadata.findTopic(file.source().topic());
         JobSpec spec = RowTimes.adoptRowTimes(metadata, input, JobSchemas.resolveSchema(input, file));
         if (input != null) {
+            ChainedJobs.requireBoundedEventTime(metadata, input, spec);
+        }
+        if (input != null) {
             JobSchemas.requireSameAppendedFields(metadata, input, spec);
         }
         long logTimeMs = membership.estimateLogTimeOrWallClockMs();
@@ -130,6 +133,9 @@ final class JobOperations {
         }
         JobSpec spec = JobUpdates.mergeUpdate(job.definition(), request);
         Topic input = metadata.getTopic(job.definition().inputTopicId());
+        if (spec.source().maxOutOfOrdernessMs() != job.spec().source().maxOutOfOrdernessMs()) {
+            ChainedJobs.requireBoundedEventTime(metadata, input, spec);
+        }
         JobSpec.Source merged = JobSchemas.mergeSchema(
                 input, job, update, metadata.findInputTimeMs(job, membership.estimateLogTimeOrWallClockMs()));
         spec = spec.replaceSource(spec.source().replaceSchema(merged.schema(), merged.decoding()));

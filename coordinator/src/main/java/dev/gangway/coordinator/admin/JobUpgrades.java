@@ -11,6 +11,7 @@ import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.coordinator.scheduling.Fills;
 import dev.gangway.coordinator.scheduling.JobSteps;
 import dev.gangway.coordinator.scheduling.JobSwitches;
+import dev.gangway.coordinator.shard.ShardHealth;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.job.AvroSchemas;
 import dev.gangway.protocol.job.Decoding;
@@ -22,7 +23,7 @@ import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
-/** Gives a successor to each stored job that could continue only under rules that this release does not have. */
+/** Gives a successor to each stored job that could continue only under rules that this release does not have, and repairs others. */
 final class JobUpgrades {
     /** Such a job appears with a term or a restore. */
     private static final long CHECK_INTERVAL_MS = 100;
@@ -79,7 +80,7 @@ final class JobUpgrades {
                 JobSwitches.fenceJob(transaction, job, job.fence().pendingSwitch(), "computing added stages again");
             };
         }
-        return null;
+        return ContinuationRepair.planRepair(metadata, new ShardHealth(membership), newestCopy, timeMs);
     }
 
     /** Names what this release would not continue exactly from the job's commit, if anything. */

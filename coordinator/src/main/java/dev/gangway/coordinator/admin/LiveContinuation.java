@@ -47,6 +47,7 @@ final class LiveContinuation {
         requireContinuable(transaction.getMetadata(), job, merged);
         Topic input = transaction.getMetadata().getTopic(old.inputTopicId());
         ChainedJobs.requireReadable(transaction.getMetadata(), input);
+        ChainedJobs.requireBoundedEventTime(transaction.getMetadata(), input, merged);
         // A change of the topic's schema leaves out backfills.
         if (input.schema() != null) {
             merged = merged.replaceSource(JobSchemas.adoptTopicSchema(replaceSpec(job, merged), input.schema()));

@@ -80,7 +80,7 @@ public final class Successors {
                     job.id(),
                     new Replacement(startMs, cause),
                     (first, second) -> new Replacement(Math.min(first.startMs(), second.startMs()), first.cause()));
-            for (Job reader : listReaders(job)) {
+            for (Job reader : listReaders(metadata, job)) {
                 addJob(reader, lossTimeMs, "job " + job.spec().name() + ", which writes its input, has ended");
             }
         }
@@ -112,7 +112,7 @@ public final class Successors {
         replacementsByJobId.descendingMap().forEach((jobId, replacement) -> {
             Job job = metadata.getJob(jobId);
             long startMs = replacement.startMs();
-            for (Job reader : listReaders(job)) {
+            for (Job reader : listReaders(metadata, job)) {
                 long readFromMs =
                         reader.definition().findReadFromMs(startsByJobId.getOrDefault(reader.id(), Watermarks.MIN));
                 startMs = Math.min(startMs, Math.max(findFirstStartMs(job), readFromMs));
@@ -133,7 +133,7 @@ public final class Successors {
         return successions;
     }
 
-    private List<Job> listReaders(Job writer) {
+    static List<Job> listReaders(Metadata metadata, Job writer) {
         return metadata.getJobs().stream()
                 .filter(job -> !job.state().hasEnded())
                 .filter(job -> metadata.findTopic(job.definition().inputTopicId()) != null)
@@ -146,7 +146,7 @@ public final class Successors {
     }
 
     /** The time of the job's first rows. A rebuild of its state has replaced that in its definition. */
-    private static long findFirstStartMs(Job job) {
+    static long findFirstStartMs(Job job) {
         Succession predecessor = job.lineage().predecessor();
         return predecessor != null
                 ? predecessor.overlapFromMs()

@@ -21,6 +21,7 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.Fault;
 import dev.gangway.protocol.log.WatermarkHold;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -77,7 +78,21 @@ final class TimelinessReader {
         Long lagMs = live && Watermarks.toReported(watermark) != Watermarks.MIN
                 ? Math.max(0, nowMs + estimateLogClockOffsetMs() - watermark)
                 : null;
-        if (lagMs != null && lagMs <= allowedLagMs) {
+        Incident open = store.getProposed()
+                .getIncidents()
+                .findOpenIncident(Incident.Kind.DELAYED_RESULTS, job.spec().name());
+        long startMs = job.definition().startMs();
+        if (live && startMs > nowMs + estimateLogClockOffsetMs() + allowedLagMs) {
+            String cause = "the job writes no row before " + Instant.ofEpochMilli(startMs);
+            return Objects.equals(job.spec().source().decoding().updates().liveFromMs(), startMs)
+                    ? new Timeliness(
+                            State.DELAYED,
+                            lagMs,
+                            allowedLagMs,
+                            open == null ? 0 : Math.max(0, nowMs - open.startMs()),
+                            cause + ", where the rows of its backfill end; new records are late until then")
+                    : new Timeliness(State.NO_DEADLINE, lagMs, allowedLagMs, null, cause);
+        } else if (lagMs != null && lagMs <= allowedLagMs) {
             return new Timeliness(State.ON_TIME, lagMs, allowedLagMs, null, "");
         }
         String fault = describeFault(job, copy);
@@ -89,9 +104,6 @@ final class TimelinessReader {
         if (!live && (fault.isEmpty() || nowMs < deadlineMs)) {
             return new Timeliness(State.NO_DEADLINE, null, allowedLagMs, null, "the job is a backfill");
         }
-        Incident open = store.getProposed()
-                .getIncidents()
-                .findOpenIncident(Incident.Kind.DELAYED_RESULTS, job.spec().name());
         if (open == null && nowMs < deadlineMs) {
             return new Timeliness(State.UNKNOWN, lagMs, allowedLagMs, null, "the job is starting");
         } else if (open == null && clock.getTimeMs() < STARTUP_MS) {

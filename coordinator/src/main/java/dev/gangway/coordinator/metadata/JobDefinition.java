@@ -8,6 +8,7 @@ import dev.gangway.protocol.job.Watermarks;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -136,6 +137,11 @@ public record JobDefinition(
     /** Topic ids ascend, and every release creates the exceptions topic as the last one of a submission. */
     public boolean isSubmittedTopic(int outputTopicId) {
         return outputTopicId < exceptionsTopicId;
+    }
+
+    /** The changelog topic of each stage, by stage id. */
+    public Map<Integer, Integer> mapChangelogIds() {
+        return stages.stream().collect(Collectors.toMap(Stage::stageId, Stage::changelogTopicId));
     }
 
     public List<Stage> listFillingStages() {

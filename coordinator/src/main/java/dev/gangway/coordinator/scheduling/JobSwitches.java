@@ -15,7 +15,6 @@ import dev.gangway.protocol.job.Watermarks;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -205,11 +204,7 @@ public final class JobSwitches {
             long startMs = Math.max(watermark, old.startMs());
             definition = resolveFinalSwitch(definition, startMs)
                     .replaceStages(suspendExpiry(definition.spec(), watermark, job.submittedAtMs()), stage -> stage)
-                    .restartAt(
-                            startMs,
-                            old.stages().stream()
-                                    .collect(Collectors.toMap(
-                                            JobDefinition.Stage::stageId, JobDefinition.Stage::changelogTopicId)));
+                    .restartAt(startMs, old.mapChangelogIds());
         }
         if (!definition.equals(old)) {
             transaction.addChange(new Change.DefineJob(jobId, definition, timeMs));

@@ -26,16 +26,21 @@ public final class RowTimes {
                         Watermarks.MIN,
                         Watermarks.MIN,
                         spec.source().eventTimeField() == null ? Watermarks.MIN : findBatchTimesUntilMs(writer),
-                        findInputDelayMs(metadata, input, spec) + findOutOfOrdernessMs(writer, spec))));
+                        findInputDelayMs(metadata, input, spec)
+                                + (followsTimestamps(writer, spec)
+                                        ? 0
+                                        : spec.source().maxOutOfOrdernessMs()))));
     }
 
-    /** The timestamps of the rows bound only the {@code event_time} of {@code writer}, and {@code window_end}. */
-    private static long findOutOfOrdernessMs(Job writer, JobSpec reader) {
+    /**
+     * The timestamps of the rows bound only the {@code event_time} of {@code writer}, and {@code window_end}. Only a live reader of
+     * an earlier release, or its successor, has another.
+     */
+    public static boolean followsTimestamps(Job writer, JobSpec reader) {
         String timeField = reader.source().eventTimeField();
-        boolean followsTimestamps = timeField == null
+        return timeField == null
                 || timeField.equals(RowLayout.WINDOW_END)
                 || timeField.equals(writer.spec().source().eventTimeField());
-        return followsTimestamps ? 0 : reader.source().maxOutOfOrdernessMs();
     }
 
     /** See {@link DecodingRules#outputBatchTimesUntilMs}. The job has no commit of this release before its upgrade. */

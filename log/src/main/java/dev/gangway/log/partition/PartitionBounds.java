@@ -79,6 +79,11 @@ public final class PartitionBounds {
         return ordinal < endOffsets.length ? endOffsets[ordinal] : 0;
     }
 
+    /** Of all partitions; {@link Long#MIN_VALUE} without a batch. */
+    public long findMaxTimestampMs() {
+        return Arrays.stream(maxTimestamps).reduce(Long.MIN_VALUE, Math::max);
+    }
+
     /** {@link Long#MIN_VALUE} if the partition has no batch. */
     public long getMaxTimestampMs(int ordinal) {
         return ordinal < maxTimestamps.length ? maxTimestamps[ordinal] : Long.MIN_VALUE;

@@ -23,7 +23,7 @@ public record Timeliness(
         DELAYED,
         /** The job or the active coordinator has only just started. */
         UNKNOWN,
-        /** A backfill that nothing blocks, or a job that has ended. */
+        /** A backfill that nothing blocks, a job before its {@code start_from}, or one that has ended. */
         NO_DEADLINE
     }
 

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *     have left it without a majority; 0 if none
  * @param fence the number of the newest fence that a majority has synced; reported by the leader
  * @param endWatermark no partition of a job shard is written beyond this barrier; reported by the leader
+ * @param deletedThroughMs the largest timestamp of the records that retention has deleted; reported by the leader
  * @param detail for {@code cluster status}: what the replica waits for, or its error
  */
 public record ShardReport(
@@ -19,6 +20,7 @@ public record ShardReport(
         long stalledMs,
         long fence,
         long endWatermark,
+        long deletedThroughMs,
         long sizeBytes,
         ReplicaProgress progress,
         RecoveryReport recovery,

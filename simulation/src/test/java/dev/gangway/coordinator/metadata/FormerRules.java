@@ -1,9 +1,12 @@
 package dev.gangway.coordinator.metadata;
 
+import dev.gangway.coordinator.scheduling.JobSwitches;
 import dev.gangway.protocol.job.DecodingRules;
+import dev.gangway.simulation.cluster.ConsensusGroup;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Builds a command that gives jobs the rules of release 0.4.0, from within the package that can encode one. */
@@ -25,6 +28,18 @@ public final class FormerRules {
                         otherChanges.apply(metadata).stream())
                 .toList();
         return MetadataCodec.encodeValue(new Command(1, metadata.getLastCommandId(), changes));
+    }
+
+    /** Commits the definition that an earlier release would have stored, and fences the job as an upgrade does. */
+    public static void redefineJob(ConsensusGroup consensus, String jobName, UnaryOperator<JobDefinition> change) {
+        consensus.injectCommand(commands -> {
+            Metadata metadata = replayCommands(commands);
+            Job job = Objects.requireNonNull(metadata.findJob(jobName));
+            Transaction transaction = new Transaction(metadata);
+            transaction.addChange(new Change.DefineJob(job.id(), change.apply(job.definition()), 0));
+            JobSwitches.fenceJob(transaction, job, null, "upgrading");
+            return MetadataCodec.encodeValue(new Command(1, metadata.getLastCommandId(), transaction.getChanges()));
+        });
     }
 
     public static DecodingRules readRules(List<byte[]> committedCommands, String jobName) {
