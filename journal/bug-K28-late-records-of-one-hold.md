@@ -1,4 +1,6 @@
-# K28: the late records of one hold can exceed the memory limit (open)
+# K28: the late records of one hold can exceed the memory limit (fixed in 0.6.0)
+
+[Large steps](large-steps.md) has the fix. The rest of this page describes 0.5.0.
 
 A review found it. They all have the held watermark as their effective time, and a barrier cannot release part of one time, so they are buffered together.
 The job fails with the cause, and continues after `job resume` on larger heaps. No row is wrong.

@@ -1,4 +1,6 @@
-# K29: one key group takes at most 32 MiB of state in one step (open)
+# K29: one key group takes at most 32 MiB of state in one step (fixed in 0.6.0)
+
+[Large steps](large-steps.md) has the fix. The rest of this page describes 0.5.0.
 
 A review found it. The changelog entries of one step share a batch, which must fit into half a frame. The job fails with the cause, and no row is wrong.
 

@@ -1,4 +1,6 @@
-# A live job's lagging rows fill the log's disk (lagging-rows-changelog, open)
+# A live job's lagging rows fill the log's disk (lagging-rows-changelog, fixed in 0.6.0)
+
+[Space for lagging rows](lagging-rows-space.md) has the fix. The rest of this page describes 0.5.0.
 
 **Found by** reading the fix for [backfills](bug-backfill-changelog-fills-disk.md), then shown on real processes: 30,000 new keys of 200 bytes per second,
 a 5 s window with a 1 ms slide, and `disk_limit: 160m`. The producer was refused after about 23 s, and the disk reached 150 MiB. With a 1 s slide it stayed at 75 MiB.

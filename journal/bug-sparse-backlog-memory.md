@@ -1,4 +1,6 @@
-# A backfill of sparse events exceeds the memory limit (sparse-backlog-memory, open)
+# A backfill of sparse events exceeds the memory limit (sparse-backlog-memory, fixed in 0.6.0)
+
+[Sparse records](held-records.md#sparse-records) has the fix. The rest of this page describes 0.5.0.
 
 **Found by** a tester, on real processes. Two workers backfilled sorted JSON events of about 45 bytes into three tumbling `on_event` counts, without deduplication.
 The job became `FAILED` before any row, and again after `job resume`. 0.4.0 fails on the first input too.

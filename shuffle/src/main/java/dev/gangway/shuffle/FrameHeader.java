@@ -1,5 +1,6 @@
 package dev.gangway.shuffle;
 
+import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.runtime.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
 
@@ -9,7 +10,7 @@ import io.netty.buffer.ByteBuf;
  * <p>Layout: version (1 byte), type (1), attempt (8), sender's member index (2), round (1), hop (1), then:
  *
  * <ul>
- *   <li>{@code DATA}: the barrier's watermark (8; the smallest long for none), and sections of destination cell (2), length
+ *   <li>{@code DATA}: the barrier's time (8; the smallest long for none) and sequence (8), and sections of destination cell (2), length
  *       (4) and records. The barrier follows the frame's records.
  *   <li>{@code CREDIT}: the number of bytes that the receiver of the channel has consumed (4).
  * </ul>
@@ -29,11 +30,11 @@ final class FrameHeader {
     static final int ROUND_OFFSET = 12;
     static final int HOP_OFFSET = 13;
     static final int BODY_OFFSET = 14;
-    static final int WATERMARK_OFFSET = BODY_OFFSET;
-    static final int SECTIONS_OFFSET = 22;
+
+    static final int SECTIONS_OFFSET = 30;
     static final int SECTION_HEADER_BYTES = 6;
 
-    static final long NO_BARRIER = Long.MIN_VALUE;
+    static final CanonicalPosition NO_BARRIER = CanonicalPosition.atTime(Long.MIN_VALUE);
 
     private FrameHeader() {}
 

@@ -1,5 +1,6 @@
 package dev.gangway.shuffle;
 
+import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.runtime.EventLoop;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
@@ -57,10 +58,10 @@ final class OutboundHop {
     }
 
     /** Sends the barrier on every channel, behind all earlier records. */
-    void sendBarrier(long watermark) {
+    void sendBarrier(CanonicalPosition barrier) {
         cancelFlush();
         for (Channel channel : channels) {
-            sealFrame(channel, watermark);
+            sealFrame(channel, barrier);
         }
     }
 
@@ -130,11 +131,13 @@ final class OutboundHop {
         }
     }
 
-    private void sealFrame(Channel channel, long watermark) {
+    private void sealFrame(Channel channel, CanonicalPosition barrier) {
         int capacity = FrameHeader.SECTIONS_OFFSET
                 + channel.sections.size() * FrameHeader.SECTION_HEADER_BYTES
                 + channel.bufferedBytes;
-        ByteBuf frame = links.startFrame(FrameHeader.DATA, round, hop, capacity).writeLong(watermark);
+        ByteBuf frame = links.startFrame(FrameHeader.DATA, round, hop, capacity)
+                .writeLong(barrier.time())
+                .writeLong(barrier.sequence());
 
         for (Section section : channel.sections) {
             section.records.drainToFrame(frame, section.cell);

@@ -1,5 +1,6 @@
 package dev.gangway.shuffle;
 
+import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
@@ -11,6 +12,9 @@ import java.util.Arrays;
  * <p>Records are delivered as they arrive; receivers hold them until a watermark releases them. So barriers need no
  * alignment. A barrier only says that all records below its watermark, from all members, have been delivered. Members
  * may send and see different watermarks.
+ *
+ * <p>One more round, with the index {@link ShuffleConfig#roundCount}, carries only barriers: the acknowledgements of those
+ * within a step, which no commit paces.
  */
 public final class Shuffle {
     private final ShuffleTransport transport;
@@ -27,8 +31,8 @@ public final class Shuffle {
         /** {@code record} is valid only during the call. */
         void onRecord(int stageId, int keyGroup, byte[] record, int offset, int length);
 
-        /** The minimum over all members' newest barriers in {@code round} has advanced to {@code watermark}. */
-        void onBarrier(int round, long watermark);
+        /** The minimum over all members' newest barriers in {@code round} has advanced to {@code barrier}. */
+        void onBarrier(int round, CanonicalPosition barrier);
 
         /** A round may have become writable. */
         void onCredit();
@@ -43,7 +47,7 @@ public final class Shuffle {
         this.config = config;
         this.receiver = receiver;
         links = new ShuffleLinks(transport, config);
-        rounds = new ShuffleRound[config.roundCount()];
+        rounds = new ShuffleRound[config.roundCount() + 1];
         Arrays.setAll(rounds, round -> new ShuffleRound(links, config, round, receiver));
         transport.addShuffle(config.attempt(), this);
         // Only the lower index connects, so that both directions share one connection.
@@ -61,10 +65,9 @@ public final class Shuffle {
     }
 
     /**
-     * No later record of this member has an effective time below {@code watermark}, which must increase.
-     */
-    public void sendBarrier(int round, long watermark) {
-        rounds[round].sendBarrier(watermark);
+     * No later record of this member is before {@code barrier}, which must increase. */
+    public void sendBarrier(int round, CanonicalPosition barrier) {
+        rounds[round].sendBarrier(barrier);
     }
 
     /** False while the sender of {@code round} must produce no more records. */
@@ -76,7 +79,7 @@ public final class Shuffle {
      * The other members whose barrier or credit this member needs to pass {@code watermark}, in the earliest incomplete round.
      */
     public int[] listAwaitedMembers(long watermark) {
-        for (ShuffleRound round : rounds) {
+        for (ShuffleRound round : Arrays.copyOf(rounds, config.roundCount())) {
             if (!round.hasBarrierAbove(watermark)) {
                 return round.listAwaitedMembers(watermark);
             }
@@ -87,7 +90,7 @@ public final class Shuffle {
     /** The hops of all rounds that precede the earliest one in which this member lacks a barrier above {@code watermark}. */
     public int countCompleteHops(long watermark) {
         int hopCount = 0;
-        for (ShuffleRound round : rounds) {
+        for (ShuffleRound round : Arrays.copyOf(rounds, config.roundCount())) {
             hopCount += round.countCompleteHops(watermark);
             if (!round.hasBarrierAbove(watermark)) {
                 break;

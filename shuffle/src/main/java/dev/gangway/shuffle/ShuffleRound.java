@@ -1,5 +1,6 @@
 package dev.gangway.shuffle;
 
+import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.runtime.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
@@ -42,10 +43,12 @@ final class ShuffleRound {
         self = config.memberIndex();
         cells = config.cells();
         ownCell = cells.findCell(self);
-        int relay = cells.findRelay(round, self);
+        // The acknowledgement round uses the connections of the first.
+        int relayRound = round % config.roundCount();
+        int relay = cells.findRelay(relayRound, self);
 
         int[][] sendersByHop = relay == self
-                ? new int[][] {cells.listCellMembers(self), cells.listRelays(round), {self}}
+                ? new int[][] {cells.listCellMembers(self), cells.listRelays(relayRound), {self}}
                 : new int[][] {{self}, {}, {relay}};
         for (int hop = 0; hop < HOP_COUNT; hop++) {
             inbound[hop] = new InboundHop(links, round, hop, sendersByHop[hop], config.baseWatermark());
@@ -60,7 +63,7 @@ final class ShuffleRound {
                 int hop = relay != self ? GATHER_HOP : cell != ownCell ? EXCHANGE_HOP : SCATTER_HOP;
                 int peer = hop == SCATTER_HOP
                         ? destination
-                        : cells.findRelay(round, hop == GATHER_HOP ? self : destination);
+                        : cells.findRelay(relayRound, hop == GATHER_HOP ? self : destination);
                 sectionsByDestination[destination] = outbound[hop].getOrCreateSection(peer, cell);
             }
         }
@@ -80,8 +83,8 @@ final class ShuffleRound {
         }
     }
 
-    void sendBarrier(long watermark) {
-        forwardBarrier(GATHER_HOP, watermark);
+    void sendBarrier(CanonicalPosition barrier) {
+        forwardBarrier(GATHER_HOP, barrier);
     }
 
     boolean isWritable() {
@@ -90,7 +93,7 @@ final class ShuffleRound {
 
     /** Whether this member has received a barrier above {@code watermark} from every member. */
     boolean hasBarrierAbove(long watermark) {
-        return inbound[SCATTER_HOP].getBarriers().getWatermark() > watermark;
+        return inbound[SCATTER_HOP].getBarriers().getBarrier().getWatermark() > watermark;
     }
 
     /** The other members whose credit is missing, or whose barrier above {@code watermark} in the earliest incomplete hop. */
@@ -108,7 +111,7 @@ final class ShuffleRound {
 
     int countCompleteHops(long watermark) {
         return (int) Arrays.stream(inbound)
-                .takeWhile(hop -> hop.getBarriers().getWatermark() > watermark)
+                .takeWhile(hop -> hop.getBarriers().getBarrier().getWatermark() > watermark)
                 .count();
     }
 
@@ -127,13 +130,13 @@ final class ShuffleRound {
         FrameHeader.requireBytes(frame, FrameHeader.SECTIONS_OFFSET);
         int senderPosition = inbound[hop].findSenderPosition(sender);
         inbound[hop].countConsumedBytes(senderPosition, frame.readableBytes());
-        frame.readerIndex(FrameHeader.SECTIONS_OFFSET);
+        frame.readerIndex(FrameHeader.BODY_OFFSET);
+        CanonicalPosition barrier = new CanonicalPosition(frame.readLong(), frame.readLong());
         while (frame.isReadable()) {
             receiveSection(hop, frame);
         }
-        long watermark = frame.getLong(FrameHeader.WATERMARK_OFFSET);
-        if (watermark != FrameHeader.NO_BARRIER) {
-            receiveBarrier(hop, senderPosition, watermark);
+        if (!barrier.equals(FrameHeader.NO_BARRIER)) {
+            receiveBarrier(hop, senderPosition, barrier);
         }
         if (isWritableFrom(hop + 1)) {
             inbound[hop].returnCredit(senderPosition);
@@ -176,22 +179,22 @@ final class ShuffleRound {
         sendRecord(cells.getFirstMember(ownCell) + indexInCell, stageId, keyGroup, record, offset, length);
     }
 
-    private void forwardBarrier(int hop, long watermark) {
-        outbound[hop].sendBarrier(watermark);
+    private void forwardBarrier(int hop, CanonicalPosition barrier) {
+        outbound[hop].sendBarrier(barrier);
         if (inbound[hop].hasSender(self)) {
-            receiveBarrier(hop, inbound[hop].findSenderPosition(self), watermark);
+            receiveBarrier(hop, inbound[hop].findSenderPosition(self), barrier);
         }
     }
 
-    private void receiveBarrier(int hop, int senderPosition, long watermark) {
+    private void receiveBarrier(int hop, int senderPosition, CanonicalPosition barrier) {
         BarrierMerger barriers = inbound[hop].getBarriers();
-        if (!barriers.addBarrier(senderPosition, watermark)) {
+        if (!barriers.addBarrier(senderPosition, barrier)) {
             return;
         }
         if (hop == SCATTER_HOP) {
-            receiver.onBarrier(round, barriers.getWatermark());
+            receiver.onBarrier(round, barriers.getBarrier());
         } else {
-            forwardBarrier(hop + 1, barriers.getWatermark());
+            forwardBarrier(hop + 1, barriers.getBarrier());
         }
     }
 

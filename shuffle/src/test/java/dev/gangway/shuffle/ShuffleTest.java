@@ -2,6 +2,7 @@ package dev.gangway.shuffle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.Network;
@@ -40,7 +41,7 @@ final class ShuffleTest {
                     sender.shuffle.sendRecord(0, destination, 255, 4095, record, 0, record.length);
                     expectedCounts[destination][epoch]++;
                 }
-                sender.shuffle.sendBarrier(0, 100L * epoch + sender.index);
+                sender.shuffle.sendBarrier(0, CanonicalPosition.atTime(100L * epoch + sender.index));
             }
         }
         simulator.runFor(SETTLE_TIME);
@@ -91,8 +92,8 @@ final class ShuffleTest {
     @Test
     void namesTheMemberWhoseBarrierIsMissingAndReportsItsDeath() {
         startMembers(3, 1);
-        members.get(0).shuffle.sendBarrier(0, 1);
-        members.get(1).shuffle.sendBarrier(0, 1);
+        members.get(0).shuffle.sendBarrier(0, CanonicalPosition.atTime(1));
+        members.get(1).shuffle.sendBarrier(0, CanonicalPosition.atTime(1));
         simulator.runFor(SETTLE_TIME);
         assertThat(members.get(0).shuffle.listAwaitedMembers(0)).containsExactly(2);
 
@@ -105,7 +106,7 @@ final class ShuffleTest {
     @Test
     void namesAChainOfRelaysThatEndsAtTheMemberWithoutABarrier() {
         startMembers(4, 2);
-        members.subList(0, 3).forEach(member -> member.shuffle.sendBarrier(0, 1));
+        members.subList(0, 3).forEach(member -> member.shuffle.sendBarrier(0, CanonicalPosition.atTime(1)));
         simulator.runFor(SETTLE_TIME);
 
         assertThat(members)
@@ -130,9 +131,9 @@ final class ShuffleTest {
                     closeCount[0]++;
                 }
             });
-            // Any 8 bytes are a valid barrier.
+            // Any 16 bytes are a valid barrier.
             int length = random.nextInt(63);
-            byte[] garbage = new byte[length < Long.BYTES ? length : length + 1];
+            byte[] garbage = new byte[length < 2 * Long.BYTES ? length : length + 1];
             random.nextBytes(garbage);
             connection.sendFrame(Unpooled.buffer()
                     .writeByte(FrameHeader.VERSION)
@@ -142,7 +143,7 @@ final class ShuffleTest {
                     .writeBytes(garbage));
         }
         simulator.runFor(SETTLE_TIME);
-        members.forEach(member -> member.shuffle.sendBarrier(0, 5));
+        members.forEach(member -> member.shuffle.sendBarrier(0, CanonicalPosition.atTime(5)));
         simulator.runFor(SETTLE_TIME);
 
         assertThat(closeCount[0]).isEqualTo(500);
@@ -188,7 +189,8 @@ final class ShuffleTest {
         }
 
         @Override
-        public void onBarrier(int round, long watermark) {
+        public void onBarrier(int round, CanonicalPosition barrier) {
+            long watermark = barrier.getWatermark();
             for (int epoch = watermarks.isEmpty() ? 1 : (int) (watermarks.get(watermarks.size() - 1) / 100) + 1;
                     epoch <= watermark / 100;
                     epoch++) {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.log.ProgressHeader;
-import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
@@ -27,8 +26,8 @@ class HeldRecordsTest {
 
     @ParameterizedTest
     @CsvSource({"1,100", "1000,1000"})
-    void lateRecordsOfOneHoldFit(int idCount, long ageMs) throws Exception {
-        KnownIssue.expectFailure("K28", "memory limit", () -> assertLateRecordsFit(0, idCount, ageMs));
+    void lateRecordsOfOneHoldFit(int idCount, long ageMs) {
+        assertLateRecordsFit(0, idCount, ageMs);
     }
 
     private void assertLateRecordsFit(long progressStepMs, int idCount, long ageMs) {
@@ -46,6 +45,10 @@ class HeldRecordsTest {
 
         fixture.waitForJob("job", job -> job.state() == JobState.FAILED || job.committedWatermark() > endMs);
         assertThat(base.getJob("job").reason()).isEmpty();
+        assertThat(base.getJob("job").restartCount()).isZero();
+        assertThat(fixture.readRows("job-unique"))
+                .hasSizeGreaterThanOrEqualTo(idCount)
+                .doesNotHaveDuplicates();
     }
 
     private void sendLateRecords(int id, long ageMs, long progressMs) {

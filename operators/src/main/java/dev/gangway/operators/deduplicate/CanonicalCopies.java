@@ -2,18 +2,14 @@ package dev.gangway.operators.deduplicate;
 
 import dev.gangway.operators.event.EventRecords;
 import dev.gangway.operators.state.ReleasedRecords;
-import java.util.Arrays;
 
 /**
- * Selects the canonical copies among released events. Reusable.
- *
- * <p>The events are sorted by effective time only. That decides which ids are new; the rest of the canonical order
- * matters only between copies of one id with the same time, so it is compared only when such a pair is found.
+ * Selects the canonical copies among released events, which are in canonical order. Reusable.
  */
 final class CanonicalCopies {
     private final IdBatch idBatch = new IdBatch();
     private int[] recordIndexes = new int[0];
-    private long[] positions = new long[0];
+
     private int copyCount;
 
     int getCopyCount() {
@@ -25,7 +21,7 @@ final class CanonicalCopies {
         return recordIndexes[copyIndex];
     }
 
-    /** Whether the released record repeats an id. Among copies with equal times, the canonical one does not. */
+    /** Whether the released record repeats an id.  */
     boolean isDuplicate(int recordIndex) {
         return idBatch.results[recordIndex] < 0;
     }
@@ -43,33 +39,14 @@ final class CanonicalCopies {
             idBatch.addId(released.getEffectiveTime(index), released.getOffset(index) + EventRecords.ID_OFFSET);
         }
         ids.addIds(idBatch);
-        if (positions.length < recordCount) {
-            positions = new long[2 * recordCount];
+        if (recordIndexes.length < recordCount) {
             recordIndexes = new int[2 * recordCount];
         }
         copyCount = 0;
         for (int index = 0; index < recordCount; index++) {
-            long result = idBatch.results[index];
-            if (result >= 0) {
-                positions[copyCount] = result;
+            if (!isDuplicate(index)) {
                 recordIndexes[copyCount++] = index;
-            } else if (copyCount > 0 && ~result >= positions[0]) {
-                breakTie(released, Arrays.binarySearch(positions, 0, copyCount, ~result), index);
             }
-        }
-    }
-
-    private void breakTie(ReleasedRecords released, int copyIndex, int duplicateIndex) {
-        int selectedIndex = recordIndexes[copyIndex];
-        if (idBatch.times[selectedIndex] != idBatch.times[duplicateIndex]) {
-            return;
-        }
-        int order = EventRecords.compareCanonicalOrder(
-                released.getArray(), released.getOffset(duplicateIndex), released.getOffset(selectedIndex));
-        if (order < 0) {
-            recordIndexes[copyIndex] = duplicateIndex;
-            idBatch.results[duplicateIndex] = positions[copyIndex];
-            idBatch.results[selectedIndex] = ~positions[copyIndex];
         }
     }
 }

@@ -6,6 +6,7 @@ import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.operators.format.DecodedEvent;
 import dev.gangway.operators.format.Key;
 import dev.gangway.operators.source.EventSink;
+import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.protocol.job.JobSpec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +46,8 @@ public final class EventRouter implements EventSink {
     public void onEvent(DecodedEvent event, long effectiveTime, boolean late, int partition, long offset) {
 
         absentFields.observeEvent(event);
-        int statusOffset = EventRecords.encodeHeader(record, event, effectiveTime, partition, offset);
+        int statusOffset = EventRecords.encodeHeader(
+                record, event, effectiveTime, CanonicalPosition.encodeSequence(late, partition, offset));
         for (EventProjection projection : projections) {
             projection.projectEvent(event, record, problems);
         }
@@ -60,7 +62,7 @@ public final class EventRouter implements EventSink {
 
     @Override
     public void onException(@Nullable Key id, long effectiveTime, int partition, long offset, ByteWriter row) {
-        exceptions.routeRow(id, effectiveTime, partition, row);
+        exceptions.routeRow(id, id, effectiveTime, CanonicalPosition.encodeSequence(false, partition, offset), row);
     }
 
     /** Routes the buffered records. Call it before each barrier. */

@@ -7,20 +7,20 @@ import dev.gangway.protocol.log.OutputPosition;
 import dev.gangway.protocol.log.RecordBatches;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 
 /**
- * Cuts the batches of an output topic. Rows of one time are written in order of arrival, which a replay does not repeat,
- * so a cut between them sorts them first.
+ * Cuts the batches of an output topic. Count rows of one time are written in order of arrival, which a replay does not
+ * repeat, so a cut between them sorts them first.
  *
  * @param timeOffsetMs a row's time minus its timestamp
  * @param sortsRows false if every replay writes the rows in the same order
+ * @param firstIndex the {@link OutputPosition#rowCount} from which the rows of a time are counted
  */
-public record RowCutter(int timeOffsetMs, boolean sortsRows) implements RangeCutter {
-    public static final RowCutter EVENTS = new RowCutter(0, true);
-    public static final RowCutter COUNTS = new RowCutter(-1, true);
-    public static final RowCutter CORRECTIONS = new RowCutter(-1, false);
+public record RowCutter(int timeOffsetMs, boolean sortsRows, int firstIndex) implements RangeCutter {
+    public static final RowCutter EVENTS = new RowCutter(0, false, 1 << 30);
+    public static final RowCutter COUNTS = new RowCutter(-1, true, 0);
+    public static final RowCutter CORRECTIONS = new RowCutter(-1, false, 0);
 
     /** Above the size of a record's length, attributes and deltas. */
     private static final int ROW_HEADER_BYTES = 16;
@@ -35,13 +35,19 @@ public record RowCutter(int timeOffsetMs, boolean sortsRows) implements RangeCut
         }
     }
 
+    /** Whether a release before 0.6.0 has stopped within the rows of one time, which it has sorted and counted from 0. */
+    public boolean isLegacyPosition(OutputPosition position) {
+        return position.rowCount() > 0 && position.rowCount() < firstIndex;
+    }
+
     @Override
     public List<BatchRange> cutRange(BatchRange range, OutputPosition position, int maxBytes) {
         List<Row> rows = new ArrayList<>();
         range.batches().forEach(batch -> readRows(batch, rows));
-        if (sortsRows) {
-            Collections.sort(rows);
-        }
+        long legacyTime = isLegacyPosition(position) ? position.time() : Long.MIN_VALUE;
+        rows.sort((first, second) -> sortsRows || first.time == legacyTime
+                ? first.compareTo(second)
+                : Long.compare(first.time, second.time));
         List<BatchRange> ranges = new ArrayList<>();
         List<Row> pending = new ArrayList<>();
         OutputPosition start = position;
@@ -49,7 +55,8 @@ public record RowCutter(int timeOffsetMs, boolean sortsRows) implements RangeCut
         long byteCount = 0;
         for (Row row : rows) {
             OutputPosition current = row.time == next.time() ? next : OutputPosition.atTime(row.time);
-            next = new OutputPosition(row.time, current.rowCount() + 1);
+            next = new OutputPosition(
+                    row.time, Math.max(current.rowCount(), row.time == legacyTime ? 0 : firstIndex) + 1);
             if (current.isBefore(position)) {
                 continue;
             }

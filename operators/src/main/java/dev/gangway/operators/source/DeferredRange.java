@@ -1,10 +1,11 @@
 package dev.gangway.operators.source;
 
 import dev.gangway.protocol.cluster.SourceCheckpoint;
+import dev.gangway.protocol.job.CanonicalPosition;
 
 /**
- * Consecutive batches of a partition that must be read again. Invariant: of their records, exactly those with an
- * effective time below {@link #minTime} have been pushed or committed.
+ * Consecutive batches of a partition that must be read again. Invariant: of their records, exactly those before
+ * {@link #minPosition} have been pushed or committed.
  */
 final class DeferredRange {
     /** The reader's state immediately before the first batch, after the log events that precede it. */
@@ -18,7 +19,7 @@ final class DeferredRange {
     /** The size of the batches in the log. */
     long storedBytes;
 
-    long minTime = Long.MAX_VALUE;
+    CanonicalPosition minPosition = CanonicalPosition.MAX;
 
     /** The size and number of the records that are still deferred. */
     long byteCount;
@@ -29,8 +30,10 @@ final class DeferredRange {
         this.start = start;
     }
 
-    void addRecord(long effectiveTime, int recordBytes) {
-        minTime = Math.min(minTime, effectiveTime);
+    void addRecord(long effectiveTime, long sequence, int recordBytes) {
+        if (minPosition.isAfter(effectiveTime, sequence)) {
+            minPosition = new CanonicalPosition(effectiveTime, sequence);
+        }
         times.addTime(effectiveTime);
         byteCount += recordBytes;
         recordCount++;

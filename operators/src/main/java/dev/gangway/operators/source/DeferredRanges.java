@@ -1,6 +1,6 @@
 package dev.gangway.operators.source;
 
-import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.job.CanonicalPosition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -22,8 +22,8 @@ final class DeferredRanges {
 
     private long byteCount;
     private long recordCount;
-    private long minTime = Watermarks.MAX;
-    private boolean minTimeStale;
+    private CanonicalPosition minPosition = CanonicalPosition.MAX;
+    private boolean minPositionStale;
 
     DeferredRanges(long minRangeBytes) {
         this.minRangeBytes = minRangeBytes;
@@ -55,14 +55,14 @@ final class DeferredRanges {
         range.addBatch(endOffset, batchBytes);
         byteCount += range.byteCount;
         recordCount += range.recordCount;
-        minTime = Math.min(minTime, range.minTime);
+        minPosition = minPosition.min(range.minPosition);
     }
 
-    /** The first consecutive ranges with a record below {@code dueTime}. No batch is added to them afterwards. */
-    List<DeferredRange> takeDueRanges(long dueTime) {
+    /** The first consecutive ranges with a record before {@code due}. No batch is added to them afterwards. */
+    List<DeferredRange> takeDueRanges(CanonicalPosition due) {
         List<DeferredRange> run = new ArrayList<>();
         for (DeferredRange range : rangesByOffset.values()) {
-            if (range.minTime < dueTime
+            if (due.isAfter(range.minPosition)
                     && (run.isEmpty() || run.get(run.size() - 1).endOffset == range.start.offset())) {
                 run.add(range);
             } else if (!run.isEmpty()) {
@@ -79,7 +79,7 @@ final class DeferredRanges {
     void replaceRange(DeferredRange range, DeferredRange remainder) {
         byteCount += remainder.byteCount - range.byteCount;
         recordCount += remainder.recordCount - range.recordCount;
-        minTimeStale = true;
+        minPositionStale = true;
         if (remainder.recordCount == 0) {
             rangesByOffset.remove(range.start.offset());
         } else {
@@ -87,16 +87,16 @@ final class DeferredRanges {
         }
     }
 
-    /** The smallest effective time of a deferred record, or {@link Watermarks#MAX}. */
-    long findMinTime() {
-        if (minTimeStale) {
-            minTimeStale = false;
-            minTime = Watermarks.MAX;
+    /** The first deferred record, or {@link CanonicalPosition#MAX}. */
+    CanonicalPosition findMinPosition() {
+        if (minPositionStale) {
+            minPositionStale = false;
+            minPosition = CanonicalPosition.MAX;
             for (DeferredRange range : rangesByOffset.values()) {
-                minTime = Math.min(minTime, range.minTime);
+                minPosition = minPosition.min(range.minPosition);
             }
         }
-        return minTime;
+        return minPosition;
     }
 
     /** Where the first range starts, or {@link Long#MAX_VALUE}. */

@@ -1,12 +1,13 @@
 package dev.gangway.operators.source;
 
+import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 
 /**
- * A sampled histogram, by effective time, of the decompressed input that a member has scanned and that the job's
+ * A sampled histogram, in canonical order, of the decompressed input that a member has scanned and that the job's
  * watermark has not passed. It does not distinguish pushed from deferred records. It decides how much is read at a
  * time, and never a row.
  *
@@ -18,32 +19,39 @@ public final class InputHistogram {
 
     private final SplittableRandom random = new SplittableRandom(0);
     private final long minSampleBytes;
-    private TreeMap<Long, Long> bytesByTime = new TreeMap<>();
-    private long jobWatermark = Watermarks.MIN;
+    private final long maxStepBytes;
+    private TreeMap<CanonicalPosition, Long> bytesByPosition = new TreeMap<>();
+    private CanonicalPosition jobPosition = CanonicalPosition.MIN;
     private long totalBytes;
     private long releasedBytes;
     private long unsampledBytes;
     private long nextSampleBytes;
 
-    InputHistogram(long minSampleBytes) {
+    /** {@link #findLimit} divides a step of at least {@code maxStepBytes}. */
+    InputHistogram(long minSampleBytes, long maxStepBytes) {
+        this.maxStepBytes = maxStepBytes;
         this.minSampleBytes = minSampleBytes;
         nextSampleBytes = minSampleBytes;
     }
 
-    void addRecord(long effectiveTime, int byteCount) {
+    void addRecord(long effectiveTime, long sequence, int byteCount) {
         unsampledBytes += byteCount;
         if (unsampledBytes >= nextSampleBytes) {
-            addSample(effectiveTime);
+            addSample(effectiveTime, sequence);
         }
     }
 
-    private void addSample(long effectiveTime) {
-        bytesByTime.merge(effectiveTime, unsampledBytes, Long::sum);
+    /** The first samples of a millisecond share an entry. */
+    private void addSample(long effectiveTime, long sequence) {
+        CanonicalPosition start = CanonicalPosition.atTime(effectiveTime);
+        boolean isLarge = bytesByPosition.getOrDefault(start, 0L) > maxStepBytes / 8;
+        bytesByPosition.merge(
+                isLarge ? new CanonicalPosition(effectiveTime, sequence) : start, unsampledBytes, Long::sum);
         totalBytes += unsampledBytes;
         unsampledBytes = 0;
         long meanSampleBytes = Math.max(minSampleBytes, totalBytes / (2 * MAX_ENTRY_COUNT));
         nextSampleBytes = meanSampleBytes / 2 + random.nextLong(meanSampleBytes);
-        if (bytesByTime.size() > MAX_ENTRY_COUNT) {
+        if (bytesByPosition.size() > MAX_ENTRY_COUNT) {
             mergeEntries();
         }
     }
@@ -51,29 +59,29 @@ public final class InputHistogram {
     /** Leaves at most half of the entries, since any two neighbours then exceed {@code maxEntryBytes}. */
     private void mergeEntries() {
         long maxEntryBytes = 4 * totalBytes / MAX_ENTRY_COUNT;
-        TreeMap<Long, Long> merged = new TreeMap<>();
-        bytesByTime.forEach((time, byteCount) -> {
-            Map.Entry<Long, Long> last = merged.lastEntry();
+        TreeMap<CanonicalPosition, Long> merged = new TreeMap<>();
+        bytesByPosition.forEach((position, byteCount) -> {
+            Map.Entry<CanonicalPosition, Long> last = merged.lastEntry();
             merged.merge(
-                    last != null && last.getValue() + byteCount <= maxEntryBytes ? last.getKey() : time,
+                    last != null && last.getValue() + byteCount <= maxEntryBytes ? last.getKey() : position,
                     byteCount,
                     Long::sum);
         });
-        bytesByTime = merged;
+        bytesByPosition = merged;
     }
 
-    /** Forgets the input below {@code watermark}, which must not decrease. */
-    public void advanceJobWatermark(long watermark) {
-        jobWatermark = watermark;
-        while (!bytesByTime.isEmpty() && bytesByTime.firstKey() < watermark) {
-            long byteCount = bytesByTime.pollFirstEntry().getValue();
+    /** Forgets the input before {@code position}. */
+    public void advanceJobPosition(CanonicalPosition position) {
+        jobPosition = jobPosition.max(position);
+        while (!bytesByPosition.isEmpty() && position.isAfter(bytesByPosition.firstKey())) {
+            long byteCount = bytesByPosition.pollFirstEntry().getValue();
             totalBytes -= byteCount;
             releasedBytes += byteCount;
         }
     }
 
-    public long getJobWatermark() {
-        return jobWatermark;
+    public CanonicalPosition getJobPosition() {
+        return jobPosition;
     }
 
     /** The input that the job's watermark has passed. */
@@ -85,10 +93,10 @@ public final class InputHistogram {
         return totalBytes;
     }
 
-    /** The bytes with an effective time below {@code watermark}, or {@code maxBytes} if there are more. */
-    public long sumBytesBefore(long watermark, long maxBytes) {
+    /** The bytes before {@code position}, or {@code maxBytes} if there are more. */
+    public long sumBytesBefore(CanonicalPosition position, long maxBytes) {
         long byteCount = 0;
-        for (long entryBytes : bytesByTime.headMap(watermark).values()) {
+        for (long entryBytes : bytesByPosition.headMap(position).values()) {
             byteCount += entryBytes;
             if (byteCount >= maxBytes) {
                 return maxBytes;
@@ -98,20 +106,23 @@ public final class InputHistogram {
     }
 
     /**
-     * A time above the job's watermark that is preceded by about {@code maxBytes}, or by one step that
-     * has more. {@link Watermarks#MAX} if the whole input is smaller.
+     * A barrier after the job's that is preceded by about {@code maxBytes}, or by one step that has more but fits the
+     * budget. {@link CanonicalPosition#MAX} if the whole input is smaller.
      */
-    public long findLimit(long maxBytes) {
+    public CanonicalPosition findLimit(long maxBytes) {
         if (totalBytes <= maxBytes) {
-            return Watermarks.MAX;
+            return CanonicalPosition.MAX;
         }
+        CanonicalPosition stepEnd = CanonicalPosition.atTime(
+                Watermarks.roundUpToStep(bytesByPosition.firstKey().time() + 1));
         long byteCount = 0;
-        for (Map.Entry<Long, Long> entry : bytesByTime.entrySet()) {
+        for (Map.Entry<CanonicalPosition, Long> entry : bytesByPosition.entrySet()) {
             byteCount += entry.getValue();
             if (byteCount > maxBytes) {
-                return Math.max(
-                        Watermarks.roundDownToStep(entry.getKey()),
-                        Watermarks.roundDownToStep(bytesByTime.firstKey()) + Watermarks.STEP_MS);
+                CanonicalPosition sample = entry.getKey();
+                return stepEnd.isAfter(sample) && sumBytesBefore(stepEnd, maxStepBytes) == maxStepBytes
+                        ? new CanonicalPosition(sample.time(), sample.sequence() + 1)
+                        : stepEnd.max(CanonicalPosition.atTime(Watermarks.roundDownToStep(sample.time())));
             }
         }
         throw new IllegalStateException("the entries have byteCount=" + byteCount + ", but totalBytes=" + totalBytes);

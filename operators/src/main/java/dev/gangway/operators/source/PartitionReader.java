@@ -1,6 +1,7 @@
 package dev.gangway.operators.source;
 
 import dev.gangway.protocol.cluster.SourceCheckpoint;
+import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.RecordBatches;
 import dev.gangway.protocol.log.WatermarkHold;
@@ -91,27 +92,34 @@ public final class PartitionReader extends PartitionCursor {
 
     /** Every record of the partition with a smaller effective time has been pushed or committed. It never decreases. */
     public long getWatermark() {
-        return Math.min(getScanWatermark(), deferred.findMinTime());
+        return getPushedPosition().time();
+    }
+
+    /** Like {@link #getWatermark}, in canonical order. */
+    public CanonicalPosition getPushedPosition() {
+        return deferred.findMinPosition().min(CanonicalPosition.atTime(getScanWatermark()));
     }
 
     /**
-     * The cursor that pushes the deferred records below {@code dueTime}, or null if there are none. It stays the same
+     * The cursor that pushes the deferred records before {@code limit} and {@code scanWatermark}, or null if there are none. It stays the same
      * until it is at its end.
      *
-     * @param scanWatermark the smallest {@link #getScanWatermark()} of the member's partitions; at least {@code dueTime}
+     * @param scanWatermark the smallest {@link #getScanWatermark()} of the member's partitions
      */
-    public @Nullable RangeReader findRangeReader(long dueTime, long scanWatermark) {
+    public @Nullable RangeReader findRangeReader(CanonicalPosition limit, long scanWatermark) {
         if (rangeReader != null && !rangeReader.isAtEnd()) {
             return rangeReader;
         }
         rangeReader = null;
-        if (deferred.findMinTime() < dueTime) {
-            List<DeferredRange> ranges = deferred.takeDueRanges(dueTime);
+        CanonicalPosition scanned = CanonicalPosition.atTime(scanWatermark);
+        CanonicalPosition due = limit.min(scanned);
+        if (due.isAfter(deferred.findMinPosition())) {
+            List<DeferredRange> ranges = deferred.takeDueRanges(due);
             // Unsorted ranges are all due at once, so each read takes as much of them as the budget allows. Above
             // scanWatermark the histogram is incomplete.
-            long endTime = Math.max(dueTime, Math.min(scanWatermark, source.findBudgetLimit()));
+            CanonicalPosition end = due.max(scanned.min(source.findBudgetLimit()));
             PartitionState start = source.restoreState(ranges.get(0).start, state.committedWatermark);
-            rangeReader = new RangeReader(source, start, deferred, ranges, endTime);
+            rangeReader = new RangeReader(source, start, deferred, ranges, end);
         }
         return rangeReader;
     }

@@ -1,12 +1,13 @@
 package dev.gangway.operators.source;
 
+import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.List;
 
 /**
- * Reads consecutive deferred ranges again, and pushes their deferred records with an effective time below a limit.
+ * Reads consecutive deferred ranges again, and pushes their deferred records before a limit.
  *
  * <p>It also pushes a range's <b>outliers</b>: the few records, such as retried copies, that are much older than the rest.
  * Otherwise each of them would make the range due once more.
@@ -15,13 +16,13 @@ public final class RangeReader extends PartitionCursor {
     private final SourceOperator source;
     private final DeferredRanges deferred;
     private final ArrayDeque<DeferredRange> ranges;
-    private final long endTime;
+    private final CanonicalPosition end;
 
     /** What stays deferred of the first range, up to the next offset. */
     private DeferredRange remainder;
 
-    /** The limit for the first range: {@code endTime}, or the end of its outliers. */
-    private long rangeEndTime;
+    /** The limit for the first range: {@code end}, or the end of its outliers. */
+    private CanonicalPosition rangeEnd;
 
     private long remainingBytes;
 
@@ -31,12 +32,13 @@ public final class RangeReader extends PartitionCursor {
             PartitionState state,
             DeferredRanges deferred,
             List<DeferredRange> ranges,
-            long endTime) {
+            CanonicalPosition end) {
         super(state);
         this.source = source;
         this.deferred = deferred;
         this.ranges = new ArrayDeque<>(ranges);
-        this.endTime = endTime;
+        this.end = end;
+        rangeEnd = end;
         remainder = new DeferredRange(ranges.get(0).start);
         remainingBytes = ranges.stream().mapToLong(range -> range.storedBytes).sum();
     }
@@ -46,9 +48,10 @@ public final class RangeReader extends PartitionCursor {
         source.batchReader.requireSchemas(batches, index);
         DeferredRange range = ranges.element();
         if (remainder.storedBytes == 0) {
-            rangeEndTime = source.hasOutlierBudget() ? Math.max(endTime, range.times.findOutlierLimit()) : endTime;
+            rangeEnd =
+                    source.hasOutlierBudget() ? end.max(CanonicalPosition.atTime(range.times.findOutlierLimit())) : end;
         }
-        source.filter.startReread(range.minTime, endTime, rangeEndTime, remainder);
+        source.filter.startReread(range.minPosition, end, rangeEnd, remainder);
         int decodedBytes = source.batchReader.readBatch(batches, index, state);
         int batchBytes = RecordBatches.getSize(batches, index);
         remainder.addBatch(state.nextOffset, batchBytes);

@@ -12,6 +12,7 @@ import dev.gangway.operators.format.MalformedDataException;
 import dev.gangway.operators.format.RecordCursor;
 import dev.gangway.operators.format.WriterSchemas;
 import dev.gangway.operators.watermark.BatchSummary;
+import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.UpdatedDuration;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class RecordClassifier {
     /** A larger value, which only a compressed batch can hold, would not fit an output batch. */
     static final int MAX_VALUE_BYTES = 1 << 20;
+
+    /** About the size of a late record's exception row. */
+    private static final int LATE_ROW_BYTES = 256;
 
     private final EventDecoders decoders;
     private final RecordFilter filter;
@@ -89,7 +93,8 @@ final class RecordClassifier {
         }
         boolean late = eventTimeMs < watermark;
         long effectiveTime = Math.max(eventTimeMs, watermark);
-        if (filter.admitRecord(effectiveTime, length)) {
+        long sequence = CanonicalPosition.encodeSequence(late, state.partition, offset);
+        if (filter.admitRecord(effectiveTime, sequence, late ? length + LATE_ROW_BYTES : length)) {
             counts.countRecord(StepCounts.Kind.VALID, effectiveTime);
             if (late && deduplicate == null) {
                 counts.countRecord(StepCounts.Kind.LATE, effectiveTime);
@@ -121,7 +126,8 @@ final class RecordClassifier {
         long watermark = state.findWatermark(offset);
         Key reportedId = exceptionRows.selectId(id, watermark);
         ByteWriter row = exceptionRows.encodeRow(reason, reportedId, watermark, state.partition, offset, detail);
-        if (filter.admitRecord(watermark, row.getLength())) {
+        if (filter.admitRecord(
+                watermark, CanonicalPosition.encodeSequence(false, state.partition, offset), row.getLength())) {
             counts.countRecord(StepCounts.Kind.valueOf(reason.name()), watermark);
             sink.onException(reportedId, watermark, state.partition, offset, row);
         }

@@ -1,12 +1,13 @@
 package dev.gangway.operators.source;
 
 import dev.gangway.operators.format.Key;
+import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.protocol.job.JobSpec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Splits the records of one batch by effective time. A record below {@code startTime} was committed or pushed earlier,
- * one below {@code endTime} is pushed now, and any other is deferred. Reusable.
+ * Splits the records of one batch in canonical order. A record before {@code start} was committed or pushed earlier,
+ * one before {@code end} is pushed now, and any other is deferred. Reusable.
  */
 final class RecordFilter {
     /** What a held record needs besides its value: times, keys and its position. */
@@ -18,9 +19,9 @@ final class RecordFilter {
     private final int extraCopyCount;
     private final InputHistogram scanned;
     private final InputHistogram outliers;
-    private long startTime;
-    private long endTime;
-    private long outlierStartTime;
+    private CanonicalPosition start = CanonicalPosition.MIN;
+    private CanonicalPosition end = CanonicalPosition.MAX;
+    private CanonicalPosition outlierStart = CanonicalPosition.MAX;
     private boolean scanning;
 
     /** Null if nothing is deferred. */
@@ -37,23 +38,27 @@ final class RecordFilter {
 
     /** Begins the first read of a batch, which defers all of its records to {@code range}, or none if that is null. */
     void startScan(long committedWatermark, @Nullable DeferredRange range) {
-        startReread(committedWatermark, Long.MAX_VALUE, range == null ? Long.MAX_VALUE : Long.MIN_VALUE, range);
+        startReread(CanonicalPosition.atTime(committedWatermark), CanonicalPosition.MAX, CanonicalPosition.MIN, range);
         scanning = true;
     }
 
-    /** Begins a further read. The pushed records from {@code outlierStartTime} on count as outliers. */
-    void startReread(long startTime, long outlierStartTime, long endTime, @Nullable DeferredRange range) {
-        this.startTime = startTime;
-        this.outlierStartTime = outlierStartTime;
-        this.endTime = endTime;
+    /** Begins a further read. The pushed records from {@code outlierStart} on count as outliers. */
+    void startReread(
+            CanonicalPosition start,
+            CanonicalPosition outlierStart,
+            CanonicalPosition end,
+            @Nullable DeferredRange range) {
+        this.start = start;
+        this.outlierStart = outlierStart;
+        this.end = end;
         this.range = range;
         scanning = false;
         maxTime = Long.MIN_VALUE;
     }
 
     /** Accounts for a record, and returns whether it is pushed now. */
-    boolean admitRecord(long effectiveTime, int valueBytes) {
-        if (effectiveTime < startTime) {
+    boolean admitRecord(long effectiveTime, long sequence, int valueBytes) {
+        if (start.isAfter(effectiveTime, sequence)) {
             return false;
         }
         int byteCount = RECORD_OVERHEAD_BYTES
@@ -61,14 +66,14 @@ final class RecordFilter {
                 + extraCopyCount * (COPY_OVERHEAD_BYTES + Math.min(valueBytes, Key.MAX_CONTENT_BYTES));
         maxTime = Math.max(maxTime, effectiveTime);
         if (scanning) {
-            scanned.addRecord(effectiveTime, byteCount);
+            scanned.addRecord(effectiveTime, sequence, byteCount);
         }
-        if (range != null && effectiveTime >= endTime) {
-            range.addRecord(effectiveTime, byteCount);
+        if (range != null && !end.isAfter(effectiveTime, sequence)) {
+            range.addRecord(effectiveTime, sequence, byteCount);
             return false;
         }
-        if (effectiveTime >= outlierStartTime) {
-            outliers.addRecord(effectiveTime, byteCount);
+        if (!outlierStart.isAfter(effectiveTime, sequence)) {
+            outliers.addRecord(effectiveTime, sequence, byteCount);
         }
         return true;
     }

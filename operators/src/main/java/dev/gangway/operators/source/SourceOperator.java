@@ -4,6 +4,7 @@ import dev.gangway.operators.StartCheck;
 import dev.gangway.operators.StepCounts;
 import dev.gangway.operators.format.WriterSchemas;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
+import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.registry.SchemaRegistry;
@@ -42,14 +43,14 @@ public final class SourceOperator {
 
     /**
      * @param budgetBytes bounds the pushed input at or above the job's watermark: scans push about this much, and so do
-     *     range readers, and half as much again in outliers. Only one batch, or the records of one step of the histogram, can exceed it
+     *     range readers, and half as much again in outliers. Only one batch can exceed it
      */
     public SourceOperator(JobSpec job, EventSink sink, long budgetBytes) {
         this.budgetBytes = budgetBytes;
         source = job.source();
         long sampleBytes = Math.max(1, Math.min(MAX_SAMPLE_BYTES, budgetBytes / 256));
-        histogram = new InputHistogram(sampleBytes);
-        outliers = new InputHistogram(sampleBytes);
+        histogram = new InputHistogram(sampleBytes, budgetBytes);
+        outliers = new InputHistogram(sampleBytes, budgetBytes);
         filter = new RecordFilter(job, histogram, outliers);
         SchemaRegistry registry = source.decoding().registry();
         schemas = registry == null ? null : new WriterSchemas();
@@ -98,12 +99,12 @@ public final class SourceOperator {
     }
 
     boolean hasOutlierBudget() {
-        outliers.advanceJobWatermark(histogram.getJobWatermark());
+        outliers.advanceJobPosition(histogram.getJobPosition());
         return outliers.getTotalBytes() < budgetBytes / 2;
     }
 
-    /** The effective time up to which the scanned input fits the budget. */
-    long findBudgetLimit() {
+    /** The position up to which the scanned input fits the budget. */
+    CanonicalPosition findBudgetLimit() {
         return histogram.findLimit(budgetBytes);
     }
 

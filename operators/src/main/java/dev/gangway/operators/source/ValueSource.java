@@ -18,8 +18,7 @@ public final class ValueSource {
 
     public ValueSource(JobSpec job, long appendTimeMs, EventSink sink) {
         this.appendTimeMs = appendTimeMs;
-        RecordFilter filter = new RecordFilter(job, new InputHistogram(1), new InputHistogram(1));
-        filter.startReread(Long.MIN_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, null);
+        RecordFilter filter = new RecordFilter(job, new InputHistogram(1, 1), new InputHistogram(1, 1));
         classifier = new RecordClassifier(job, filter, sink, null);
         classifier.getCounts().setStartMs(Long.MAX_VALUE);
         state = new PartitionState(job.source(), 0, 0, Long.MAX_VALUE, Watermarks.MIN);

@@ -3,6 +3,7 @@ package dev.gangway.operators.stage;
 import dev.gangway.operators.BatchSink;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.PendingRecords;
+import dev.gangway.protocol.job.CanonicalPosition;
 import org.jspecify.annotations.Nullable;
 
 /** One key group of a stage during one attempt. It buffers records until the watermark passes their effective time. */
@@ -17,7 +18,7 @@ public final class KeyGroupProcessor {
         this.operator = operator;
         this.keyGroup = keyGroup;
         this.state = state;
-        input = new PendingRecords(attemptMemory);
+        input = new PendingRecords(attemptMemory, !(state instanceof DeferredState));
     }
 
     /** Copies a record that an edge routed to this key group. It starts with its effective time. */
@@ -28,6 +29,11 @@ public final class KeyGroupProcessor {
     /** See {@link PendingRecords#limitWatermark}. */
     public long limitWatermark(long watermark, long maxBytes) {
         return input.limitWatermark(watermark, maxBytes);
+    }
+
+    /** Processes the records before {@code barrier}, after {@link #advanceWatermark} to its time. */
+    public void advanceWithinTime(CanonicalPosition barrier, BatchSink changelog, BatchSink rows) {
+        operator.processRecords(keyGroup, input.releasePart(barrier), state, changelog, rows);
     }
 
     /** Processes the records below {@code watermark}. No such record may follow. */

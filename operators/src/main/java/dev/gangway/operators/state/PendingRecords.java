@@ -1,6 +1,7 @@
 package dev.gangway.operators.state;
 
 import dev.gangway.operators.format.Bytes;
+import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * visits only the {@link TimeBucket}s that are due, however many records wait for a later watermark.
  *
  * <p>Its memory is proportional to the records: the buckets' fixed costs are at most the size of their records. A record
- * whose bucket would exceed that waits in a priority queue until it is due.
+ * whose bucket would exceed that waits in a priority queue until it is due. So do the remaining records of a time
+ * that is released in parts.
  */
 public final class PendingRecords implements StageInput {
     private static final int CACHED_BUCKET_COUNT = 8;
@@ -24,8 +26,8 @@ public final class PendingRecords implements StageInput {
     private static final int SPARSE_OVERHEAD_BYTES = 32;
 
     private final MemoryAccount memory;
-    private final PriorityQueue<byte[]> sparseRecords =
-            new PriorityQueue<>(1, Comparator.comparingLong(record -> Bytes.getLong(record, 0)));
+    private final boolean hasSequences;
+    private final PriorityQueue<byte[]> sparseRecords;
     private final TreeMap<Long, TimeBucket> bucketsByStartTime = new TreeMap<>();
 
     /** A direct-mapped cache of the tree, which covers the usual distance between arrival and watermark. */
@@ -43,7 +45,17 @@ public final class PendingRecords implements StageInput {
     /** The size of the last drained bucket. Starting a bucket with it saves the copies of doubling. */
     private int expectedBucketBytes;
 
-    public PendingRecords(MemoryAccount memory) {
+    /** With {@code hasSequences}, the records continue with their {@link CanonicalPosition#sequence}, and are released in that order. */
+    public PendingRecords(MemoryAccount memory, boolean hasSequences) {
+        this.hasSequences = hasSequences;
+        Comparator<byte[]> timeOrder = Comparator.comparingLong(record -> Bytes.getLong(record, 0));
+        sparseRecords = new PriorityQueue<>(
+                1,
+                hasSequences
+                        ? timeOrder
+                                .thenComparingLong(record -> Bytes.getLong(record, Long.BYTES))
+                                .thenComparing(Arrays::compare)
+                        : timeOrder);
         this.memory = memory;
     }
 
@@ -62,8 +74,7 @@ public final class PendingRecords implements StageInput {
                 || bucketsByStartTime.containsKey(startTime)) {
             bucketRecordBytes += loadBucket(startTime).addRecord(effectiveTime, record, offset, length);
         } else {
-            sparseRecords.add(Arrays.copyOfRange(record, offset, offset + length));
-            memory.addBytes(SPARSE_OVERHEAD_BYTES + length);
+            addSparseRecord(record, offset, offset + length);
         }
         earliestTime = Math.min(earliestTime, effectiveTime);
     }
@@ -106,16 +117,54 @@ public final class PendingRecords implements StageInput {
         }
         TimeBucket bucket = collectBucket(earliestTime);
         bucket.releaseRecords(releasedWatermark, released);
+        if (hasSequences) {
+            released.sortBySequence();
+        }
         if (bucket.isEmpty()) {
-            bucketsByStartTime.remove(bucket.getStartTime());
-            cachedBuckets[getCacheIndex(bucket.getStartTime())] = null;
-
-            bucketRecordBytes -= bucket.getRecordBytes();
+            removeBucket(bucket);
             drainedBucket = bucket;
             expectedBucketBytes = Math.min(bucket.getUsedBytes(), MAX_EXPECTED_BUCKET_BYTES);
         }
         earliestTime = findEarliestTime(Long.MIN_VALUE);
         return true;
+    }
+
+    /** Removes the records before {@code barrier}. Those of earlier times must have been released. */
+    public StageInput releasePart(CanonicalPosition barrier) {
+        TimeBucket bucket = bucketsByStartTime.get(barrier.time() & -TimeBucket.WIDTH_MS);
+        if (bucket != null) {
+            ReleasedRecords held = new ReleasedRecords();
+            bucket.releaseRecords(bucket.getStartTime() + TimeBucket.WIDTH_MS, held);
+            for (int index = 0; index < held.getRecordCount(); index++) {
+                addSparseRecord(held.getArray(), held.getOffset(index), held.getEndOffset(index));
+            }
+            removeBucket(bucket);
+            bucket.recycleArray();
+        }
+        SortedRecords part = new SortedRecords();
+        while (!sparseRecords.isEmpty()
+                && barrier.isAfter(getSparseTime(), Bytes.getLong(sparseRecords.element(), Long.BYTES))) {
+            byte[] record = removeSparseRecord();
+            part.addRecord(record, 0, record.length);
+        }
+        earliestTime = findEarliestTime(Long.MIN_VALUE);
+        return part;
+    }
+
+    private void addSparseRecord(byte[] array, int start, int end) {
+        sparseRecords.add(Arrays.copyOfRange(array, start, end));
+        memory.addBytes(SPARSE_OVERHEAD_BYTES + end - start);
+    }
+
+    private byte[] removeSparseRecord() {
+        memory.addBytes(-SPARSE_OVERHEAD_BYTES - sparseRecords.element().length);
+        return sparseRecords.remove();
+    }
+
+    private void removeBucket(TimeBucket bucket) {
+        bucketsByStartTime.remove(bucket.getStartTime());
+        cachedBuckets[getCacheIndex(bucket.getStartTime())] = null;
+        bucketRecordBytes -= bucket.getRecordBytes();
     }
 
     /** Of the sparse records, and the buckets from {@code startTime} on; {@link Long#MAX_VALUE} if there is none. */
@@ -134,8 +183,7 @@ public final class PendingRecords implements StageInput {
     private TimeBucket collectBucket(long time) {
         TimeBucket bucket = loadBucket(time & -TimeBucket.WIDTH_MS);
         while (getSparseTime() < bucket.getStartTime() + TimeBucket.WIDTH_MS) {
-            byte[] record = sparseRecords.remove();
-            memory.addBytes(-SPARSE_OVERHEAD_BYTES - record.length);
+            byte[] record = removeSparseRecord();
             bucketRecordBytes += bucket.addRecord(Bytes.getLong(record, 0), record, 0, record.length);
         }
         return bucket;

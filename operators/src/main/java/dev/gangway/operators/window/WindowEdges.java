@@ -13,6 +13,7 @@ import dev.gangway.operators.format.Bytes;
 import dev.gangway.operators.format.ExceptionRows;
 import dev.gangway.operators.format.Key;
 import dev.gangway.operators.stage.OperatorContext;
+import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.protocol.job.JobSpec;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -106,17 +107,21 @@ public final class WindowEdges implements EventEdge {
     private void reportLateEvent(byte[] array, int record, long eventTime, long effectiveTime) {
         Key routingId = readId(array, record);
         Key id = rows.selectId(routingId, effectiveTime);
-        int partition = EventRecords.getPartition(array, record);
-        ByteWriter row =
-                rows.encodeLateRow(id, eventTime, effectiveTime, partition, EventRecords.getInputOffset(array, record));
-        exceptions.routeRow(routingId, id, effectiveTime, partition, row);
+        long sequence = EventRecords.getSequence(array, record);
+        ByteWriter row = rows.encodeLateRow(
+                id,
+                eventTime,
+                effectiveTime,
+                CanonicalPosition.decodePartition(sequence),
+                CanonicalPosition.decodeOffset(sequence));
+        exceptions.routeRow(routingId, id, effectiveTime, sequence, row);
     }
 
     /** Returns the offset after the problems, which start at {@code offset}. */
     private int reportProblems(byte[] array, int record, int offset, int end, long effectiveTime) {
         Key routingId = readId(array, record);
         Key id = rows.selectId(routingId, effectiveTime);
-        int partition = EventRecords.getPartition(array, record);
+        long sequence = EventRecords.getSequence(array, record);
         long watermark = Bytes.getLong(array, offset);
         problems.wrapArray(array, offset + Long.BYTES, end - offset - Long.BYTES);
         for (ExceptionRows.Reason reason : EventProblems.REASONS) {
@@ -124,8 +129,13 @@ public final class WindowEdges implements EventEdge {
             String detail = new String(array, start, problems.getPosition() - start, UTF_8);
             if (!detail.isEmpty()) {
                 ByteWriter row = rows.encodeRow(
-                        reason, id, watermark, partition, EventRecords.getInputOffset(array, record), detail);
-                exceptions.routeRow(routingId, id, effectiveTime, partition, row);
+                        reason,
+                        id,
+                        watermark,
+                        CanonicalPosition.decodePartition(sequence),
+                        CanonicalPosition.decodeOffset(sequence),
+                        detail);
+                exceptions.routeRow(routingId, id, effectiveTime, sequence, row);
             }
         }
         return problems.getPosition();

@@ -20,7 +20,7 @@ import org.apache.kafka.common.record.MemoryRecords;
 class RowCutterTest {
     private record Row(long timestampMs, String value) {}
 
-    /** Two attempts write the same rows in different orders, and the second continues at any position of the first. */
+    /** Two attempts write the same rows, count rows in different orders, and the second continues at any position of the first. */
     @Property(tries = 300, seed = "1")
     void continuesAtAnyPositionWithoutGapOrRepeat(@ForAll Random random) {
         RowCutter cutter = random.nextBoolean() ? RowCutter.EVENTS : RowCutter.COUNTS;
@@ -31,12 +31,12 @@ class RowCutterTest {
         }
         OutputPosition start = OutputPosition.atTime(firstTime - 1);
         OutputPosition end = OutputPosition.atTime(firstTime + 500);
-        List<BatchRange> first =
-                cutter.cutRange(new BatchRange(start, end, writeRows(rows, random)), start, 1 + random.nextInt(500));
+        List<BatchRange> first = cutter.cutRange(
+                new BatchRange(start, end, writeRows(rows, cutter, random)), start, 1 + random.nextInt(500));
         List<BatchRange> written = new ArrayList<>(first.subList(0, 1 + random.nextInt(first.size())));
         OutputPosition position = written.get(written.size() - 1).end();
-        for (BatchRange range :
-                cutter.cutRange(new BatchRange(start, end, writeRows(rows, random)), start, 1 + random.nextInt(500))) {
+        for (BatchRange range : cutter.cutRange(
+                new BatchRange(start, end, writeRows(rows, cutter, random)), start, 1 + random.nextInt(500))) {
             if (position.isBefore(range.end())) {
                 written.addAll(cutter.cutRange(range, position, Integer.MAX_VALUE));
                 position = range.end();
@@ -50,8 +50,10 @@ class RowCutterTest {
                         .toList());
     }
 
-    private static List<byte[]> writeRows(List<Row> rows, Random random) {
-        Collections.shuffle(rows, random);
+    private static List<byte[]> writeRows(List<Row> rows, RowCutter cutter, Random random) {
+        if (cutter.sortsRows()) {
+            Collections.shuffle(rows, random);
+        }
         rows.sort(Comparator.comparingLong(Row::timestampMs));
         List<byte[]> batches = new ArrayList<>();
         RecordBatchWriter writer = new RecordBatchWriter();

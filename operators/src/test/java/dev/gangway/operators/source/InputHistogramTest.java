@@ -2,6 +2,7 @@ package dev.gangway.operators.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
@@ -26,16 +27,16 @@ class InputHistogramTest {
     @ParameterizedTest
     @MethodSource("listOrders")
     void eachLimitReleasesAboutTheRequestedBytes(LongUnaryOperator order) {
-        InputHistogram histogram = new InputHistogram(4 * RECORD_BYTES);
-        LongStream.range(0, RECORD_COUNT).map(order).forEach(time -> histogram.addRecord(time, RECORD_BYTES));
+        InputHistogram histogram = new InputHistogram(4 * RECORD_BYTES, Long.MAX_VALUE);
+        LongStream.range(0, RECORD_COUNT).map(order).forEach(time -> histogram.addRecord(time, 0, RECORD_BYTES));
 
         long expectedCount = RECORD_COUNT / 100;
         for (long watermark = 0; watermark < RECORD_COUNT - 2 * expectedCount; ) {
-            long limit = histogram.findLimit(expectedCount * RECORD_BYTES);
+            long limit = histogram.findLimit(expectedCount * RECORD_BYTES).time();
             assertThat(limit - watermark).isBetween(expectedCount / 2, expectedCount * 3 / 2);
             assertThat(limit % Watermarks.STEP_MS).isZero();
             watermark = limit;
-            histogram.advanceJobWatermark(watermark);
+            histogram.advanceJobPosition(CanonicalPosition.atTime(watermark));
         }
     }
 }

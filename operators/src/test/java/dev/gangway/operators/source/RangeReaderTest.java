@@ -2,6 +2,7 @@ package dev.gangway.operators.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import io.netty.buffer.ByteBuf;
@@ -36,10 +37,10 @@ class RangeReaderTest {
 
         long rereadCount = 0;
         for (long watermark = Watermarks.MIN; watermark < Watermarks.MAX; ) {
-            long dueTime = source.getHistogram().findLimit(budgetBytes / 2);
+            CanonicalPosition due = source.getHistogram().findLimit(budgetBytes / 2);
             int earlierCount = sink.results.size();
             long pinnedOffset = reader.takeCheckpoint(watermark).offset();
-            for (RangeReader next; (next = reader.findRangeReader(dueTime, Watermarks.MAX)) != null; rereadCount++) {
+            for (RangeReader next; (next = reader.findRangeReader(due, Watermarks.MAX)) != null; rereadCount++) {
                 assertThat(next.getNextOffset()).isGreaterThanOrEqualTo(pinnedOffset);
                 next.readBatches(log.get((int) next.getNextOffset() / BATCH_RECORDS), List.of(), APPEND_TIME_MS);
             }
@@ -48,8 +49,8 @@ class RangeReaderTest {
                     .allMatch(result -> result.effectiveTime() >= previousWatermark);
             assertThat(sink.results.stream().filter(result -> result.effectiveTime() >= previousWatermark))
                     .hasSizeLessThan(3 * BUDGET_RECORDS);
-            watermark = Math.min(dueTime, reader.getWatermark());
-            source.getHistogram().advanceJobWatermark(watermark);
+            watermark = Math.min(due.time(), reader.getWatermark());
+            source.getHistogram().advanceJobPosition(CanonicalPosition.atTime(watermark));
         }
 
         assertThat(sink.results.stream()

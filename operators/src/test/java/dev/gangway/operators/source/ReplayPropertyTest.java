@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.operators.source.CollectingSink.Result;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
+import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.Fault;
@@ -65,7 +66,7 @@ class ReplayPropertyTest {
                     .allMatch(result -> result.effectiveTime() >= earlierWatermark);
 
             jobWatermark = Math.max(jobWatermark, reader.getWatermark() - random.nextInt(300));
-            source.getHistogram().advanceJobWatermark(jobWatermark);
+            source.getHistogram().advanceJobPosition(CanonicalPosition.atTime(jobWatermark));
             if (random.nextInt(3) == 0) {
                 checkpoint = reader.takeCheckpoint(jobWatermark);
             }
@@ -78,7 +79,7 @@ class ReplayPropertyTest {
         }
 
         // The final watermark of a live partition leaves records in the log, which this limit releases.
-        for (RangeReader next; (next = reader.findRangeReader(Watermarks.MAX, Watermarks.MAX)) != null; ) {
+        for (RangeReader next; (next = reader.findRangeReader(CanonicalPosition.MAX, Watermarks.MAX)) != null; ) {
             readEntries(next, log, log.size());
         }
 
@@ -89,7 +90,7 @@ class ReplayPropertyTest {
 
     private static @Nullable RangeReader findRangeReader(PartitionReader reader, long readAheadMs) {
         long scanWatermark = reader.getScanWatermark();
-        return reader.findRangeReader(Math.min(scanWatermark, reader.getWatermark() + readAheadMs), scanWatermark);
+        return reader.findRangeReader(CanonicalPosition.atTime(reader.getWatermark() + readAheadMs), scanWatermark);
     }
 
     /** Answers a fetch from the reader's position, as a log that has {@code entryCount} entries does. */

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.gangway.operators.source.CollectingSink.Result;
 import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
+import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.Fault;
@@ -210,12 +211,12 @@ class SourceOperatorTest {
         reader.readBatches(Unpooled.EMPTY_BUFFER, List.of(), NOW + 3_600_000);
 
         InputHistogram histogram = source.getHistogram();
-        assertThat(histogram.findLimit(10_500L * recordBytes)).isEqualTo(NOW + 100);
-        histogram.advanceJobWatermark(NOW + 500);
+        assertThat(histogram.findLimit(10_500L * recordBytes).time()).isEqualTo(NOW + 100);
+        histogram.advanceJobPosition(CanonicalPosition.atTime(NOW + 500));
         assertThat(histogram.getTotalBytes()).isBetween(49_000L * recordBytes, 51_000L * recordBytes);
-        assertThat(histogram.findLimit(1)).isEqualTo(NOW + 510);
-        histogram.advanceJobWatermark(NOW + 950);
-        assertThat(histogram.findLimit(10_000L * recordBytes)).isEqualTo(Watermarks.MAX);
+        assertThat(histogram.findLimit(1).time()).isEqualTo(NOW + 510);
+        histogram.advanceJobPosition(CanonicalPosition.atTime(NOW + 950));
+        assertThat(histogram.findLimit(10_000L * recordBytes).time()).isEqualTo(Watermarks.MAX);
         assertThat(reader.takeCheckpoint(NOW + 500).offset()).isBetween(35_000L, 50_000L);
         assertThat(reader.takeCheckpoint(reader.getWatermark()).offset()).isEqualTo(100_000);
     }

@@ -5,8 +5,7 @@ import io.netty.buffer.ByteBuf;
 
 /**
  * How far an output or changelog partition is written: it has every row with a time below {@code time}, and the first
- * {@code rowCount} rows of that time in the order of their bytes, or for corrections in the order in
- * which they are computed. A row's time is its effective time, or
+ * {@code rowCount} rows of that time in the order that its writer's {@code RowCutter} defines, which may count from above 0. A row's time is its effective time, or
  * {@code window_end - 1} for a count. In a changelog, {@code rowCount} counts the parts of an incomplete step.
  */
 public record OutputPosition(long time, int rowCount) implements Comparable<OutputPosition> {

@@ -45,6 +45,7 @@ public final class OutputAppender {
 
     private long pendingRowBytes;
 
+    private long acceptedPartCount;
     private long changelogDueNs;
 
     /** Sends the changelog if no further pass does. */
@@ -168,6 +169,11 @@ public final class OutputAppender {
         return pendingRowBytes < maxPendingBytes;
     }
 
+    /** The accepted ranges of rows and changelogs that end within a time. */
+    public long getAcceptedPartCount() {
+        return acceptedPartCount;
+    }
+
     public void close() {
         log.cancelRequests(this);
         if (changelogTimer != null) {
@@ -277,6 +283,9 @@ public final class OutputAppender {
                     reportDataLoss("partition=" + range.range.partition() + " of topicId=" + range.range.topicId()
                             + " is at " + position + ", but was at " + range.knownPosition);
                     return;
+                }
+                if (accepted && position.rowCount() > 0 && range.range.stream() == LogRequest.Range.MAIN_STREAM) {
+                    acceptedPartCount++;
                 }
                 resends |= range.writer.handleAnswer(range.range, position, accepted);
             }

@@ -9,6 +9,8 @@ import dev.gangway.operators.state.StateLimitException;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.OutputPosition;
+import dev.gangway.protocol.log.RecordBatches;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -126,6 +128,40 @@ public final class PartitionWriter implements BatchSink {
         sealedEnd = end;
     }
 
+    /** Seals the batches so far, which hold the next rows of the sealed end's time in canonical order. */
+    public void sealPart() {
+        if (!openBatches.isEmpty() && !(hasLegacyPosition() && skipPosition.time() == sealedEnd.time())) {
+            int rowCount = openBatches.stream()
+                    .mapToInt(batch -> ByteBuffer.wrap(batch).getInt(RecordBatches.RECORD_COUNT_OFFSET))
+                    .sum();
+            sealRange(new OutputPosition(
+                    sealedEnd.time(), Math.max(sealedEnd.rowCount(), RowCutter.EVENTS.firstIndex()) + rowCount));
+        }
+    }
+
+    public long getOpenBytes() {
+        return openBytes;
+    }
+
+    private boolean hasLegacyPosition() {
+        return cutter instanceof RowCutter rowCutter && rowCutter.isLegacyPosition(skipPosition);
+    }
+
+    /** The cut at a legacy position needs all rows of its time in one range. */
+    private void joinRanges(List<BatchRange> ranges) {
+        List<byte[]> batches =
+                ranges.stream().flatMap(range -> range.batches().stream()).toList();
+        if (sealedEnd.time() > skipPosition.time()) {
+            addRange(new BatchRange(
+                    ranges.get(0).start(),
+                    ranges.get(ranges.size() - 1).end().max(OutputPosition.atTime(skipPosition.time() + 1)),
+                    batches));
+        } else {
+            sealedEnd = OutputPosition.atTime(skipPosition.time());
+            openBatches.addAll(0, batches);
+        }
+    }
+
     /** The log has synced every row below the returned time. */
     public long getDurableTime() {
         BatchRange oldest = sentRanges.isEmpty() ? unsentRanges.peek() : sentRanges.peek();
@@ -206,7 +242,11 @@ public final class PartitionWriter implements BatchSink {
             sentRanges.clear();
             unsentRanges.clear();
             ranges.forEach(pending -> shard.addPendingBytes(-pending.countBytes()));
-            ranges.forEach(this::addRange);
+            if (hasLegacyPosition() && !ranges.isEmpty()) {
+                joinRanges(ranges);
+            } else {
+                ranges.forEach(this::addRange);
+            }
         } else if (unansweredCount == 0 && (isSendingParts() || wasSendingParts)) {
             shard.addUnsentRange(this, 0);
             return true;

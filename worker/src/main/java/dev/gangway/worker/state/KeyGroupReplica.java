@@ -28,6 +28,9 @@ public final class KeyGroupReplica {
 
     private boolean storesOnly = true;
 
+    /** Whether the state may also have a part of the step at {@link #appliedThrough}, which an undo removes. */
+    private boolean hasIncompleteStep;
+
     KeyGroupReplica(KeyGroupId id, KeyGroupState state) {
         this.id = id;
         this.state = state;
@@ -85,7 +88,12 @@ public final class KeyGroupReplica {
 
     /** Records that the state has every entry below {@code watermark}. */
     public void markApplied(long watermark) {
+        hasIncompleteStep &= watermark <= appliedThrough;
         appliedThrough = Math.max(appliedThrough, watermark);
+    }
+
+    public void markIncomplete() {
+        hasIncompleteStep = true;
     }
 
     /**
@@ -106,7 +114,7 @@ public final class KeyGroupReplica {
     }
 
     boolean isCommitted() {
-        return committedThrough == appliedThrough;
+        return committedThrough == appliedThrough && !hasIncompleteStep;
     }
 
     /**
@@ -131,6 +139,7 @@ public final class KeyGroupReplica {
 
     private void resetVersion(long watermark, long position) {
         state.undoToWatermark(watermark, position);
+        hasIncompleteStep = false;
         appliedThrough = watermark;
         committedThrough = watermark;
     }

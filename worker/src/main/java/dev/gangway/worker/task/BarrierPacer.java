@@ -2,6 +2,7 @@ package dev.gangway.worker.task;
 
 import dev.gangway.operators.source.InputHistogram;
 import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayDeque;
@@ -9,7 +10,8 @@ import java.util.ArrayDeque;
 /**
  * Decides when a member's source sends a barrier, and at which watermark. Normally that is each multiple of the barrier
  * interval that its partitions reach. In a backlog, at most {@code barrierBytes} of its input are in flight. Its input
- * leads the committed epoch by at most {@code maxLeadBytes}, which bounds the undo history and a replay.
+ * leads the committed epoch by at most {@code maxLeadBytes}, which bounds the undo history and a replay. A step that exceeds the source's budget is divided by barriers within it, which the
+ * members' acknowledgements pace instead.
  *
  * <p>While no member has rows pending, the job is idle, and the interval is {@link #IDLE_INTERVAL_MS}.
  */
@@ -32,7 +34,7 @@ final class BarrierPacer {
     /** The uncommitted job watermarks that released input, ascending. */
     private final ArrayDeque<Release> releases = new ArrayDeque<>();
 
-    private long sentWatermark;
+    private CanonicalPosition sentBarrier;
     private long committedWatermark = Watermarks.MIN;
     private long committedBytes;
     private boolean jobIdle;
@@ -56,9 +58,9 @@ final class BarrierPacer {
         baseWatermark = deployment.base().watermark();
         endWatermark = deployment.bounds().endWatermark();
         checkUntilMs = deployment.bounds().checkUntilMs();
-        sentWatermark = deployment.base().watermark();
+        sentBarrier = CanonicalPosition.atTime(baseWatermark);
         startCommitted = deployment.base().epoch() > 0;
-        histogram.advanceJobWatermark(sentWatermark);
+        histogram.advanceJobPosition(sentBarrier);
     }
 
     /**
@@ -69,33 +71,39 @@ final class BarrierPacer {
         return barrierBytes / 4 + histogram.getReleasedBytes();
     }
 
-    /** Returns whether {@link #getSentWatermark} has advanced. Every record below {@code inputWatermark} is pushed. */
-    boolean takeBarrier(long inputWatermark) {
+    /** Returns whether {@link #getSentBarrier} has advanced. Every record before {@code pushed} is pushed. */
+    boolean takeBarrier(CanonicalPosition pushed) {
         if (!startCommitted
-                || inputWatermark <= sentWatermark
-                || histogram.getReleasedBytes() - committedBytes > maxLeadBytes) {
+                || !pushed.isAfter(sentBarrier)
+                || (histogram.getReleasedBytes() - committedBytes > maxLeadBytes && !sentBarrier.isWithinStep())) {
             return false;
         }
         long maxBytes = Math.min(barrierBytes, computeStartWindowBytes(histogram, barrierBytes));
-        long limit = Math.min(endWatermark, histogram.findLimit(maxBytes));
+        CanonicalPosition limit = histogram.findLimit(maxBytes).min(CanonicalPosition.atTime(endWatermark));
         if (Math.max(baseWatermark, committedWatermark) < checkUntilMs) {
-            limit = Math.min(limit, checkUntilMs);
+            limit = limit.min(CanonicalPosition.atTime(checkUntilMs));
         }
-        long watermark = inputWatermark >= limit ? limit : Watermarks.roundDown(inputWatermark, getIntervalMs());
+        CanonicalPosition barrier = limit.isAfter(pushed)
+                ? CanonicalPosition.atTime(Watermarks.roundDown(pushed.time(), getIntervalMs()))
+                : limit;
         // Without the second condition, each small advance of the job's watermark would cause an equally small barrier.
-        if (watermark <= sentWatermark || histogram.sumBytesBefore(sentWatermark, maxBytes) > maxBytes / 2) {
+        if (!barrier.isAfter(sentBarrier) || histogram.sumBytesBefore(sentBarrier, maxBytes) > maxBytes / 2) {
             return false;
         }
-        sentWatermark = watermark;
+        sentBarrier = barrier;
         return true;
     }
 
-    long getSentWatermark() {
-        return sentWatermark;
+    CanonicalPosition getSentBarrier() {
+        return sentBarrier;
+    }
+
+    boolean awaitsAcknowledgement() {
+        return sentBarrier.isWithinStep() && sentBarrier.isAfter(histogram.getJobPosition());
     }
 
     boolean isAtEnd() {
-        return sentWatermark >= endWatermark;
+        return sentBarrier.getWatermark() >= endWatermark;
     }
 
     /** How far {@code inputWatermark} is from its next barrier. */
@@ -120,9 +128,10 @@ final class BarrierPacer {
         return committedWatermark > Math.max(baseWatermark, maxEffectiveTime) + rowDelayMs + IDLE_DELAY_MS;
     }
 
-    void advanceJobWatermark(long watermark) {
+    void advanceJobPosition(CanonicalPosition position) {
+        long watermark = position.isWithinStep() ? position.time() + 1 : position.time();
         long previousBytes = histogram.getReleasedBytes();
-        histogram.advanceJobWatermark(watermark);
+        histogram.advanceJobPosition(position);
         if (histogram.getReleasedBytes() > previousBytes) {
             releases.add(new Release(watermark, histogram.getReleasedBytes()));
         }

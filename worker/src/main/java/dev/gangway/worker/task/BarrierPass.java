@@ -1,6 +1,7 @@
 package dev.gangway.worker.task;
 
 import dev.gangway.operators.stage.KeyGroupProcessor;
+import dev.gangway.protocol.job.CanonicalPosition;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 
@@ -22,28 +23,28 @@ final class BarrierPass {
     private final LongUnaryOperator watermarkLimiter;
     private final long maxKeyGroupBytes;
     private long keyGroupBytes;
-    private long watermark;
-    private long targetWatermark;
-    private long newestBarrier;
+    private CanonicalPosition position;
+    private CanonicalPosition target;
+    private CanonicalPosition newestBarrier;
     private int nextIndex;
     private long runningNs;
 
     BarrierPass(List<KeyGroupProcessor> processors, long watermark, long maxBytes, LongUnaryOperator watermarkLimiter) {
         this.watermarkLimiter = watermarkLimiter;
         this.processors = processors;
-        this.watermark = watermark;
+        position = CanonicalPosition.atTime(watermark);
         maxKeyGroupBytes = Math.min(MAX_SLICE_BYTES, maxBytes / Math.max(1, processors.size()));
         keyGroupBytes = maxKeyGroupBytes / FIRST_PASS_DIVISOR + 1;
-        targetWatermark = watermark;
-        newestBarrier = watermark;
+        target = position;
+        newestBarrier = position;
     }
 
-    void addBarrier(long barrierWatermark) {
-        newestBarrier = barrierWatermark;
+    void addBarrier(CanonicalPosition barrier) {
+        newestBarrier = barrier;
     }
 
     boolean hasWork() {
-        return newestBarrier > watermark;
+        return newestBarrier.isAfter(position);
     }
 
     /** Returns the index of the next key group to advance to the target, or {@link #FINISHED} once after the last. */
@@ -55,7 +56,7 @@ final class BarrierPass {
             return nextIndex++;
         }
         nextIndex = 0;
-        watermark = targetWatermark;
+        position = target;
         return FINISHED;
     }
 
@@ -65,21 +66,22 @@ final class BarrierPass {
         return runningNs;
     }
 
-    long getTargetWatermark() {
-        return targetWatermark;
+    CanonicalPosition getTarget() {
+        return target;
     }
 
     /** The target of the last finished pass. */
     long getWatermark() {
-        return watermark;
+        return position.getWatermark();
     }
 
     private void startPass() {
-        targetWatermark = newestBarrier;
+        long limit = newestBarrier.getWatermark();
         for (KeyGroupProcessor processor : processors) {
-            targetWatermark = processor.limitWatermark(targetWatermark, keyGroupBytes);
+            limit = processor.limitWatermark(limit, keyGroupBytes);
         }
-        targetWatermark = watermarkLimiter.applyAsLong(targetWatermark);
+        limit = watermarkLimiter.applyAsLong(limit);
+        target = limit < newestBarrier.getWatermark() ? CanonicalPosition.atTime(limit) : newestBarrier;
         keyGroupBytes = Math.min(maxKeyGroupBytes, 2 * keyGroupBytes);
         runningNs = 0;
     }

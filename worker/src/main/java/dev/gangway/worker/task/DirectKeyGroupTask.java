@@ -3,7 +3,9 @@ package dev.gangway.worker.task;
 import dev.gangway.operators.stage.KeyGroupProcessor;
 import dev.gangway.operators.stage.Stage;
 import dev.gangway.operators.state.ChangelogBatches;
+import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.worker.log.OutputAppender;
 import dev.gangway.worker.log.PartitionWriter;
@@ -18,6 +20,10 @@ final class DirectKeyGroupTask implements KeyGroupTask {
     private final @Nullable KeyGroupReplica replica;
     private final PartitionWriter rows;
     private final PartitionWriter changelog;
+    private final MemoryAccount memory;
+
+    /** The changelog of an incomplete step. */
+    private long heldBytes;
 
     DirectKeyGroupTask(
             TaskContext context,
@@ -27,6 +33,7 @@ final class DirectKeyGroupTask implements KeyGroupTask {
             @Nullable KeyGroupReplica replica) {
         this.processor = processor;
         this.replica = replica;
+        memory = context.getMemory();
         Deployment deployment = context.getDeployment();
         Deployment.Stage placement = deployment.findStage(stage.getStageId());
         long watermark = deployment.base().watermark();
@@ -49,6 +56,24 @@ final class DirectKeyGroupTask implements KeyGroupTask {
         }
         rows.sealRange(watermark);
         changelog.sealRange(watermark);
+        accountHeldBytes();
+    }
+
+    /** Follows the {@link #advanceWatermark} to the start of the step. The rows are sent, but the changelog waits for its end. */
+    void advanceWithinStep(CanonicalPosition barrier) {
+        if (replica != null) {
+            replica.markIncomplete();
+        }
+        processor.advanceWatermark(barrier.time(), changelog, rows);
+        rows.sealRange(barrier.time());
+        processor.advanceWithinTime(barrier, changelog, rows);
+        rows.sealPart();
+        accountHeldBytes();
+    }
+
+    private void accountHeldBytes() {
+        memory.addBytes(changelog.getOpenBytes() - heldBytes);
+        heldBytes = changelog.getOpenBytes();
     }
 
     @Override

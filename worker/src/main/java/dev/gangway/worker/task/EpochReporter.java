@@ -21,6 +21,11 @@ final class EpochReporter {
     private long preparedWatermark;
     private long committedWatermark;
 
+    /** The progress within steps, which no watermark shows, and its value at the previous answer. */
+    private long acknowledgementCount;
+
+    private long reportedPartCount;
+
     EpochReporter(TaskContext context, SourceTask source, PlanTasks stages, BarrierStopwatch stopwatch) {
         this.context = context;
         this.source = source;
@@ -37,13 +42,14 @@ final class EpochReporter {
         long durableWatermark = findDurableWatermark();
         RecordCounts counts = source.getOperator().getCounts().sumCountsBelow(preparedWatermark);
 
+        long partCount = acknowledgementCount + context.getAppender().getAcceptedPartCount();
         NodeMessage.EpochPrepared report = new NodeMessage.EpochPrepared(
                 request.attempt(),
                 context.getMemberIndex(),
                 request.epoch(),
                 preparedWatermark,
                 durableWatermark,
-                !stages.isRestoring() && source.awaitsInput(durableWatermark),
+                partCount > reportedPartCount || (!stages.isRestoring() && source.awaitsInput(durableWatermark)),
                 source.isIdle(),
                 source.takeCheckpoints(preparedWatermark, request.epoch()),
                 stages.listEmitPositions(preparedWatermark),
@@ -57,7 +63,12 @@ final class EpochReporter {
             reports.remove();
         }
         reports.add(report);
+        reportedPartCount = partCount;
         return report;
+    }
+
+    void countAcknowledgement() {
+        acknowledgementCount++;
     }
 
     /** The member permits a commit at this watermark. */

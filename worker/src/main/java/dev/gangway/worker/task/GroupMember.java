@@ -8,6 +8,7 @@ import dev.gangway.protocol.cluster.EpochStep;
 import dev.gangway.protocol.cluster.MemberMetrics;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.registry.WriterSchema;
 import dev.gangway.runtime.Address;
@@ -242,19 +243,23 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     }
 
     @Override
-    public void onBarrier(int round, long watermark) {
-        services.loop().runInline(() -> acceptBarrier(round, watermark));
+    public void onBarrier(int round, CanonicalPosition barrier) {
+        services.loop().runInline(() -> acceptBarrier(round, barrier));
     }
 
-    private void acceptBarrier(int round, long watermark) {
-        if (round == SourceTask.ROUND) {
-            stopwatch.finishStep(EpochStep.FIRST_SHUFFLE, watermark);
-            source.advanceJobWatermark(watermark);
-
+    private void acceptBarrier(int round, CanonicalPosition barrier) {
+        if (round == plan.getRounds().size()) {
+            source.advanceJobPosition(barrier);
+            epochs.countAcknowledgement();
         } else {
-            stopwatch.finishStep(EpochStep.SECOND_SHUFFLE, watermark);
+            if (round == SourceTask.ROUND) {
+                source.advanceJobPosition(CanonicalPosition.atTime(barrier.getWatermark()));
+            }
+            stopwatch.finishStep(
+                    round == SourceTask.ROUND ? EpochStep.FIRST_SHUFFLE : EpochStep.SECOND_SHUFFLE,
+                    barrier.getWatermark());
+            stages.addBarrier(round, barrier);
         }
-        stages.addBarrier(round, watermark);
         schedulePoll();
     }
 

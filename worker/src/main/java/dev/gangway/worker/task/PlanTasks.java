@@ -10,6 +10,7 @@ import dev.gangway.operators.stage.Stage;
 import dev.gangway.operators.stage.StageOperator;
 import dev.gangway.protocol.cluster.EmitPosition;
 import dev.gangway.protocol.cluster.EpochStep;
+import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.worker.state.ChangelogFetcher;
@@ -155,7 +156,7 @@ final class PlanTasks {
         for (int round = 0; hasNextRound(round); round++) {
             // A member without key groups in a round sends no record into the next, so one barrier replaces all.
             if (rounds.get(round).tasks.isEmpty() && getWatermark() < Watermarks.MAX) {
-                context.getShuffle().sendBarrier(round + 1, Watermarks.MAX);
+                context.getShuffle().sendBarrier(round + 1, CanonicalPosition.MAX);
             }
         }
     }
@@ -179,8 +180,8 @@ final class PlanTasks {
         processorsByStageId[stageId][keyGroup].acceptRecord(record, offset, length);
     }
 
-    void addBarrier(int round, long watermark) {
-        rounds.get(round).pass.addBarrier(watermark);
+    void addBarrier(int round, CanonicalPosition barrier) {
+        rounds.get(round).pass.addBarrier(barrier);
     }
 
     /** What a slice has completed. */
@@ -228,12 +229,19 @@ final class PlanTasks {
 
     private Progress advanceRound(int roundIndex) {
         Round round = rounds.get(roundIndex);
+        long previousWatermark = round.pass.getWatermark();
         int taskIndex = round.pass.takeNextIndex();
-        long watermark = round.pass.getTargetWatermark();
+        CanonicalPosition target = round.pass.getTarget();
+        long watermark = target.getWatermark();
         if (taskIndex != BarrierPass.FINISHED) {
             KeyGroupTask task = round.tasks.get(taskIndex);
             long startNs = context.getServices().loop().getNanoTime();
-            task.advanceWatermark(watermark);
+            if (watermark > previousWatermark) {
+                task.advanceWatermark(watermark);
+            }
+            if (target.isWithinStep() && task instanceof DirectKeyGroupTask directTask) {
+                directTask.advanceWithinStep(target);
+            }
             long sliceNs = context.getServices().loop().getNanoTime() - startNs;
             corrections.addBusyTime(sliceNs);
             longestPassNs = Math.max(longestPassNs, round.pass.addRunningTime(sliceNs));
@@ -242,9 +250,12 @@ final class PlanTasks {
         }
         round.operators.forEach(StageOperator::flushRecords);
         stopwatch.finishStep(round.step, watermark);
+        if (target.isWithinStep()) {
+            context.getShuffle().sendBarrier(rounds.size(), target);
+        }
         if (hasNextRound(roundIndex)) {
-            if (!round.tasks.isEmpty()) {
-                context.getShuffle().sendBarrier(roundIndex + 1, watermark);
+            if (!round.tasks.isEmpty() && watermark > previousWatermark) {
+                context.getShuffle().sendBarrier(roundIndex + 1, CanonicalPosition.atTime(watermark));
             }
             return Progress.PARTIAL;
         }

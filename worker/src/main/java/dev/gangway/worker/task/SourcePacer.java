@@ -6,6 +6,7 @@ import dev.gangway.operators.source.InputHistogram;
 import dev.gangway.operators.source.PartitionCursor;
 import dev.gangway.operators.source.PartitionReader;
 import dev.gangway.operators.source.RangeReader;
+import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.LogRequest;
 import java.util.ArrayList;
@@ -39,7 +40,7 @@ final class SourcePacer {
     FetchPlan planFetch(Collection<InputPartition> candidates) {
         long readAheadBytes =
                 Math.min(READ_AHEAD_EPOCHS * epochBytes, BarrierPacer.computeStartWindowBytes(histogram, epochBytes));
-        long readAheadLimit = histogram.findLimit(readAheadBytes);
+        CanonicalPosition readAheadLimit = histogram.findLimit(readAheadBytes);
         long fetchBytes = Math.min(readAheadBytes, epochBytes / 2);
         long scanWatermark = Watermarks.MAX;
         long unscannedCount = 0;
@@ -53,11 +54,11 @@ final class SourcePacer {
         boolean hasBacklog = false;
         for (InputPartition partition : candidates) {
             PartitionReader reader = partition.getReader();
-            RangeReader rangeReader = reader.findRangeReader(Math.min(readAheadLimit, scanWatermark), scanWatermark);
+            RangeReader rangeReader = reader.findRangeReader(readAheadLimit, scanWatermark);
             if (rangeReader != null) {
                 rangeReaders.add(rangeReader);
             }
-            if (reader.getScanWatermark() < readAheadLimit) {
+            if (readAheadLimit.isAfter(reader.getScanWatermark(), 0)) {
                 double share =
                         Math.max(1.0 / partitions.size(), partition.getUnscannedCount() / (unscannedCount + 1.0));
                 long maxBytes = (long) (share * fetchBytes / reader.getCompressionRatio());

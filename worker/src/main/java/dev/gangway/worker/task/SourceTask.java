@@ -8,6 +8,7 @@ import dev.gangway.operators.source.UnknownSchemasException;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.LogRequest;
@@ -121,8 +122,8 @@ final class SourceTask {
         resumeInput();
     }
 
-    void advanceJobWatermark(long watermark) {
-        barriers.advanceJobWatermark(watermark);
+    void advanceJobPosition(CanonicalPosition position) {
+        barriers.advanceJobPosition(position);
         fetchers.forEach(fetcher -> fetcher.paused = false);
     }
 
@@ -230,6 +231,7 @@ final class SourceTask {
                 - RECENT_RESPONSE_NS
                 - TimeUnit.MILLISECONDS.toNanos(barriers.getIntervalMs());
         return getSentWatermark() <= watermark
+                && !barriers.awaitsAcknowledgement()
                 && (barriers.isAtEnd()
                         || !blockedInputs.isEmpty()
                         || (!backpressured
@@ -244,7 +246,7 @@ final class SourceTask {
     }
 
     long getSentWatermark() {
-        return barriers.getSentWatermark();
+        return barriers.getSentBarrier().getWatermark();
     }
 
     List<String> listAbsentFields() {
@@ -298,19 +300,21 @@ final class SourceTask {
             context.reportInputArrived();
         }
         long previousWatermark = getSentWatermark();
-        if (started && unopenedShardCount == 0 && !closed && barriers.takeBarrier(findWatermark(partitions))) {
+        if (started && unopenedShardCount == 0 && !closed && barriers.takeBarrier(findPushedPosition(partitions))) {
             router.flushRecords();
-            stopwatch.startBarrier(previousWatermark, getSentWatermark());
-            context.getShuffle().sendBarrier(ROUND, getSentWatermark());
+            if (getSentWatermark() > previousWatermark) {
+                stopwatch.startBarrier(previousWatermark, getSentWatermark());
+            }
+            context.getShuffle().sendBarrier(ROUND, barriers.getSentBarrier());
         }
     }
 
-    private static long findWatermark(Collection<InputPartition> partitions) {
-        long watermark = Watermarks.MAX;
+    private static CanonicalPosition findPushedPosition(Collection<InputPartition> partitions) {
+        CanonicalPosition position = CanonicalPosition.MAX;
         for (InputPartition partition : partitions) {
-            watermark = Math.min(watermark, partition.getReader().getWatermark());
+            position = position.min(partition.getReader().getPushedPosition());
         }
-        return watermark;
+        return position;
     }
 
     private boolean checkBackpressure() {
@@ -417,7 +421,7 @@ final class SourceTask {
 
         /** Assumes that the watermark keeps its distance to the log's read clock. */
         private long chooseMinClockMs(SourcePacer.FetchPlan plan) {
-            long watermark = findWatermark(partitionsByIndex.values());
+            long watermark = findPushedPosition(partitionsByIndex.values()).time();
             minWaitMs = watermark > requestWatermark ? 1 : Math.min(2 * minWaitMs, barriers.getIntervalMs());
             requestWatermark = watermark;
             long clockMs = Watermarks.MAX;

@@ -27,8 +27,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Two writers race for one partition. They seal and split their ranges differently, and get the rows of a millisecond in
- * different orders. Requests and answers are reordered, and some requests arrive twice.
+ * Two writers race for one partition. They seal and split their ranges differently. They get count rows of a millisecond in
+ * different orders, and seal the rows of events in different parts. Requests and answers are reordered, and some requests arrive twice.
  */
 class PartitionWriterTest {
     private static final int END_TIME = 300;
@@ -38,9 +38,10 @@ class PartitionWriterTest {
     private final int[] rowCountsByTime = new int[END_TIME];
     private final List<String> storedRows = new ArrayList<>();
     private OutputPosition logPosition = OutputPosition.MIN;
+    private RowCutter cutter = RowCutter.EVENTS;
 
     static LongStream listSeeds() {
-        return LongStream.rangeClosed(1, 100);
+        return LongStream.rangeClosed(1, 150);
     }
 
     @ParameterizedTest(name = "seed={0}")
@@ -50,6 +51,11 @@ class PartitionWriterTest {
         IntStream.range(0, END_TIME)
                 .filter(time -> random.nextInt(12) == 0)
                 .forEach(time -> rowCountsByTime[time] = random.nextInt(1, 30));
+        if (seed % 3 == 0) {
+            cutter = new RowCutter(0, true, 0);
+        } else if (seed % 3 == 1) {
+            storeLegacyRows(random);
+        }
         List<Attempt> attempts =
                 List.of(new Attempt(random, 200), new Attempt(random, random.nextBoolean() ? 500 : 1 << 20));
         // In half of the seeds, the first writer stops early.
@@ -69,6 +75,15 @@ class PartitionWriterTest {
         assertThat(attempts.get(1).appender.isWritable())
                 .as("no byte is pending")
                 .isTrue();
+    }
+
+    /** Releases before 0.6.0 have sorted the rows of a time in which they stopped. */
+    private void storeLegacyRows(Random random) {
+        int time = random.nextInt(END_TIME / 2);
+        rowCountsByTime[time] = 40;
+        logPosition = new OutputPosition(time, random.nextInt(1, 40));
+        storedRows.addAll(listRows(0, time));
+        storedRows.addAll(listRows(time, time + 1).subList(0, logPosition.rowCount()));
     }
 
     private List<String> listRows(int fromTime, int toTime) {
@@ -115,14 +130,19 @@ class PartitionWriterTest {
                     MemoryAccount.createUnlimited(),
                     () -> {},
                     reason -> {});
-            writer = appender.createWriter(topic.id(), 0, RowCutter.EVENTS, 0, Watermarks.MIN);
+            writer = appender.createWriter(topic.id(), 0, cutter, 0, Watermarks.MIN);
         }
 
         void runAction() {
-            int choice = random.nextInt(8);
-            if (choice == 0 && sealedTime < END_TIME) {
+            if (random.nextInt(8) == 0 && sealedTime < END_TIME) {
                 writeRows(Math.min(END_TIME, sealedTime + Watermarks.STEP_MS * random.nextInt(1, 4)));
-            } else if (choice < 4) {
+            } else {
+                exchangeMessage();
+            }
+        }
+
+        void exchangeMessage() {
+            if (random.nextInt(7) < 3) {
                 sendRange();
             } else if (!messages.isEmpty()) {
                 messages.remove(random.nextInt(4) == 0 ? random.nextInt(messages.size()) : 0)
@@ -136,10 +156,22 @@ class PartitionWriterTest {
             for (; sealedTime < endTime; sealedTime++) {
                 batches.setTimestampMs(sealedTime);
                 List<String> rows = new ArrayList<>(listRows(sealedTime, sealedTime + 1));
-                Collections.shuffle(rows, random);
-                // The writer may read a few bytes beyond a value.
-                rows.forEach(row -> batches.appendRow(
-                        null, (row + " ".repeat(64)).getBytes(StandardCharsets.US_ASCII), 0, row.length()));
+                Collections.shuffle(rows, cutter.sortsRows() ? random : new Random(sealedTime));
+                boolean hasParts = !cutter.sortsRows() && random.nextBoolean();
+                if (hasParts) {
+                    batches.finishBatch();
+                    writer.sealRange(sealedTime);
+                }
+                for (String row : rows) {
+                    // The writer may read a few bytes beyond a value.
+                    batches.appendRow(
+                            null, (row + " ".repeat(64)).getBytes(StandardCharsets.US_ASCII), 0, row.length());
+                    if (hasParts && random.nextInt(6) == 0) {
+                        batches.finishBatch();
+                        writer.sealPart();
+                        IntStream.range(0, random.nextInt(10)).forEach(unused -> exchangeMessage());
+                    }
+                }
             }
             batches.finishBatch();
             writer.sealRange(endTime);

@@ -1,0 +1,1 @@
+# Space for lagging rows

@@ -1,0 +1,1 @@
+# Steps that exceed the memory limit
