@@ -1,4 +1,4 @@
-# K15: jobs of 0.1.0 and 0.2.0 kept faulty value rules for life
+# K15: jobs of 0.1.0 and 0.2.0 kept faulty value rules for life (closed)
 
 It was known from reading the code. From the stored point of [F33](bug-F33-union-record-name.md) on, these jobs accept a byte order mark, absent optional fields, all formats of time, and nested fields.
 Each of these only makes an unusable record or key usable, so no state depends on the point. Tests: `DecodingRulesTest`.
@@ -11,3 +11,5 @@ Two rules stay, and K15 is open for them:
 - An integer key of 2^53 or more is a JSON number. The number is exact, and changing its type within a topic would break consumers.
 
 Their stored input also keeps the old watermark, because it must replay to its committed rows.
+
+**Closed in 0.6.0.** [Those rules are deleted](deleting-legacy-rules.md), and a job that needs them gets a successor. Tests: `JobUpgradeTest`, `DecodingRulesTest.uuidIsNormalizedBeforeAndAfterTheUpgrade`.

@@ -1,4 +1,4 @@
-# K16: an added stage reported no missing_key or invalid_value during its fill (partly open)
+# K16: an added stage reported no missing_key or invalid_value during its fill (the rest is specified)
 
 A review of the features found it. The stage skipped such events, so its counts were right, but the exceptions topic lacked their rows until the fill had
 caught up. Those rows therefore depended on the fill's speed.
@@ -13,3 +13,5 @@ and route no event to them (`JobPlan`, `WindowEdges`).
 **Open.** A stage also has rows before its switch: from the job's commit at the update, or from its removal if it is added again. Exception rows for that
 period would follow later ones, below a `committed_watermark` that readers of the topic have already seen.
 `CompleteRowsTest.stageThatIsAddedAgainReportsMissingKeysOfItsAbsence` is an expected failure.
+
+**Specified in 0.6.0** in docs/job-changes.md. `CompleteRowsTest.stageThatIsAddedAgainReportsMissingKeysOnlyFromItsSwitch` replaces the expected failure.

@@ -1,4 +1,4 @@
-# K43: start_from: latest starts earlier with a long max_out_of_orderness (open)
+# K43: start_from: latest starts earlier with a long max_out_of_orderness (specified)
 
 A review of issue 13 found it. Above 2 s, the job starts earlier by the excess, and emits rows of events from before the submission. Those rows are right.
 
@@ -11,3 +11,5 @@ Selecting rows by append time does not help. Two on-time events with one key and
 share a single row, which would be both required and forbidden.
 
 `CompleteRowsTest.latestEmitsNoEarlierEventWithALongOutOfOrderness` is an expected failure.
+
+**Specified in 0.6.0** in docs/semantics.md. `CompleteRowsTest.latestStartsEarlierByTheOutOfOrdernessAboveTwoSeconds` replaces the expected failure.

@@ -6,5 +6,5 @@
 - **Fix:** the continuation moves such a switch to the end of the backfill's rows. A retention that starts after the backfill's last event starts after the suspension.
   Until the continuation, the `Coverage` line says that the stage gets no row.
 - **Rejected:** computing the new stage's first windows from the read-back. `rows_after_ms` would then omit the stage, and `verify` would expect its rows for the backfill too.
-- **Not repaired:** a job that an earlier release has already continued in this state.
+- **Repair, since 0.6.0:** in a job that an earlier release has continued in this state, a fill computes the stage from the continuation on (`ContinuationRepair`, `JobUpgradeTest`).
 - **Test:** `UpdatedBackfillTest`.

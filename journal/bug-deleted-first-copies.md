@@ -1,4 +1,4 @@
-# A reader that starts amid recurring ids cannot know the deleted copies (open)
+# A reader that starts amid recurring ids cannot know the deleted copies (specified)
 
 It is what remains of [F45](bug-F45-ambiguous-read-back.md). The reader's `Coverage` line says that its rows may differ.
 
@@ -9,3 +9,5 @@ A new job has nothing else to read. An added stage could ask its job, but the jo
 Renewing an id with each copy would end the dependence, but changes the rows of stored input.
 
 `CompleteRowsTest.jobThatStartsAmidRecurringIdsPicksTheSameCopiesAfterTheirDeletion` is an expected failure.
+
+**Specified in 0.6.0** in docs/semantics.md. `CompleteRowsTest.jobThatStartsAmidRecurringIdsReportsTheirDeletedCopiesAndDeduplicatesTheOthers` replaces the expected failure.

@@ -1,4 +1,4 @@
-# Removing a stage whose fill has failed (partly open)
+# Removing a stage whose fill has failed (the rest is specified)
 
 **The update never ended.** The test for the open part found it: the job began about 100 attempts, and the switch stayed deferred. Each fence restarted the failed fill,
 the switch waited for it, and its next failure caused another fence. A failed fill with a removed stage is now not restarted (`SwitchSupervisor.superviseFill`).
@@ -17,3 +17,5 @@ No retry can suffice: one key's window may exceed the memory at a time that othe
 computed theirs would.
 
 **Test.** `PendingRowsTest.stageThatIsRemovedWhileItsFillHasFailedEndsAtOneWatermark` requires that the update ends. Its last check is an expected failure.
+
+**Specified in 0.6.0** in docs/job-changes.md. The test is now `stageThatIsRemovedWhileItsFillHasFailedGetsItsOtherRowsWhenAddedAgain`, and has no expected failure.

@@ -1,4 +1,4 @@
-# After an upgrade from 0.2.0, an added stage counted records that had been malformed
+# After an upgrade from 0.2.0, an added stage counted records that had been malformed (closed)
 
 A model tester found it on real processes: two added stages counted 1 and 11, and the identical older ones 4.
 
@@ -26,3 +26,5 @@ A stage that 0.2.0 added also stays unknown if 0.3.0 or 0.4.0 has run the job. A
 That rule was not implemented: a stage that a later release adds again starts at its emit position, which may be as early, and a wrong guess drops valid records.
 
 **Test.** `DecodingRulesTest.restartedReaderOfALegacyJobRequiresTheFormerWindowKeys`.
+
+**Closed in 0.6.0.** `LegacyKeyCheck` [is deleted](deleting-legacy-rules.md). An added stage has the rows of a new job (`DecodingRulesTest.addedStageOfALegacyJobClassifiesStoredInputAsANewJobDoes`).

@@ -1,4 +1,4 @@
-# A reader with an earlier event time than its writer finds every event late (fixed in part)
+# A reader with an earlier event time than its writer finds every event late (closed)
 
 **Found by** a model tester, from reading. In the simulator, 43 of 43 events were 20 ms late in a reader with `max_out_of_orderness: 300ms`, whose writer had no `event_time`.
 
@@ -9,3 +9,8 @@
 **Open.** An update does not change the delay. `UpdateHistory` switches by the log's clock, and the rows of a backfill may be ahead of that, so a replay could differ; this was not attempted. A writer without `event_time` passes on no fault holds.
 
 **Test.** `ChainedJobsTest.readerWithAnotherEventTimeAllowsItsOwnOutOfOrderness`. `readerWithAnotherEventTimeAllowsAnUpdatedOutOfOrderness` is the expected failure.
+
+**Closed in 0.6.0.** A live reader with such an `event_time` is refused, because its input has no watermark for that field. A backfill needs none, and may still use it.
+A stored reader keeps its delay, since a replay must repeat its classes, and its late records get corrections. Ending it was rejected: its successor would be refused, or be the same job.
+An update of its `max_out_of_orderness` is refused instead of ignored. `ChainedJobsTest.onlyABackfillMayReadByAnotherEventTime` and
+`storedReaderWithAnotherEventTimeKeepsItsDelayAndRefusesAnother` replace both tests above.

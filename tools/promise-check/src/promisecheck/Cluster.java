@@ -28,12 +28,14 @@ final class Cluster implements AutoCloseable {
     }
 
     final Path directory;
+    final String firstLauncher;
     private final List<String> startArguments;
     private volatile String launcher;
 
     Cluster(Path directory, int basePort, Shape shape, int slotsPerWorker) {
         this.directory = directory;
-        launcher = shape.launcher();
+        firstLauncher = shape.launcher();
+        launcher = firstLauncher;
         startArguments = List.of(("cluster start --workers %d --slots %d --log-nodes %d --coordinators 3 --base-port %d"
                         + " --log-heap 512m %s")
                 .formatted(shape.workerCount(), slotsPerWorker, shape.logNodeCount(), basePort, shape.options())
@@ -103,8 +105,12 @@ final class Cluster implements AutoCloseable {
         return requireSuccess("cluster", "status", "--json").parseJson();
     }
 
+    /** Of the job's successor, if it has one. */
     JsonNode getJobStatus(String jobName) {
-        return requireSuccess("job", "status", jobName, "--json").parseJson();
+        JsonNode status = requireSuccess("job", "status", jobName, "--json").parseJson();
+        return status.hasNonNull("successor")
+                ? getJobStatus(status.get("successor").required("successor").asText())
+                : status;
     }
 
     void awaitWatermark(String jobName, long time) throws Exception {

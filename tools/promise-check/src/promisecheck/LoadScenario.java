@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import promisecheck.Classifier.ClassifiedRecord;
 import promisecheck.FaultInjector.Action;
@@ -53,12 +54,18 @@ record LoadScenario(Cluster.Shape shape, Workload workload, int producerPauseCou
         allTopics.add(Workload.INPUT_TOPIC);
         var committedConsumer = new RecordingConsumer(servers, workload.listOutputTopics(), "read_committed", report);
         var uncommittedConsumer = new RecordingConsumer(servers, allTopics, "read_uncommitted", report);
-        var sampler = new WatermarkSampler(cluster, servers, workload.listOutputTopics());
+        var sampler = new WatermarkSampler(cluster, servers, Workload.JOB_NAME, workload.listOutputTopics());
 
         Queue<ClientStall> stalls = new ConcurrentLinkedQueue<>();
         List<SentRecord> sent;
+        List<SuccessorRecorder> successors = new ArrayList<>();
+        Runnable afterFault = () -> {
+            if (successors.isEmpty() && cluster.getJobStatus(Workload.JOB_NAME).hasNonNull("predecessor")) {
+                successors.add(new SuccessorRecorder(cluster, servers, workload, report));
+            }
+        };
         try (ClientMonitor monitor = new ClientMonitor(stalls::add)) {
-            sent = runProducers(servers, injector, monitor, random, report);
+            sent = runProducers(servers, injector, afterFault, monitor, random, report);
         }
         long lastWindowEnd = System.currentTimeMillis() + Workload.CLOCK_SKEW_MS + workload.getLargestSizeMs();
         cluster.awaitWatermark(Workload.JOB_NAME, lastWindowEnd);
@@ -68,16 +75,21 @@ record LoadScenario(Cluster.Shape shape, Workload workload, int producerPauseCou
         LogChecker logChecker = new LogChecker(report);
         logChecker.compareReads("read_committed", output, stored);
         logChecker.compareReads("read_uncommitted", uncommittedConsumer.finishReading(), stored);
-        ResultChecker resultChecker = new ResultChecker(workload, output, sampler.finishSampling(), report);
+        ResultChecker jobChecker = new ResultChecker(workload, output, sampler.finishSampling(), Long.MAX_VALUE, report);
+        ResultChecker resultChecker =
+                successors.isEmpty() ? jobChecker : successors.get(0).finishRecording(lastWindowEnd);
         if (workload.traffic().partitioner() == Workload.Partitioner.RANDOM) {
             new ReplayChecker(cluster, workload, report).checkReplay(servers, lastWindowEnd, output);
         }
         cluster.close();
-        injector.getIntervals().forEach(new StallChecker(sent, output.values(), report)::checkStall);
+        injector.getIntervals().forEach(new StallChecker(sent, listAllRows(jobChecker, resultChecker), report)::checkStall);
 
         List<List<SentRecord>> input = logChecker.checkInput(workload.partitionCount(), sent, stored);
         long upgradeTime = findUpgradeTime(injector.getIntervals());
-        List<ClassifiedRecord> records = new Classifier(workload, upgradeTime, report)
+        for (SuccessorRecorder successor : successors) {
+            successor.checkPredecessor(jobChecker, input, upgradeTime);
+        }
+        List<ClassifiedRecord> records = new Classifier(workload, successors.isEmpty() ? upgradeTime : 0, report)
                 .classifyRecords(input, resultChecker.listRows(Workload.EXCEPTION_TOPIC)).stream()
                         .flatMap(List::stream)
                         .toList();
@@ -88,6 +100,10 @@ record LoadScenario(Cluster.Shape shape, Workload workload, int producerPauseCou
             Files.write(cluster.directory.resolve("input-records.txt"), (Iterable<String>)
                     records.stream().map(ClassifiedRecord::toString)::iterator);
         }
+    }
+
+    private static List<List<Row>> listAllRows(ResultChecker... checkers) {
+        return Stream.of(checkers).flatMap(checker -> checker.output().values().stream()).toList();
     }
 
     /** Returns a time at which the earlier release had ended and this one had not started, or 0 without an upgrade. */
@@ -101,7 +117,7 @@ record LoadScenario(Cluster.Shape shape, Workload workload, int producerPauseCou
     }
 
     private List<SentRecord> runProducers(
-            String servers, FaultInjector injector, ClientMonitor monitor, Random random, Report report)
+            String servers, FaultInjector injector, Runnable afterFault, ClientMonitor monitor, Random random, Report report)
             throws Exception {
         List<RecordingProducer> producers = new ArrayList<>();
         long firstSeed = random.nextLong();
@@ -118,6 +134,7 @@ record LoadScenario(Cluster.Shape shape, Workload workload, int producerPauseCou
             }
             for (Fault fault : faults) {
                 injector.injectFault(fault);
+                afterFault.run();
                 Thread.sleep(FAULT_GAP_MS);
             }
             Thread.sleep(WARM_UP_MS / 2);

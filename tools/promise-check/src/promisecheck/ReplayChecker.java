@@ -15,19 +15,29 @@ import promisecheck.RecordingConsumer.Row;
 record ReplayChecker(Cluster cluster, Workload workload, Report report) {
     private static final String PREFIX = "replay-";
 
-    void checkReplay(String servers, long lastWindowEnd, Map<TopicPartition, List<Row>> output) throws Exception {
-        cluster.requireSuccess("job", "cancel", Workload.JOB_NAME);
+    /** Returns the copy's rows by the job's topics. */
+    Map<TopicPartition, List<Row>> replayInput(String servers, long lastWindowEnd) throws Exception {
+        cluster.requireSuccess("job", "cancel", cluster.getJobStatus(Workload.JOB_NAME).required("name").asText());
         Path jobFile = Files.writeString(
                 cluster.directory.resolve("replay.yaml"),
                 workload.formatJobFile().replaceAll("(name|output): ", "$0" + PREFIX));
         cluster.requireSuccess("job", "submit", jobFile.toString());
         cluster.awaitWatermark(PREFIX + Workload.JOB_NAME, lastWindowEnd);
+        Map<TopicPartition, List<Row>> replayed = new HashMap<>();
         for (String topic : workload.listOutputTopics()) {
-            Map<TopicPartition, List<Row>> replayed =
-                    new RecordingConsumer(servers, List.of(PREFIX + topic), "read_committed", report).finishReading();
+            new RecordingConsumer(servers, List.of(PREFIX + topic), "read_committed", report)
+                    .finishReading()
+                    .forEach((partition, rows) -> replayed.put(new TopicPartition(topic, partition.partition()), rows));
+        }
+        return replayed;
+    }
+
+    void checkReplay(String servers, long lastWindowEnd, Map<TopicPartition, List<Row>> output) throws Exception {
+        Map<TopicPartition, List<Row>> replayed = replayInput(servers, lastWindowEnd);
+        for (String topic : workload.listOutputTopics()) {
             Map<String, Integer> countDifferences = new HashMap<>();
             streamValues(output, topic).forEach(value -> countDifferences.merge(value, -1, Integer::sum));
-            streamValues(replayed, PREFIX + topic).forEach(value -> countDifferences.merge(value, 1, Integer::sum));
+            streamValues(replayed, topic).forEach(value -> countDifferences.merge(value, 1, Integer::sum));
             countDifferences.forEach((value, difference) -> report.checkPromise(
                     "a replay gives the same rows",
                     difference == 0,

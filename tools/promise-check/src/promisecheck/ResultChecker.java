@@ -18,11 +18,16 @@ import promisecheck.Classifier.ClassifiedRecord;
 import promisecheck.Codec.CountRow;
 import promisecheck.RecordingConsumer.Row;
 
-/** Recomputes the canonical copies and the count rows, and compares them with the rows that a consumer received. */
+/**
+ * Recomputes the canonical copies and the count rows, and compares them with the rows that a consumer received.
+ *
+ * @param endTime the records decide only the count rows up to this {@code window_end}
+ */
 record ResultChecker(
         Workload workload,
         Map<TopicPartition, List<Row>> output,
         NavigableMap<Long, Map<TopicPartition, Long>> endOffsetsByWatermark,
+        long endTime,
         Report report) {
     private static final Comparator<ClassifiedRecord> CANONICAL_ORDER = Comparator.comparingLong(
                     ClassifiedRecord::getEffectiveTime)
@@ -142,6 +147,7 @@ record ResultChecker(
                 .collect(Collectors.groupingBy(record -> record.sent().event.getKey(window.keyField())));
         recordsByKey.forEach((key, records) ->
                 expectedRows.addAll(computeCountRows(window, key, records, listWindowEnds(window, records))));
+        expectedRows.removeIf(row -> row.windowEnd() > endTime);
         printPlainDifference(window, recordsByKey);
         Codec codec = new Codec(workload);
         Map<String, TopicPartition> partitionsByKey = new HashMap<>();
@@ -152,7 +158,9 @@ record ResultChecker(
                 CountRow countRow = codec.decodeCountRow(window, row.value());
                 Long lastWindowEnd = lastWindowEnds.put(countRow.key(), countRow.windowEnd());
                 report.checkPromise(
-                        "count rows equal the recount", expectedRows.remove(countRow), () -> "unexpected " + countRow);
+                        "count rows equal the recount",
+                        expectedRows.remove(countRow) || countRow.windowEnd() > endTime,
+                        () -> "unexpected " + countRow);
                 report.checkPromise(
                         "a key's rows have its text as record key, one partition and increasing window_end",
                         countRow.key().equals(row.key())

@@ -20,13 +20,15 @@ final class WatermarkSampler extends Thread {
     private static final long INTERVAL_MS = 50;
     private static final int HTTP_TIMEOUT_MS = 500;
 
+    private final String jobName;
     private final String[] coordinatorAddresses;
     private final KafkaConsumer<String, byte[]> consumer;
     private final List<TopicPartition> partitions;
     private final NavigableMap<Long, Map<TopicPartition, Long>> endOffsetsByWatermark = new TreeMap<>();
     private volatile boolean isFinishing;
 
-    WatermarkSampler(Cluster cluster, String bootstrapServers, List<String> topics) {
+    WatermarkSampler(Cluster cluster, String bootstrapServers, String jobName, List<String> topics) {
+        this.jobName = jobName;
         coordinatorAddresses = cluster.getStatus().required("connect").asText().split(",");
         consumer = RecordingConsumer.createConsumer(bootstrapServers, "read_committed");
         partitions = RecordingConsumer.listPartitions(consumer, topics);
@@ -72,8 +74,8 @@ final class WatermarkSampler extends Thread {
     }
 
     /** Uses the HTTP API, because the exit of a command's JVM would give the rows time to become visible. */
-    private static JsonNode fetchWatermark(String address) throws IOException {
-        URLConnection connection = URI.create("http://" + address + "/api/v1/jobs/" + Workload.JOB_NAME)
+    private JsonNode fetchWatermark(String address) throws IOException {
+        URLConnection connection = URI.create("http://" + address + "/api/v1/jobs/" + jobName)
                 .toURL()
                 .openConnection();
         connection.setConnectTimeout(HTTP_TIMEOUT_MS);

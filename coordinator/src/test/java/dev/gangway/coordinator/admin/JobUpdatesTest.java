@@ -16,7 +16,7 @@ class JobUpdatesTest {
     }
 
     private static JobSpec mergeDefaults(String... explicitFields) {
-        JobSpec old = createSpec(7, new SourceBuilder("events", JobSpec.Format.JSON));
+        JobSpec old = createSpec(7, new SourceBuilder("events", JobSpec.Format.JSON).setMaxOutOfOrdernessMs(50));
         JobSpec update =
                 createSpec(JobSpec.computeDefaultMaxParallelism(1), new SourceBuilder("events", JobSpec.Format.JSON));
         return JobUpdates.mergeUpdate(
@@ -35,6 +35,11 @@ class JobUpdatesTest {
                         false,
                         JobDefinition.ReadBack.CHECKED),
                 new AdminRequest.UpdateJob("request", update, List.of(explicitFields)));
+    }
+
+    @Test
+    void todaysDefaultReplacesAFormerOutOfOrderness() {
+        assertThat(mergeDefaults().source().maxOutOfOrdernessMs()).isEqualTo(500);
     }
 
     @Test
