@@ -25,6 +25,9 @@ import java.util.Set;
 final class ProducerFailover {
     static final long NEVER = Long.MAX_VALUE;
 
+    /** A node also keeps evidence that it does not need, since its peers' copies of a roster may be older or newer. */
+    private static final int MAX_EVIDENCE_COUNT = 2 * ProducerRoster.MAX_PRODUCER_COUNT;
+
     private final long startMs;
     private final Set<Integer> movedShardIds = new HashSet<>();
     /** The waits without evidence, by producer id. */
@@ -61,7 +64,7 @@ final class ProducerFailover {
         if (client.kind() == Kind.REDIRECTED) {
             if (producerId != ANONYMOUS) {
                 recordWait(producerId, 0);
-            } else if (isMoved && returnedConnectionIds.size() < expectedAnonymousCount) {
+            } else if (isMoved && returnedConnectionIds.size() < MAX_EVIDENCE_COUNT) {
                 returnedConnectionIds.add(connectionId);
                 returnedAnonymousCount = Math.max(returnedAnonymousCount, returnedConnectionIds.size());
             }
@@ -73,10 +76,11 @@ final class ProducerFailover {
     }
 
     private void recordWait(long producerId, long waitMs) {
-        // The first condition bounds the map.
-        if (expectedWaitsMs.containsKey(producerId) || producerId == ANONYMOUS) {
+        if (observedWaitsMs.size() < MAX_EVIDENCE_COUNT || expectedWaitsMs.containsKey(producerId)) {
             observedWaitsMs.merge(producerId, waitMs, Math::min);
-            expectedWaitsMs.putIfAbsent(producerId, waitMs);
+        }
+        if (producerId == ANONYMOUS) {
+            expectedWaitsMs.put(ANONYMOUS, NEVER);
         }
     }
 

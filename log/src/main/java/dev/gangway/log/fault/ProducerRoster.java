@@ -26,7 +26,7 @@ final class ProducerRoster {
     /** For how long a producer that has ended is expected to be replaced. */
     private static final long REPLACEMENT_WAIT_MS = 60_000;
 
-    private static final int MAX_PRODUCER_COUNT = 4096;
+    static final int MAX_PRODUCER_COUNT = 4096;
 
     private final int partitionsPerShard;
     private final Map<Long, Producer> producersByConnectionId = new LinkedHashMap<>();
