@@ -85,9 +85,17 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
         new ReplicaMover(store, membership).start(clock);
         positions = new PositionRecorder(store);
         positions.start(clock, membership);
-        kafkaRequests = new KafkaRequestHandler(clock, store, loop.getRandom(), config.topicLimit());
+        kafkaRequests = new KafkaRequestHandler(clock, store, membership, loop.getRandom(), config.topicLimit());
         adminService = new LeaderAdminService(
-                clock, store, membership, executor, scheduler, movePlanner, coordinators, config.topicLimit());
+                clock,
+                store,
+                membership,
+                executor,
+                scheduler,
+                movePlanner,
+                coordinators,
+                config.topicLimit(),
+                kafkaRequests::recordTopicDeletion);
         publishedVersion = store.getCommitted().getTopologyVersion();
         if (membership.getWitnesses().findRollback() != null) {
             return;

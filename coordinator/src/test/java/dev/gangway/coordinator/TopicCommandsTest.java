@@ -2,6 +2,7 @@ package dev.gangway.coordinator;
 
 import static dev.gangway.coordinator.fixtures.SimulatedCluster.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gangway.coordinator.fixtures.FakeLogNode;
 import dev.gangway.coordinator.fixtures.JobSpecs;
@@ -32,7 +33,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TopicCommandsTest {
-    private static final NodeMessage.Origin ORIGIN = new NodeMessage.Origin(1, Long.MAX_VALUE, -1);
+    private static final NodeMessage.Origin ORIGIN = new NodeMessage.Origin(1, 0);
     private final SimulatedCluster cluster = new SimulatedCluster(1, 1, 4, 3);
     private long requestCount;
 
@@ -54,33 +55,29 @@ class TopicCommandsTest {
         return node.findReply(requestId);
     }
 
-    /** A refusal of a topic change carries a number that covers every subject. */
-    private long fetchChangeNumber() {
-        return sendRequest(id -> new NodeMessage.DeleteTopic(id, 0, ORIGIN, "")).changeNumber();
+    private long fetchGroupVersion() {
+        return sendRequest(id -> new NodeMessage.FetchOffsets(id, "group")).version();
+    }
+
+    private int findTopicId(String name) {
+        return cluster.logNodes.get("log-0").getAssignment().topology().topics().stream()
+                .filter(topic -> topic.name().equals(name))
+                .findFirst()
+                .orElseThrow()
+                .id();
     }
 
     @Test
-    void refusesChangeThatWasSentBeforeAnotherNodeOrTheApiChangedItsSubject() {
-        createTopic("topic", 1, null);
-        int topicId = cluster.logNodes
-                .get("log-0")
-                .getAssignment()
-                .topology()
-                .topics()
-                .get(0)
-                .id();
-        long number = fetchChangeNumber();
+    void refusesChangeOfAGroupThatAnotherNodeOrTermHasChangedSinceItWasLoaded() {
+        int topicId = findTopicId(JobSpecs.INPUT_TOPIC);
+        long version = fetchGroupVersion();
         LongFunction<NodeMessage> commit = id -> new NodeMessage.CommitOffsets(
-                id, number, ORIGIN, "group", List.of(new ConsumerOffset(topicId, 0, id, "")));
+                id, version, ORIGIN, "group", "", List.of(new ConsumerOffset(topicId, 0, id, "")));
         assertThat(sendRequest("log-1", commit).status()).isEqualTo(Reply.Status.OK);
         assertThat(sendRequest("log-1", commit).status()).isEqualTo(Reply.Status.OK);
-        createTopic("other", 1, null);
 
         assertThat(sendRequest("log-0", commit).status()).isEqualTo(Reply.Status.STALE);
-        assertThat(sendRequest(id -> new NodeMessage.DeleteGroup(id, number, ORIGIN, "group"))
-                        .status())
-                .isEqualTo(Reply.Status.STALE);
-        assertThat(sendRequest(id -> new NodeMessage.DeleteTopic(id, number, ORIGIN, "other"))
+        assertThat(sendRequest(id -> new NodeMessage.DeleteGroup(id, version, ORIGIN, "group", true))
                         .status())
                 .isEqualTo(Reply.Status.STALE);
         cluster.getLeaderHost().killProcess();
@@ -89,13 +86,83 @@ class TopicCommandsTest {
     }
 
     @Test
+    void repeatedChangeOfALogNodeIsAppliedOnceAcrossAFailover() {
+        LongFunction<NodeMessage> creation =
+                id -> new NodeMessage.CreateTopic(id, "creation", ORIGIN, "topic", 1, -1, -1, false);
+        assertThat(sendRequest(creation).status()).isEqualTo(Reply.Status.OK);
+        cluster.getLeaderHost().killProcess();
+        cluster.runForMs(2_000);
+
+        assertThat(sendRequest(creation).status()).isEqualTo(Reply.Status.OK);
+    }
+
+    private String fetchVersion(AdminRequest request) {
+        return cluster.callAdmin(admin -> admin.getVersion(AdminRequest.findSubject(request)));
+    }
+
+    private void deleteTopic(AdminRequest.DeleteTopic request, String version) {
+        cluster.callAdmin(admin -> admin.executeAtVersion(request, version, leader -> leader.deleteTopic(request)));
+    }
+
+    @Test
+    void delayedDeletionSparesTheRecreatedTopicAndARetrySucceeds() {
+        createTopic("topic", 1, null);
+        var delayed = new AdminRequest.DeleteTopic("delayed", "topic");
+        var repetition = new AdminRequest.DeleteTopic("repetition", "topic");
+        String version = fetchVersion(delayed);
+        cluster.getLeaderHost().killProcess();
+        cluster.runForMs(2_000);
+        deleteTopic(repetition, version);
+        sendRequest(id -> new NodeMessage.CreateTopic(id, "creation", ORIGIN, "topic", 1, -1, -1, false));
+
+        deleteTopic(repetition, version);
+        assertThatThrownBy(() -> deleteTopic(delayed, version))
+                .hasMessageContaining("topics/topic no longer has version=");
+
+        assertThat(cluster.callAdmin(admin -> admin.describeTopic("topic")).name())
+                .isEqualTo("topic");
+    }
+
+    @Test
+    void delayedRetentionChangeIsRefusedAlthoughTheRetentionIsAsBefore() {
+        long retentionMs = createTopic("topic", 1, null).retentionMs();
+        var delayed = new AdminRequest.AlterTopic("delayed", "topic", 1L, null, null);
+        String version = fetchVersion(delayed);
+        for (long value : List.of(1L, retentionMs)) {
+            cluster.callAdmin(
+                    admin -> admin.alterTopic(new AdminRequest.AlterTopic("set-" + value, "topic", value, null, null)));
+        }
+
+        assertThatThrownBy(() -> cluster.callAdmin(
+                        admin -> admin.executeAtVersion(delayed, version, leader -> leader.alterTopic(delayed))))
+                .hasMessageContaining("no longer has version=");
+    }
+
+    @Test
+    void delayedJobCommandIsRefusedAfterAnyLaterOne() {
+        cluster.submitJob(JobSpecs.createSpec("job", 1));
+        var delayed = new AdminRequest.ChangeJob("delayed", "job");
+        String version = fetchVersion(delayed);
+        cluster.runForMs(1_000);
+        assertThat(fetchVersion(delayed)).isEqualTo(version);
+        cluster.callAdmin(admin -> admin.suspendJob(new AdminRequest.ChangeJob("suspension", "job")));
+        cluster.callAdmin(admin -> admin.resumeJob(new AdminRequest.ChangeJob("resumption", "job")));
+
+        assertThatThrownBy(() -> cluster.callAdmin(
+                        admin -> admin.executeAtVersion(delayed, version, leader -> leader.cancelJob(delayed))))
+                .hasMessageContaining("jobs/job no longer has version=");
+    }
+
+    @Test
     void uncommittedDeletionCausesNoRefusalOfAKafkaRequest() {
-        long number = fetchChangeNumber();
+        int topicId = findTopicId(JobSpecs.INPUT_TOPIC);
         FakeLogNode node = cluster.logNodes.get("log-0");
         cluster.consensus.setIsolated(cluster.consensus.getLeaderId(), true);
 
-        node.sendMessage(new NodeMessage.DeleteTopic(101, number, ORIGIN, JobSpecs.INPUT_TOPIC));
-        node.sendMessage(new NodeMessage.DeleteTopic(102, number, ORIGIN, JobSpecs.INPUT_TOPIC));
+        node.sendMessage(
+                new NodeMessage.DeleteTopic(101, "change-101", ORIGIN, JobSpecs.INPUT_TOPIC, topicId, false, false));
+        node.sendMessage(
+                new NodeMessage.DeleteTopic(102, "change-102", ORIGIN, JobSpecs.INPUT_TOPIC, topicId, false, false));
         cluster.runForMs(5_000);
 
         assertThat(cluster.callAdmin(AdminService::listTopics)).hasSize(1);
@@ -177,16 +244,13 @@ class TopicCommandsTest {
 
     @Test
     void consumerOffsetsSurviveAFailoverAndEndWithTheirTopic() {
-        assertThat(sendRequest(id ->
-                                new NodeMessage.CreateTopic(id, fetchChangeNumber(), ORIGIN, "topic", 2, -1, -1, true))
+        assertThat(sendRequest(id -> new NodeMessage.CreateTopic(id, "change-" + id, ORIGIN, "topic", 2, -1, -1, true))
                         .status())
                 .isEqualTo(Reply.Status.OK);
-        assertThat(sendRequest(id ->
-                                new NodeMessage.CreateTopic(id, fetchChangeNumber(), ORIGIN, "topic", 2, -1, -1, false))
+        assertThat(sendRequest(id -> new NodeMessage.CreateTopic(id, "change-" + id, ORIGIN, "topic", 2, -1, -1, false))
                         .status())
                 .isEqualTo(Reply.Status.OK);
-        assertThat(sendRequest(id ->
-                                new NodeMessage.CreateTopic(id, fetchChangeNumber(), ORIGIN, "topic", 2, -1, -1, false))
+        assertThat(sendRequest(id -> new NodeMessage.CreateTopic(id, "change-" + id, ORIGIN, "topic", 2, -1, -1, false))
                         .status())
                 .isEqualTo(Reply.Status.ALREADY_EXISTS);
         int topicId = cluster.logNodes
@@ -199,13 +263,14 @@ class TopicCommandsTest {
         ConsumerOffset first = new ConsumerOffset(topicId, 0, 5, "");
         ConsumerOffset second = new ConsumerOffset(topicId, 1, 9, "text");
         sendRequest(id -> new NodeMessage.CommitOffsets(
-                id, fetchChangeNumber(), ORIGIN, "group", List.of(first, new ConsumerOffset(topicId, 1, 7, ""))));
-        sendRequest(id -> new NodeMessage.CommitOffsets(id, fetchChangeNumber(), ORIGIN, "group", List.of(second)));
+                id, fetchGroupVersion(), ORIGIN, "group", "", List.of(first, new ConsumerOffset(topicId, 1, 7, ""))));
+        sendRequest(id -> new NodeMessage.CommitOffsets(id, fetchGroupVersion(), ORIGIN, "group", "", List.of(second)));
         assertThat(sendRequest(id -> new NodeMessage.CommitOffsets(
                                 id,
-                                fetchChangeNumber(),
+                                fetchGroupVersion(),
                                 ORIGIN,
                                 "group",
+                                "",
                                 List.of(new ConsumerOffset(topicId, 2, 1, ""))))
                         .status())
                 .isEqualTo(Reply.Status.NOT_FOUND);
@@ -214,14 +279,14 @@ class TopicCommandsTest {
         cluster.runForMs(2_000);
         assertThat(sendRequest(id -> new NodeMessage.FetchOffsets(id, "group")).offsets())
                 .containsExactly(first, second);
-        sendRequest(id -> new NodeMessage.DeleteTopic(id, fetchChangeNumber(), ORIGIN, "topic"));
+        sendRequest(id -> new NodeMessage.DeleteTopic(id, "deletion", ORIGIN, "topic", topicId, false, false));
         assertThat(sendRequest(id -> new NodeMessage.FetchOffsets(id, "group")).offsets())
                 .isEmpty();
     }
 
     @Test
     void newGroupsCommitAtAnyCountAndTheByteLimitRefusesOnlyGrowth() {
-        sendRequest(id -> new NodeMessage.CreateTopic(id, fetchChangeNumber(), ORIGIN, "topic", 4096, -1, -1, false));
+        sendRequest(id -> new NodeMessage.CreateTopic(id, "change-" + id, ORIGIN, "topic", 4096, -1, -1, false));
         int topicId = cluster.logNodes
                 .get("log-0")
                 .getAssignment()
@@ -239,7 +304,7 @@ class TopicCommandsTest {
         List<GroupListing> page =
                 sendRequest(id -> new NodeMessage.ListGroups(id, "")).groups();
         assertThat(page).hasSize(GroupListing.PAGE_SIZE);
-        assertThat(sendRequest(id -> new NodeMessage.DeleteGroup(id, fetchChangeNumber(), ORIGIN, "group-999"))
+        assertThat(sendRequest(id -> new NodeMessage.DeleteGroup(id, fetchGroupVersion(), ORIGIN, "group-999", false))
                         .status())
                 .isEqualTo(Reply.Status.OK);
         assertThat(sendRequest(id -> new NodeMessage.ListGroups(
@@ -254,8 +319,8 @@ class TopicCommandsTest {
         for (int index = 0; index < 125; index++) {
             commitOffsets("large-" + index, largeOffsets);
         }
-        Reply refusal =
-                sendRequest(id -> new NodeMessage.CommitOffsets(id, fetchChangeNumber(), ORIGIN, "last", largeOffsets));
+        Reply refusal = sendRequest(
+                id -> new NodeMessage.CommitOffsets(id, fetchGroupVersion(), ORIGIN, "last", "", largeOffsets));
         assertThat(refusal.status()).isEqualTo(Reply.Status.INVALID);
         assertThat(refusal.detail()).contains("limit of 64 MiB");
         commitOffsets("large-0", largeOffsets);
@@ -285,14 +350,14 @@ class TopicCommandsTest {
     }
 
     private void commitOffsets(String group, List<ConsumerOffset> offsets) {
-        assertThat(sendRequest(id -> new NodeMessage.CommitOffsets(id, fetchChangeNumber(), ORIGIN, group, offsets))
+        assertThat(sendRequest(id -> new NodeMessage.CommitOffsets(id, fetchGroupVersion(), ORIGIN, group, "", offsets))
                         .status())
                 .isEqualTo(Reply.Status.OK);
     }
 
     @Test
     void kafkasSizeLimitIsForEachPartitionUntilOneForTheTopicReplacesIt() {
-        sendRequest(id -> new NodeMessage.CreateTopic(id, fetchChangeNumber(), ORIGIN, "topic", 8, -1, 1 << 20, false));
+        sendRequest(id -> new NodeMessage.CreateTopic(id, "change-" + id, ORIGIN, "topic", 8, -1, 1 << 20, false));
         assertThat(describeTopic("topic"))
                 .extracting(TopicStatus::retentionBytes, TopicStatus::partitionRetentionBytes)
                 .containsExactly(-1L, 1L << 20);
@@ -381,7 +446,7 @@ class TopicCommandsTest {
     void incompleteMessageClosesOnlyItsConnection() {
         cluster.submitJob("job", 1);
         cluster.logNodes.get("log-0").sendMessage(new NodeMessage.LogHeartbeat(0, 0, 0, null, null, null, null, 0));
-        cluster.logNodes.get("log-1").sendMessage(new NodeMessage.CommitOffsets(1, 0, ORIGIN, null, List.of()));
+        cluster.logNodes.get("log-1").sendMessage(new NodeMessage.CommitOffsets(1, 0, ORIGIN, null, "", List.of()));
         cluster.runForMs(500);
         cluster.waitUntilRunning("job", job -> job.attempt() == 1, 1);
         assertThat(cluster.getClusterStatus().nodes()).allMatch(NodeStatus::alive);

@@ -32,16 +32,10 @@ final class SimulatedConnection implements Connection {
     private boolean transmissionPending;
     private boolean readPending;
 
-    /**
-     * A frame, or with a null {@code payload} the end of the stream. One with a {@code hostAction} is for the receiver's
-     * operating system only.
-     */
-    private record Segment(
-            long arrivalTimeNs,
-            byte @Nullable [] payload,
-            @Nullable Runnable hostAction) {
+    /** A frame, or with a null {@code payload} the end of the stream. */
+    private record Segment(long arrivalTimeNs, byte @Nullable [] payload) {
         int getByteCount() {
-            return payload == null || hostAction != null ? 0 : Integer.BYTES + payload.length;
+            return payload == null ? 0 : Integer.BYTES + payload.length;
         }
     }
 
@@ -58,20 +52,6 @@ final class SimulatedConnection implements Connection {
             enqueueSegment(ByteBufUtil.getBytes(frame));
         }
         frame.release();
-    }
-
-    @Override
-    public void probePeer(Runnable onAcknowledged) {
-        Runnable receiveAcknowledgement = () -> process.scheduleTask(0, () -> {
-            if (open) {
-                onAcknowledged.run();
-            }
-        });
-        if (open && !failed && process.isRunning()) {
-            enqueueSegment(
-                    new byte[0],
-                    () -> Objects.requireNonNull(peer).enqueueSegment(new byte[0], receiveAcknowledgement));
-        }
     }
 
     @Override
@@ -160,12 +140,8 @@ final class SimulatedConnection implements Connection {
     }
 
     private void enqueueSegment(byte @Nullable [] payload) {
-        enqueueSegment(payload, null);
-    }
-
-    private void enqueueSegment(byte @Nullable [] payload, @Nullable Runnable hostAction) {
         long delayNs = network.sampleDelayNs();
-        Segment segment = new Segment(events.getTimeNs() + delayNs, payload, hostAction);
+        Segment segment = new Segment(events.getTimeNs() + delayNs, payload);
         framesInFlight.add(segment);
         undeliveredBytes += segment.getByteCount();
         if (!transmissionPending && peer != null) {
@@ -203,8 +179,6 @@ final class SimulatedConnection implements Connection {
             if (segment.payload() != null && framesInFlight.isEmpty()) {
                 enqueueSegment(null);
             }
-        } else if (!failed && segment.hostAction() != null) {
-            segment.hostAction().run();
         } else if (!failed) {
             receivedFrames.add(segment);
             scheduleRead();

@@ -11,7 +11,6 @@ import dev.gangway.runtime.Environment;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulatedruntime.SimulatedNetwork;
 import dev.gangway.simulation.cluster.SimulatedCluster;
-import dev.gangway.testsupport.KnownIssue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -19,7 +18,10 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
@@ -34,6 +36,8 @@ import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
@@ -50,6 +54,7 @@ import org.apache.kafka.common.requests.RequestUtils;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kafka requests to log nodes that are paused or cut off, with the production coordinators. */
@@ -66,6 +71,15 @@ class KafkaEndpointFaultTest {
     private final List<Address> addresses =
             cluster.getLogNodes().stream().map(cluster::startKafkaEndpoint).toList();
 
+    private enum ClientKind {
+        /** Its outdated connection is closed before the next request. */
+        ADMIN,
+        /** Its connection has asked for a topic's metadata, so it stays open until a refusal. */
+        CONSUMER,
+        /** As kafkajs and kafka-python. */
+        WITHOUT_HANDSHAKE
+    }
+
     /** One connection, with one request at a time. */
     private final class Client implements Connection.Listener {
         final Connection connection;
@@ -77,9 +91,22 @@ class KafkaEndpointFaultTest {
         boolean closed;
 
         Client(int nodeIndex) {
+            this(nodeIndex, ClientKind.CONSUMER);
+        }
+
+        Client(int nodeIndex, ClientKind kind) {
             fixture.simulator.runFor(Duration.ofMillis(5));
             connection = clientEnvironment.network().connect(addresses.get(nodeIndex), this);
             fixture.simulator.runFor(Duration.ofMillis(5));
+            if (kind != ClientKind.WITHOUT_HANDSHAKE && !closed) {
+                callNode(new ApiVersionsRequestData(), ApiVersionsResponseData.class);
+            }
+            if (kind == ClientKind.CONSUMER && !closed) {
+                callNode(
+                        new MetadataRequestData()
+                                .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName(TOPIC))),
+                        MetadataResponseData.class);
+            }
         }
 
         void sendRequest(ApiMessage body) {
@@ -122,7 +149,7 @@ class KafkaEndpointFaultTest {
     @ValueSource(ints = {50, 3_000, 25_000})
     void abandonedDeletionSparesTheRecreatedTopic(int waitMs) {
         Client abandoning = new Client(2);
-        var deletion = new DeleteTopicsRequestData().setTopicNames(List.of(TOPIC));
+        var deletion = createDeletion();
         fixture.getLogNode(2).pauseProcess();
         abandoning.abandonRequest(deletion, waitMs);
         new Client(0).callNode(deletion, DeleteTopicsResponseData.class);
@@ -165,7 +192,7 @@ class KafkaEndpointFaultTest {
     @ParameterizedTest(name = "nodeIndex={0}")
     @ValueSource(ints = {0, 2})
     void deletionThatArrivesAfterItsRepetitionSparesTheRecreatedTopic(int nodeIndex) {
-        delayDeletionPastItsRepetition(nodeIndex, 300);
+        delayDeletionPastItsRepetition(nodeIndex, 300, ClientKind.CONSUMER);
 
         assertThat(fixture.listTopicNames()).containsExactly(TOPIC);
     }
@@ -199,7 +226,7 @@ class KafkaEndpointFaultTest {
     @ParameterizedTest(name = "throughApi={0}")
     @ValueSource(booleans = {true, false})
     void deletionWhoseCloseIsCutOffSparesTheRecreatedTopic(boolean throughApi) {
-        var deletion = new DeleteTopicsRequestData().setTopicNames(List.of(TOPIC));
+        var deletion = createDeletion();
         abandonInCutOffNode(deletion, () -> {
             if (throughApi) {
                 deleteTopicThroughApi(TOPIC);
@@ -214,12 +241,7 @@ class KafkaEndpointFaultTest {
 
     @Test
     void creationWhoseCloseIsCutOffDoesNotRestoreADeletedTopic() {
-        var creation = new CreateTopicsRequestData();
-        creation.topics()
-                .add(new CreateTopicsRequestData.CreatableTopic()
-                        .setName("other")
-                        .setNumPartitions(1)
-                        .setReplicationFactor((short) 3));
+        var creation = createCreation();
         abandonInCutOffNode(creation, () -> {
             new Client(0).callNode(creation, CreateTopicsResponseData.class);
             deleteTopicThroughApi("other");
@@ -253,7 +275,7 @@ class KafkaEndpointFaultTest {
         Client deleting = new Client(nodeIndex);
         Client committing = new Client(nodeIndex);
         Client next = new Client(nodeIndex);
-        var deletion = new DeleteTopicsRequestData().setTopicNames(List.of(TOPIC));
+        var deletion = createDeletion();
         next.callNode(deletion, DeleteTopicsResponseData.class);
         fixture.createTopic(TOPIC);
         fixture.runForSeconds(1);
@@ -265,88 +287,205 @@ class KafkaEndpointFaultTest {
         fixture.runForSeconds(2);
 
         assertThat(fixture.listTopicNames()).containsExactly(TOPIC);
-        assertThat(fetchOffset(next)).isEqualTo(300);
-        commitOffset(next, 400);
+        assertThat(fetchOffset(new Client(nodeIndex))).isEqualTo(300);
+        commitOffset(new Client(nodeIndex), 400);
     }
 
-    /** A proxy that holds the close acknowledges the probe, so the node sees what a second client would show. */
+    @ParameterizedTest
+    @EnumSource
+    void deletionWhoseCloseAProxyHoldsSparesTheRecreatedTopic(ClientKind kind) {
+        delayDeletionPastItsRepetition(0, 20_000, kind);
+
+        assertThat(fixture.listTopicNames()).containsExactly(TOPIC);
+    }
+
+    /** Its client cannot have had a response, so it is one that sends no ApiVersions. */
+    @ParameterizedTest(name = "failover={0}")
+    @ValueSource(booleans = {true, false})
+    void connectionThatAProxyDelaysAsAWholeChangesNothing(boolean failover) {
+        int nodeIndex = findGroupNode(0);
+        deleteTopicThroughApi(TOPIC);
+        fixture.createTopic(TOPIC);
+        fixture.runForSeconds(1);
+        commitOffset(new Client(nodeIndex), 300);
+        if (failover) {
+            restartCoordinators();
+        }
+
+        for (ApiMessage request : List.of(createCommit(200), createDeletion())) {
+            Client delayed = new Client(nodeIndex, ClientKind.WITHOUT_HANDSHAKE);
+            delayed.sendRequest(request);
+            delayed.abandonRequest(request, 2_000);
+        }
+
+        assertThat(fixture.listTopicNames()).containsExactly(TOPIC);
+        assertThat(fetchOffset(new Client(nodeIndex))).isEqualTo(300);
+    }
+
     @Test
-    void deletionWhoseCloseIsDelayedBeyondTheWaitSparesTheRecreatedTopic() throws Exception {
-        delayDeletionPastItsRepetition(0, 2_000);
+    void deletionOfAMissingTopicThatArrivesAfterItsRepetitionSparesTheNewTopic() {
+        deleteTopicThroughApi(TOPIC);
+        fixture.runForSeconds(1);
+        Client delayed = new Client(2);
+        assertThat(deleteTopic(new Client(0))).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+        fixture.createTopic(TOPIC);
 
-        KnownIssue.expectFailure(
-                "F1",
-                "could not find",
-                () -> assertThat(fixture.listTopicNames()).contains(TOPIC));
+        assertThat(deleteTopic(delayed)).isEqualTo(Errors.NOT_CONTROLLER);
+        assertThat(fixture.listTopicNames()).containsExactly(TOPIC);
     }
 
-    private void delayDeletionPastItsRepetition(int nodeIndex, int closeDelayMs) {
-        Client delayed = new Client(2);
-        var deletion = new DeleteTopicsRequestData().setTopicNames(List.of(TOPIC));
+    @ParameterizedTest
+    @EnumSource
+    void oldConnectionDeletesANewerTopicWhoseNameWasNotReused(ClientKind kind) {
+        deleteTopicThroughApi(TOPIC);
+        fixture.runForSeconds(1);
+        Client client = new Client(2, kind);
+        client.callNode(new FindCoordinatorRequestData().setKey(GROUP), FindCoordinatorResponseData.class);
+        fixture.createTopic(TOPIC);
+
+        assertThat(deleteTopic(client)).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void topicChangesWaitForANewCoordinator() {
+        Client creating = new Client(0);
+        Client deleting = new Client(1);
+        cluster.getCoordinators().forEach(SimulatedHost::killProcess);
+        creating.sendRequest(createCreation());
+        deleting.sendRequest(createDeletion());
+        fixture.runForSeconds(12);
+        assertThat(List.of(creating, deleting)).allMatch(client -> client.response == null);
+
+        cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
+        fixture.simulator.runUntil(() -> creating.response != null && deleting.response != null, TIMEOUT);
+
+        assertThat(((CreateTopicsResponseData) creating.response).topics()).allMatch(result -> result.errorCode() == 0);
+        assertThat(((DeleteTopicsResponseData) deleting.response).responses())
+                .allMatch(result -> result.errorCode() == 0);
+        assertThat(fixture.listTopicNames()).containsExactly("other");
+    }
+
+    private static DeleteTopicsRequestData createDeletion() {
+        return new DeleteTopicsRequestData().setTopicNames(List.of(TOPIC));
+    }
+
+    private static CreateTopicsRequestData createCreation() {
+        var creation = new CreateTopicsRequestData();
+        creation.topics()
+                .add(new CreateTopicsRequestData.CreatableTopic()
+                        .setName("other")
+                        .setNumPartitions(1)
+                        .setReplicationFactor((short) 3));
+        return creation;
+    }
+
+    private static Errors deleteTopic(Client client) {
+        return Errors.forCode(client.callNode(createDeletion(), DeleteTopicsResponseData.class)
+                .responses()
+                .find(TOPIC)
+                .errorCode());
+    }
+
+    private void delayDeletionPastItsRepetition(int nodeIndex, int closeDelayMs, ClientKind kind) {
+        Client delayed = new Client(2, kind);
+        delayed.callNode(new FindCoordinatorRequestData().setKey(GROUP), FindCoordinatorResponseData.class);
+        var deletion = createDeletion();
         new Client(nodeIndex).callNode(deletion, DeleteTopicsResponseData.class);
         fixture.createTopic(TOPIC);
         delayed.abandonRequest(deletion, closeDelayMs);
         fixture.runForSeconds(2);
     }
 
+    /** No request fails, since librdkafka's admin client reconnects but retries nothing. */
     @Test
-    void clientsThatStayConnectedTakeTurnsDeletingAndCommitting() {
+    void adminClientsTakeTurnsDeletingAndCommitting() {
         int nodeIndex = findGroupNode(0);
-        List<Client> clients = List.of(new Client(nodeIndex), new Client(nodeIndex));
-        var deletion = new DeleteTopicsRequestData().setTopicNames(List.of(TOPIC));
+        Client[] clients = {new Client(nodeIndex, ClientKind.ADMIN), new Client(nodeIndex, ClientKind.ADMIN)};
         for (int turn = 0; turn < 4; turn++) {
-            Client client = clients.get(turn % 2);
+            if (clients[turn % 2].closed) {
+                clients[turn % 2] = new Client(nodeIndex, ClientKind.ADMIN);
+            }
+            Client client = clients[turn % 2];
             commitOffset(client, turn);
             assertThat(fetchOffset(client)).isEqualTo(turn);
-            client.callNode(deletion, DeleteTopicsResponseData.class);
+            assertThat(deleteTopic(client)).isEqualTo(Errors.NONE);
             assertThat(fixture.listTopicNames()).isEmpty();
             fixture.createTopic(TOPIC);
         }
     }
 
-    @Test
-    void commitSucceedsWhileAnotherClientKeepsCommittingItsPartition() throws Exception {
-        int nodeIndex = findGroupNode(0);
-        Client waiting = new Client(nodeIndex);
-        Client busy = new Client(nodeIndex);
-        commitOffset(busy, 0);
-        fixture.runForSeconds(1);
-        waiting.sendRequest(createCommit(1));
-        for (int offset = 2; waiting.response == null; offset++) {
-            assertThat(offset).isLessThan(100_000);
-            commitOffset(busy, offset);
-        }
+    @ParameterizedTest
+    @EnumSource(names = {"CONSUMER", "WITHOUT_HANDSHAKE"})
+    void refusedDeletionSucceedsAtItsFirstRetry(ClientKind kind) {
+        Client client = new Client(2, kind);
+        deleteTopicThroughApi(TOPIC);
+        fixture.createTopic(TOPIC);
 
-        short errorCode = ((OffsetCommitResponseData) waiting.response)
-                .topics()
-                .get(0)
-                .partitions()
-                .get(0)
-                .errorCode();
-        KnownIssue.expectFailure(
-                "F2", "error code", () -> assertThat(errorCode).as("error code").isEqualTo(Errors.NONE.code()));
+        assertThat(deleteTopic(client)).isEqualTo(Errors.NOT_CONTROLLER);
+        fixture.runForSeconds(1);
+        assertThat(client.closed).isEqualTo(kind == ClientKind.CONSUMER);
+        assertThat(deleteTopic(client.closed ? new Client(2, kind) : client)).isEqualTo(Errors.NONE);
     }
 
     @Test
-    void commitThatArrivesAfterItsRepetitionDoesNotReplaceALaterOne() {
+    void commitSucceedsWhileAnotherClientKeepsCommittingItsPartition() {
+        int nodeIndex = findGroupNode(0);
+        Client busy = new Client(nodeIndex);
+        commitOffset(busy, 0);
+        Client other = new Client(nodeIndex);
+        for (int offset = 1; offset < 100; offset++) {
+            commitOffset(busy, offset);
+        }
+
+        commitOffset(other, 1);
+
+        assertThat(sendCommit(busy, createCommit(100))).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+        commitOffset(new Client(nodeIndex), 100);
+    }
+
+    /** The member has continued on another connection. A proxy holds the close of the first, and two commits. */
+    @Test
+    void abandonedCommitsOfAMemberDoNotReplaceALaterOne() {
         int nodeIndex = findGroupNode(0);
         Client delayed = new Client(nodeIndex);
+        JoinGroupResponseData joined = joinGroup(delayed);
+        LongFunction<OffsetCommitRequestData> commit = offset ->
+                createCommit(offset).setMemberId(joined.memberId()).setGenerationIdOrMemberEpoch(joined.generationId());
+        assertThat(sendCommit(delayed, commit.apply(100))).isEqualTo(Errors.NONE);
+        Client next = new Client(nodeIndex);
+        assertThat(sendCommit(next, commit.apply(300))).isEqualTo(Errors.NONE);
+
+        for (long offset : List.of(200L, 250L)) {
+            delayed.sendRequest(commit.apply(offset));
+            fixture.runForSeconds(1);
+        }
+
+        assertThat(fetchOffset(next)).isEqualTo(300);
+        restartCoordinators();
+        assertThat(sendCommit(next, commit.apply(400))).isEqualTo(Errors.NONE);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void commitThatArrivesAfterItsRepetitionDoesNotReplaceALaterOne(ClientKind kind) {
+        int nodeIndex = findGroupNode(0);
+        Client delayed = new Client(nodeIndex, kind);
         commitOffset(delayed, 100);
         fixture.runForSeconds(1);
         Client next = new Client(nodeIndex);
         commitOffset(next, 200);
         commitOffset(next, 300);
 
-        delayed.abandonRequest(createCommit(200), 300);
-        fixture.runForSeconds(2);
+        delayed.abandonRequest(createCommit(200), 20_000);
 
         assertThat(fetchOffset(next)).isEqualTo(300);
     }
 
-    @Test
-    void groupDeletionThatArrivesAfterItsRepetitionKeepsLaterCommits() {
+    @ParameterizedTest
+    @EnumSource
+    void groupDeletionThatArrivesAfterItsRepetitionKeepsLaterCommits(ClientKind kind) {
         int nodeIndex = findGroupNode(0);
-        Client delayed = new Client(nodeIndex);
+        Client delayed = new Client(nodeIndex, kind);
         commitOffset(delayed, 100);
         fixture.runForSeconds(1);
         Client next = new Client(nodeIndex);
@@ -354,8 +493,7 @@ class KafkaEndpointFaultTest {
         next.callNode(deletion, DeleteGroupsResponseData.class);
         commitOffset(next, 300);
 
-        delayed.abandonRequest(deletion, 300);
-        fixture.runForSeconds(2);
+        delayed.abandonRequest(deletion, 20_000);
 
         assertThat(fetchOffset(next)).isEqualTo(300);
     }
@@ -406,7 +544,7 @@ class KafkaEndpointFaultTest {
         return join;
     }
 
-    private static void joinGroup(Client client) {
+    private static JoinGroupResponseData joinGroup(Client client) {
         JoinGroupResponseData joined = client.callNode(createJoin(), JoinGroupResponseData.class);
         client.callNode(
                 new SyncGroupRequestData()
@@ -414,6 +552,7 @@ class KafkaEndpointFaultTest {
                         .setMemberId(joined.memberId())
                         .setGenerationId(joined.generationId()),
                 SyncGroupResponseData.class);
+        return joined;
     }
 
     private static int countMembers(Client client) {
@@ -610,13 +749,16 @@ class KafkaEndpointFaultTest {
                         .setPartitions(List.of(partition))));
     }
 
+    private static Errors sendCommit(Client client, OffsetCommitRequestData commit) {
+        return Errors.forCode(client.callNode(commit, OffsetCommitResponseData.class)
+                .topics()
+                .get(0)
+                .partitions()
+                .get(0)
+                .errorCode());
+    }
+
     private static void commitOffset(Client client, long offset) {
-        assertThat(client.callNode(createCommit(offset), OffsetCommitResponseData.class)
-                        .topics()
-                        .get(0)
-                        .partitions()
-                        .get(0)
-                        .errorCode())
-                .isEqualTo(Errors.NONE.code());
+        assertThat(sendCommit(client, createCommit(offset))).isEqualTo(Errors.NONE);
     }
 }

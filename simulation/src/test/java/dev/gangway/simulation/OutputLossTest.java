@@ -192,9 +192,9 @@ class OutputLossTest {
     }
 
     private void commitOffsets(List<ConsumerOffset> offsets) {
-        long changeNumber = fetchOffsets().changeNumber();
+        long version = fetchOffsets().version();
         assertThat(requestCoordinator(id -> new NodeMessage.CommitOffsets(
-                                id, changeNumber, new NodeMessage.Origin(1, changeNumber, -1), "group", offsets))
+                                id, version, new NodeMessage.Origin(1, 0), "group", "", offsets))
                         .status())
                 .isEqualTo(Reply.Status.OK);
     }

@@ -129,6 +129,17 @@ public final class DispatchingAdminService implements AdminService {
         return dispatchCommand(service -> service.acceptDataLoss(request));
     }
 
+    @Override
+    public CompletableFuture<String> getVersion(String subject) {
+        return dispatchCommand(service -> service.getVersion(subject));
+    }
+
+    @Override
+    public <T> CompletableFuture<T> executeAtVersion(
+            AdminRequest request, String version, Function<AdminService, CompletableFuture<T>> command) {
+        return dispatchCommand(service -> service.executeAtVersion(request, version, command));
+    }
+
     private <T> CompletableFuture<T> dispatchCommand(Function<AdminService, CompletableFuture<T>> command) {
         CompletableFuture<T> future = new CompletableFuture<>();
         loop.executeTask(() -> {

@@ -35,6 +35,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * The administrative commands during one leader term. A refusal is thrown, or returned as a failed future.
@@ -50,6 +51,7 @@ public final class LeaderAdminService implements AdminService {
     private final MovePlanner movePlanner;
     private final CoordinatorGroup coordinators;
     private final RequestExecutor requests;
+    private final Consumer<String> onTopicDeletion;
     private final JobOperations jobOperations;
     private final NodeOperations nodeOperations;
     private final DataLossOperations dataLossOperations;
@@ -64,7 +66,9 @@ public final class LeaderAdminService implements AdminService {
             Scheduler scheduler,
             MovePlanner movePlanner,
             CoordinatorGroup coordinators,
-            TopicLimit topicLimit) {
+            TopicLimit topicLimit,
+            Consumer<String> onTopicDeletion) {
+        this.onTopicDeletion = onTopicDeletion;
         this.membership = membership;
         this.store = store;
         this.movePlanner = movePlanner;
@@ -96,6 +100,27 @@ public final class LeaderAdminService implements AdminService {
     @Override
     public CompletableFuture<ClusterStatus> getClusterStatus() {
         return CompletableFuture.completedFuture(clusterReader.describeCluster());
+    }
+
+    @Override
+    public CompletableFuture<String> getVersion(String subject) {
+        return CompletableFuture.completedFuture(RequestDigests.computeVersion(store.getCommitted(), subject));
+    }
+
+    @Override
+    public <T> CompletableFuture<T> executeAtVersion(
+            AdminRequest request, String version, Function<AdminService, CompletableFuture<T>> command) {
+        String subject = AdminRequest.findSubject(request);
+        if (store.getProposed().getRequests().findRequest(request.requestId()) != null
+                || version.equals(RequestDigests.computeVersion(store.getProposed(), subject))) {
+            return command.apply(this);
+        }
+        return requests.executeQuery(() -> {
+            throw new AdminException(
+                    Kind.CONFLICT,
+                    subject + " no longer has version=" + version
+                            + ", because another command has changed it; this command was not carried out");
+        });
     }
 
     @Override
@@ -206,7 +231,10 @@ public final class LeaderAdminService implements AdminService {
         return requests.executeRequest(
                         AdminEndpoint.DELETE_TOPIC,
                         request,
-                        transaction -> TopicOperations.deleteTopic(transaction, request.name()),
+                        transaction -> {
+                            TopicOperations.deleteTopic(transaction, request.name());
+                            onTopicDeletion.accept(request.name());
+                        },
                         () -> Optional.of(request))
                 .thenRun(() -> {});
     }

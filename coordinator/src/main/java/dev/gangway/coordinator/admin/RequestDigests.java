@@ -3,8 +3,10 @@ package dev.gangway.coordinator.admin;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
+import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.RequestRecord;
+import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.protocol.admin.AdminEndpoint;
 import dev.gangway.protocol.admin.AdminError.Kind;
 import dev.gangway.protocol.admin.AdminException;
@@ -30,10 +32,23 @@ final class RequestDigests {
         }
         try {
             byte[] content = MAPPER.writeValueAsBytes(List.of(command, request));
-            return new RequestRecord(requestId, UUID.nameUUIDFromBytes(content).toString(), null);
+            return new RequestRecord(
+                    requestId, UUID.nameUUIDFromBytes(content).toString(), AdminRequest.findSubject(request), null);
         } catch (JsonProcessingException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** From the last command for {@code subject}, and from its id, since not only commands create topics and jobs. */
+    static String computeVersion(Metadata metadata, String subject) {
+        if (!subject.matches("(?s)(topics|jobs|nodes)/.*|cluster")) {
+            throw new AdminException(Kind.NOT_FOUND, "a subject is topics/NAME, jobs/NAME, nodes/ID or cluster");
+        }
+        String name = subject.substring(subject.indexOf('/') + 1);
+        Topic topic = subject.startsWith("topics/") ? metadata.findTopic(name) : null;
+        Job job = subject.startsWith("jobs/") ? metadata.findJob(name) : null;
+        long id = topic != null ? topic.info().id() : job != null ? job.id() : 0;
+        return id + "." + metadata.getRequests().findLastDigest(subject);
     }
 
     /** Returns whether {@code request} has been decided. Throws {@code CONFLICT} if another command has its id. */

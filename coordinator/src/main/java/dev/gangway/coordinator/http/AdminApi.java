@@ -8,10 +8,22 @@ import dev.gangway.protocol.admin.AdminService;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Maps each {@link AdminEndpoint} to its call. */
 final class AdminApi {
+    private static final Set<AdminEndpoint> DESTRUCTIVE_COMMANDS = EnumSet.of(
+            AdminEndpoint.UPDATE_JOB,
+            AdminEndpoint.CANCEL_JOB,
+            AdminEndpoint.DELETE_TOPIC,
+            AdminEndpoint.REMOVE_NODE,
+            AdminEndpoint.ABANDON_REPLICAS,
+            AdminEndpoint.ACCEPT_DATA_LOSS);
+
     private final AdminService service;
     private final RecoveryControl recovery;
     private final ClusterViewReader viewReader;
@@ -22,7 +34,7 @@ final class AdminApi {
         this.viewReader = viewReader;
     }
 
-    CompletableFuture<?> callEndpoint(HttpMethod method, String path, byte[] body) {
+    CompletableFuture<?> callEndpoint(HttpMethod method, String path, @Nullable String ifMatch, byte[] body) {
         AdminEndpoint endpoint = Arrays.stream(AdminEndpoint.values())
                 .filter(candidate ->
                         candidate.takesName() ? path.startsWith(candidate.getPath()) : path.equals(candidate.getPath()))
@@ -34,7 +46,7 @@ final class AdminApi {
                     HttpResponseStatus.METHOD_NOT_ALLOWED, "this endpoint accepts only " + expectedMethod);
         }
         String name = path.substring(endpoint.getPath().length());
-        RequestDecoder decoder = new RequestDecoder(body);
+        Command command = new Command(endpoint, ifMatch, new RequestDecoder(body));
         return switch (endpoint) {
             case GET_COORDINATOR_STATUS -> viewReader.readView().thenApply(ClusterViewReader.View::coordinator);
             case GET_CLUSTER_STATUS -> service.getClusterStatus();
@@ -43,23 +55,48 @@ final class AdminApi {
             case LIST_TOPICS -> service.listTopics();
             case DESCRIBE_TOPIC -> service.describeTopic(name);
             case GET_TOPIC_SCHEMA -> service.getTopicSchema(name);
-            case SUBMIT_JOB -> service.submitJob(decoder.decodeRequest(AdminRequest.SubmitJob.class));
-            case UPDATE_JOB -> service.updateJob(decoder.decodeRequest(AdminRequest.UpdateJob.class));
-            case PLAN_UPDATE -> service.planUpdate(decoder.decodeRequest(AdminRequest.UpdateJob.class));
-            case CANCEL_JOB -> service.cancelJob(decoder.decodeRequest(AdminRequest.ChangeJob.class));
-            case SUSPEND_JOB -> service.suspendJob(decoder.decodeRequest(AdminRequest.ChangeJob.class));
-            case RESUME_JOB -> service.resumeJob(decoder.decodeRequest(AdminRequest.ChangeJob.class));
-            case CREATE_TOPIC -> service.createTopic(decoder.decodeRequest(AdminRequest.CreateTopic.class));
-            case ALTER_TOPIC -> service.alterTopic(decoder.decodeRequest(AdminRequest.AlterTopic.class));
-            case DELETE_TOPIC -> service.deleteTopic(decoder.decodeRequest(AdminRequest.DeleteTopic.class));
-            case DRAIN_NODE -> service.drainNode(decoder.decodeRequest(AdminRequest.ChangeNode.class));
-            case UNDRAIN_NODE -> service.undrainNode(decoder.decodeRequest(AdminRequest.ChangeNode.class));
-            case REMOVE_NODE -> service.removeNode(decoder.decodeRequest(AdminRequest.ChangeNode.class));
-            case ABANDON_REPLICAS -> service.abandonReplicas(decoder.decodeRequest(AdminRequest.ChangeNode.class));
+            case GET_VERSION -> service.getVersion(name);
+            case SUBMIT_JOB -> executeCommand(command, AdminRequest.SubmitJob.class, AdminService::submitJob);
+            case UPDATE_JOB -> executeCommand(command, AdminRequest.UpdateJob.class, AdminService::updateJob);
+            case PLAN_UPDATE -> executeCommand(command, AdminRequest.UpdateJob.class, AdminService::planUpdate);
+            case CANCEL_JOB -> executeCommand(command, AdminRequest.ChangeJob.class, AdminService::cancelJob);
+            case SUSPEND_JOB -> executeCommand(command, AdminRequest.ChangeJob.class, AdminService::suspendJob);
+            case RESUME_JOB -> executeCommand(command, AdminRequest.ChangeJob.class, AdminService::resumeJob);
+            case CREATE_TOPIC -> executeCommand(command, AdminRequest.CreateTopic.class, AdminService::createTopic);
+            case ALTER_TOPIC -> executeCommand(command, AdminRequest.AlterTopic.class, AdminService::alterTopic);
+            case DELETE_TOPIC -> executeCommand(command, AdminRequest.DeleteTopic.class, AdminService::deleteTopic);
+            case DRAIN_NODE -> executeCommand(command, AdminRequest.ChangeNode.class, AdminService::drainNode);
+            case UNDRAIN_NODE -> executeCommand(command, AdminRequest.ChangeNode.class, AdminService::undrainNode);
+            case REMOVE_NODE -> executeCommand(command, AdminRequest.ChangeNode.class, AdminService::removeNode);
+            case ABANDON_REPLICAS ->
+                executeCommand(command, AdminRequest.ChangeNode.class, AdminService::abandonReplicas);
             case CREATE_BACKUP -> recovery.createBackup();
             case ACCEPT_COORDINATORS -> recovery.giveConsent(Consent.COORDINATOR_CHANGE);
             case FORCE_RECOVERY -> recovery.giveConsent(Consent.DATA_LOSS);
-            case ACCEPT_DATA_LOSS -> service.acceptDataLoss(decoder.decodeRequest(AdminRequest.AcceptDataLoss.class));
+            case ACCEPT_DATA_LOSS ->
+                executeCommand(command, AdminRequest.AcceptDataLoss.class, AdminService::acceptDataLoss);
         };
     }
+
+    private <R extends AdminRequest, T> CompletableFuture<T> executeCommand(
+            Command command, Class<R> type, BiFunction<AdminService, R, CompletableFuture<T>> call) {
+        R request = command.decoder.decodeRequest(type);
+        if (command.ifMatch != null && !command.ifMatch.equals("*")) {
+            return service.executeAtVersion(
+                    request, command.ifMatch.replace("\"", ""), leader -> call.apply(leader, request));
+        }
+        boolean isDestructive = DESTRUCTIVE_COMMANDS.contains(command.endpoint)
+                || (request instanceof AdminRequest.AlterTopic change
+                        && (change.retentionMs() != null || change.retentionBytes() != null));
+        if (command.ifMatch == null && isDestructive) {
+            throw new HttpException(
+                    HttpResponseStatus.PRECONDITION_REQUIRED,
+                    "this command needs the header If-Match, with the result of GET "
+                            + AdminEndpoint.GET_VERSION.getPath() + AdminRequest.findSubject(request)
+                            + ", or with * for any version");
+        }
+        return call.apply(service, request);
+    }
+
+    private record Command(AdminEndpoint endpoint, @Nullable String ifMatch, RequestDecoder decoder) {}
 }

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -85,14 +86,15 @@ final class RequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> 
             throw new HttpException(HttpResponseStatus.BAD_REQUEST, "malformed percent-encoding in the URI");
         }
         if (path.startsWith("/api/")) {
+            String version = request.headers().get(HttpHeaderNames.IF_MATCH);
             HttpMethod method = request.method();
             byte[] body = ByteBufUtil.getBytes(request.content());
+            // The task runs after this read, which also finds a close that has arrived with the request.
             return encodeJson(
                     context,
-                    method.equals(HttpMethod.POST)
-                            ? ResponseProbe.confirmClientWaits(context.channel())
-                                    .thenCompose(channel -> api.callEndpoint(method, path, body))
-                            : api.callEndpoint(method, path, body));
+                    CompletableFuture.supplyAsync(context.channel()::isActive, context.executor())
+                            .thenCompose(open ->
+                                    open ? api.callEndpoint(method, path, version, body) : new CompletableFuture<>()));
         }
         if (!request.method().equals(HttpMethod.GET)) {
             throw new HttpException(HttpResponseStatus.METHOD_NOT_ALLOWED, "this path accepts only GET");

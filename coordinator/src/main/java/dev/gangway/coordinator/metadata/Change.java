@@ -429,7 +429,7 @@ public sealed interface Change {
     record RecordRequest(String requestId) implements Change {
         @Override
         public void applyTo(Metadata metadata) {
-            metadata.getRequests().putRequest(new RequestRecord(requestId, null, null));
+            metadata.getRequests().putRequest(new RequestRecord(requestId, null, null, null));
         }
     }
 }

@@ -2,6 +2,7 @@ package dev.gangway.coordinator.metadata;
 
 import dev.gangway.protocol.control.ConsumerOffset;
 import io.netty.buffer.ByteBufUtil;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -11,14 +12,22 @@ import java.util.TreeSet;
 public record GroupOffsets(String name, long commitTimeMs, List<ConsumerOffset> offsets) {
     private static final int BYTES_PER_GROUP = 512;
     private static final int BYTES_PER_OFFSET = 48;
+    private static final Comparator<ConsumerOffset> BY_PARTITION =
+            Comparator.comparingInt(ConsumerOffset::topicId).thenComparingInt(ConsumerOffset::partition);
 
     /** The offsets of {@code update} replace those of the same partitions. */
     public GroupOffsets mergeOffsets(GroupOffsets update) {
-        Set<ConsumerOffset> merged = new TreeSet<>(
-                Comparator.comparingInt(ConsumerOffset::topicId).thenComparingInt(ConsumerOffset::partition));
+        Set<ConsumerOffset> merged = new TreeSet<>(BY_PARTITION);
         merged.addAll(update.offsets);
         merged.addAll(offsets);
         return new GroupOffsets(name, update.commitTimeMs, List.copyOf(merged));
+    }
+
+    public boolean isRewoundBy(GroupOffsets update) {
+        return update.offsets.stream().anyMatch(offset -> {
+            int index = Collections.binarySearch(offsets, offset, BY_PARTITION);
+            return index >= 0 && offset.offset() < offsets.get(index).offset();
+        });
     }
 
     /** What the group counts towards {@link SizeLimits#MAX_OFFSET_BYTES}. */

@@ -94,6 +94,7 @@ final class MetadataUpgrade {
                     .forEach(schema -> ((ObjectNode) schema).put("rejectedThroughMs", Long.MIN_VALUE));
         }
         if (version < 9) {
+            record.findParents("digest").forEach(request -> ((ObjectNode) request).putNull("subject"));
             record.findParents("emittedThrough").forEach(position -> ((ObjectNode) position).put("corrections", false));
         }
         if (version < 5) {

@@ -32,6 +32,14 @@ public final class RequestRecords {
         return requestsById.get(requestId);
     }
 
+    /** Of the last request that has changed {@code subject}; "0" if none is remembered. */
+    public String findLastDigest(String subject) {
+        return requestsById.values().stream()
+                .filter(request -> subject.equals(request.subject()) && request.refusal() == null)
+                .map(request -> String.valueOf(request.digest()))
+                .reduce("0", (earlier, later) -> later);
+    }
+
     public @Nullable Submission findSubmission(long jobId) {
         return submissionsByJobId.get(jobId);
     }

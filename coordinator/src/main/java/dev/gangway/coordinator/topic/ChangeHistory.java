@@ -1,44 +1,84 @@
 package dev.gangway.coordinator.topic;
 
+import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.protocol.control.CoordinatorMessage.Reply;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
- * When each subject was last changed, and by whom. A subject that is unknown, because it was evicted or changed before
- * this term, counts as changed at the oldest number.
+ * The version, time and author of the last change of each subject, in this term. An author is a client connection or a
+ * log node. Its own changes arrive in order, so only those of other authors conflict with its requests.
  */
-final class ChangeHistory<S, A> {
+final class ChangeHistory {
     private static final int MAX_SUBJECT_COUNT = 1 << 16;
 
-    /** {@code foreignNumber} is that of the last change by any other author. */
-    private record LastChange<A>(long number, A author, long foreignNumber) {}
+    private record LastChange(long version, long timeNs, long author) {}
 
-    private final Map<S, LastChange<A>> changesBySubject = new LinkedHashMap<>();
-    private long oldestNumber;
+    /** A request is conditional on an outdated version. */
+    static final class ConflictException extends RuntimeException {
+        private static final long serialVersionUID = 1L;
 
-    ChangeHistory(long firstNumber) {
-        oldestNumber = firstNumber;
+        final Reply.Status status;
+        final long version;
+        final long ageNs;
+
+        ConflictException(Reply.Status status, long version, long ageNs) {
+            this.status = status;
+            this.version = version;
+            this.ageNs = ageNs;
+        }
     }
 
-    /** {@code number} never decreases. */
-    void recordChange(S subject, A author, long number) {
-        LastChange<A> change = new LastChange<>(number, author, findForeignNumber(subject, author));
+    private final LeaderClock clock;
+    private final Reply.Status conflictStatus;
+    private final Map<Record, LastChange> changesBySubject = new LinkedHashMap<>();
+    /** At least as new as the changes that were evicted, or made before this term. */
+    private LastChange unknownChange;
+
+    private long version;
+
+    /** {@code firstVersion} is positive and random, so that no version of another term is valid. */
+    ChangeHistory(LeaderClock clock, long firstVersion, Reply.Status conflictStatus) {
+        this.clock = clock;
+        this.conflictStatus = conflictStatus;
+        version = firstVersion;
+        unknownChange = new LastChange(version, clock.getNanoTime(), -1);
+    }
+
+    long getVersion() {
+        return version;
+    }
+
+    boolean isLastAuthor(Record subject, long author) {
+        return changesBySubject.getOrDefault(subject, unknownChange).author() == author;
+    }
+
+    void recordChange(Record subject, long author) {
         changesBySubject.remove(subject);
-        changesBySubject.put(subject, change);
+        changesBySubject.put(subject, new LastChange(++version, clock.getNanoTime(), author));
         if (changesBySubject.size() > MAX_SUBJECT_COUNT) {
-            Iterator<LastChange<A>> oldestFirst = changesBySubject.values().iterator();
-            oldestNumber = oldestFirst.next().number();
+            Iterator<LastChange> oldestFirst = changesBySubject.values().iterator();
+            LastChange evicted = oldestFirst.next();
+            unknownChange = new LastChange(evicted.version(), evicted.timeNs(), -1);
             oldestFirst.remove();
         }
     }
 
-    /** At least the number of the last change of {@code subject} that is not by {@code author}. */
-    long findForeignNumber(S subject, A author) {
-        LastChange<A> last = changesBySubject.get(subject);
-        if (last == null) {
-            return oldestNumber;
+    /**
+     * Throws a {@link ConflictException} if another author has changed one of {@code subjects} after {@code expectedVersion}.
+     *
+     * @param strict whether a subject that is not in the history counts as changed at its start
+     */
+    void requireUnchanged(List<? extends Record> subjects, long author, long expectedVersion, boolean strict) {
+        for (Record subject : subjects) {
+            LastChange last = changesBySubject.getOrDefault(subject, strict ? unknownChange : null);
+            if (last != null
+                    && last.author() != author
+                    && (expectedVersion < last.version() || expectedVersion > version)) {
+                throw new ConflictException(conflictStatus, last.version(), clock.getNanoTime() - last.timeNs());
+            }
         }
-        return last.author().equals(author) ? last.foreignNumber() : last.number();
     }
 }

@@ -2,11 +2,13 @@ package dev.gangway.coordinator.topic;
 
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.membership.LogSession;
+import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.GroupOffsets;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
+import dev.gangway.coordinator.metadata.RequestRecord;
 import dev.gangway.coordinator.metadata.SizeLimits;
 import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.metadata.Transaction;
@@ -15,17 +17,15 @@ import dev.gangway.protocol.admin.AdminError.Kind;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.control.ConsumerOffset;
+import dev.gangway.protocol.control.CoordinatorMessage.ConnectionsOutdated;
 import dev.gangway.protocol.control.CoordinatorMessage.Reply;
 import dev.gangway.protocol.control.GroupListing;
 import dev.gangway.protocol.control.GroupMembership;
 import dev.gangway.protocol.control.NodeMessage;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,112 +37,118 @@ public final class KafkaRequestHandler {
     private static final Logger LOGGER = LoggerFactory.getLogger(KafkaRequestHandler.class);
     private static final long WARNING_INTERVAL_MS = 10_000;
 
-    /** The subject of every topic change in the {@link ChangeFence}. No group has this name. */
-    private static final String ALL_TOPICS = "";
+    /** The next client can then act without a race with the close of its outdated connection. */
+    private static final long CLOSE_DELAY_MS = ConnectionsOutdated.IDLE_TIMEOUT_MS + 30;
+
+    private record Group(String name) {}
 
     private final LeaderClock clock;
     private final MetadataStore store;
     private final TopicLimit topicLimit;
-    private final ChangeFence fence;
-    private final RepeatedRequests repeatedRequests;
-    private Map<String, Integer> knownTopicIds;
+    /** Its authors are the incarnations of log nodes, which cache the groups. */
+    private final ChangeHistory groupHistory;
+
+    private final ClientConflicts conflicts;
+    /** For the reply to the request that is being decided. */
+    private long replyDelayMs;
+
     private long nextWarningMs;
 
-    public KafkaRequestHandler(LeaderClock clock, MetadataStore store, RandomGenerator random, TopicLimit topicLimit) {
+    public KafkaRequestHandler(
+            LeaderClock clock,
+            MetadataStore store,
+            Membership membership,
+            RandomGenerator random,
+            TopicLimit topicLimit) {
         this.clock = clock;
         this.store = store;
         this.topicLimit = topicLimit;
-        long firstNumber = random.nextLong(1, Long.MAX_VALUE / 2);
-        fence = new ChangeFence(firstNumber, clock);
-        repeatedRequests = new RepeatedRequests(fence, firstNumber);
-        knownTopicIds = getTopicIdsByName();
+        long firstVersion = random.nextLong(1, Long.MAX_VALUE / 2);
+        groupHistory = new ChangeHistory(clock, firstVersion, Reply.Status.STALE);
+        conflicts = new ClientConflicts(clock, firstVersion, authorId -> {
+            replyDelayMs = CLOSE_DELAY_MS;
+            membership.getLogNodes().forEach(node -> node.sendMessage(new ConnectionsOutdated(authorId)));
+        });
+    }
+
+    /** For a deletion through the HTTP API. */
+    public void recordTopicDeletion(String name) {
+        conflicts.recordDeletion(-1, name);
     }
 
     /** Ignores messages that are not requests. */
     public void handleMessage(LogSession session, NodeMessage message) {
         if (message instanceof NodeMessage.CreateTopic request) {
-            changeTopics(session, request.requestId(), request.changeNumber(), () -> createTopic(session, request));
+            changeTopic(session, request.requestId(), request.changeId(), () -> createTopic(request));
         } else if (message instanceof NodeMessage.DeleteTopic request) {
-            changeTopics(session, request.requestId(), request.changeNumber(), () -> deleteTopic(session, request));
+            changeTopic(session, request.requestId(), request.changeId(), () -> deleteTopic(request));
         } else if (message instanceof NodeMessage.CommitOffsets request) {
-            executeChange(
+            changeGroup(
                     session,
                     request.requestId(),
-                    request.changeNumber(),
+                    request.groupVersion(),
                     request.consumerGroup(),
-                    () -> commitOffsets(session, request));
+                    () -> commitOffsets(request));
         } else if (message instanceof NodeMessage.FetchOffsets request) {
-            long changeNumber = fence.getChangeNumber();
-            executeRequest(session, request.requestId(), List::of, () -> fetchOffsets(request, changeNumber));
+            long version = groupHistory.getVersion();
+            executeRequest(session, request.requestId(), List::of, () -> fetchOffsets(request, version));
         } else if (message instanceof NodeMessage.FetchJobSchema request) {
             executeRequest(session, request.requestId(), List::of, () -> fetchJobSchema(request));
         } else if (message instanceof NodeMessage.ListGroups request) {
             executeRequest(session, request.requestId(), List::of, () -> listGroups(request));
         } else if (message instanceof NodeMessage.DeleteGroup request) {
-            executeChange(
+            changeGroup(
                     session,
                     request.requestId(),
-                    request.changeNumber(),
+                    request.groupVersion(),
                     request.consumerGroup(),
-                    () -> deleteGroup(session, request));
+                    () -> deleteGroup(request));
         } else if (message instanceof NodeMessage.StoreMembership request) {
-            executeChange(
+            changeGroup(
                     session,
                     request.requestId(),
-                    request.changeNumber(),
+                    request.groupVersion(),
                     request.consumerGroup(),
                     () -> storeMembership(request));
         }
     }
 
-    /** The HTTP API and jobs create and delete topics too. */
-    private void changeTopics(LogSession session, long requestId, long changeNumber, Supplier<List<Change>> decision) {
-        Map<String, Integer> topicIds = getTopicIdsByName();
-        if (!topicIds.equals(knownTopicIds)) {
-            fence.recordChange(ALL_TOPICS, ChangeFence.NO_NODE);
-            Stream.concat(topicIds.keySet().stream(), knownTopicIds.keySet().stream())
-                    .filter(name -> !Objects.equals(topicIds.get(name), knownTopicIds.get(name)))
-                    .forEach(repeatedRequests::recordTopicChange);
-        }
-        executeChange(session, requestId, changeNumber, ALL_TOPICS, decision);
-        knownTopicIds = getTopicIdsByName();
-    }
-
-    private Map<String, Integer> getTopicIdsByName() {
-        Map<String, Integer> topicIds = new TreeMap<>();
-        store.getProposed()
-                .getTopics()
-                .forEach(topic -> topicIds.put(topic.info().name(), topic.info().id()));
-        return topicIds;
-    }
-
-    private void executeChange(
-            LogSession session, long requestId, long changeNumber, String subject, Supplier<List<Change>> decision) {
-        if (!fence.isCurrent(subject, session.getIncarnation(), changeNumber)) {
-            session.sendMessage(
-                    new Reply(requestId, Reply.Status.STALE, "", List.of(), null, List.of(), fence.getChangeNumber()));
-            return;
-        }
-        Supplier<List<Change>> recordedDecision = () -> {
-            List<Change> changes = decision.get();
-            if (!changes.isEmpty()) {
-                fence.recordChange(subject, session.getIncarnation());
+    private void changeTopic(LogSession session, long requestId, String changeId, Supplier<List<Change>> decision) {
+        executeChange(session, requestId, () -> {
+            List<Change> changes = new ArrayList<>();
+            if (store.getProposed().getRequests().findRequest(changeId) == null && changes.addAll(decision.get())) {
+                changes.add(new Change.PutRequest(new RequestRecord(changeId, null, null, null)));
             }
             return changes;
-        };
-        executeRequest(
-                session, requestId, recordedDecision, () -> new Reply(requestId, Reply.Status.OK, "", List.of()));
+        });
+    }
+
+    private void changeGroup(
+            LogSession session, long requestId, long groupVersion, String name, Supplier<List<Change>> decision) {
+        executeChange(session, requestId, () -> {
+            groupHistory.requireUnchanged(List.of(new Group(name)), session.getIncarnation(), groupVersion, true);
+            List<Change> changes = decision.get();
+            if (!changes.isEmpty()) {
+                groupHistory.recordChange(new Group(name), session.getIncarnation());
+            }
+            return changes;
+        });
+    }
+
+    private void executeChange(LogSession session, long requestId, Supplier<List<Change>> decision) {
+        executeRequest(session, requestId, decision, () -> new Reply(requestId, Reply.Status.OK, "", List.of()));
     }
 
     private void executeRequest(
             LogSession session, long requestId, Supplier<List<Change>> decision, Supplier<Reply> result) {
+        replyDelayMs = 0;
         try {
             if (store.isBacklogged()) {
                 throw new AdminException(Kind.UNAVAILABLE, "the metadata log is backlogged");
             }
-            store.proposeChanges(decision.get(), () -> session.sendMessage(result.get()));
-        } catch (RepeatedRequests.SupersededException e) {
-            session.sendMessage(new Reply(requestId, Reply.Status.SUPERSEDED, "", List.of()));
+            replyAfterCommit(session, decision.get(), result);
+        } catch (ChangeHistory.ConflictException e) {
+            session.sendMessage(new Reply(requestId, e.status, "", List.of(), null, List.of(), e.version, e.ageNs));
         } catch (RuntimeException failure) {
             AdminException e = RequestFailures.convertFailure(failure);
             Reply.Status status =
@@ -156,12 +162,18 @@ public final class KafkaRequestHandler {
             if (status == Reply.Status.UNAVAILABLE) {
                 session.sendMessage(refusal);
             } else {
-                store.proposeChanges(List.of(), () -> session.sendMessage(refusal));
+                replyAfterCommit(session, List.of(), () -> refusal);
             }
         }
     }
 
-    private List<Change> createTopic(LogSession session, NodeMessage.CreateTopic request) {
+    private void replyAfterCommit(LogSession session, List<Change> changes, Supplier<Reply> result) {
+        long delayMs = replyDelayMs;
+        Runnable reply = () -> session.sendMessage(result.get());
+        store.proposeChanges(changes, delayMs == 0 ? reply : () -> clock.scheduleMs(delayMs, reply));
+    }
+
+    private List<Change> createTopic(NodeMessage.CreateTopic request) {
         Transaction transaction = store.beginTransaction();
         TopicOperations.createInputTopic(
                 transaction,
@@ -174,19 +186,23 @@ public final class KafkaRequestHandler {
                         null),
                 request.retentionBytes() <= 0 ? null : request.retentionBytes());
         topicLimit.checkRequest(store.getProposed(), transaction.getMetadata());
+        conflicts.checkCreation(request.origin(), request.name());
         if (request.validateOnly()) {
             return List.of();
         }
-        repeatedRequests.admitTopicChange(session.getIncarnation(), request.origin(), request.name());
+        conflicts.recordCreation(request.origin(), request.name());
         return transaction.getChanges();
     }
 
-    private List<Change> deleteTopic(LogSession session, NodeMessage.DeleteTopic request) {
-        Integer expectedId = request.expectedTopicId();
-        Topic topic = TopicOperations.requireTopic(store.getProposed(), request.name());
-        if (expectedId != null && expectedId != topic.info().id()) {
-            throw new AdminException(
-                    Kind.NOT_FOUND, "topic " + request.name() + " with topicId=" + expectedId + " does not exist");
+    private List<Change> deleteTopic(NodeMessage.DeleteTopic request) {
+        Topic topic = store.getProposed().findTopic(request.name());
+        boolean isKnown = topic != null && topic.info().id() == request.knownTopicId();
+        if (request.byId() && !isKnown) {
+            throw new AdminException(Kind.NOT_FOUND, "no topic has topicId=" + request.knownTopicId());
+        } else if (topic == null) {
+            conflicts.recordDeletion(request.origin().connectionId(), request.name());
+        } else if (!isKnown) {
+            conflicts.checkDeletion(request.origin(), request.name());
         }
         Transaction transaction = store.beginTransaction();
         try {
@@ -197,11 +213,14 @@ public final class KafkaRequestHandler {
                     ? new AdminException(Kind.INVALID, e.getError().message())
                     : e;
         }
-        repeatedRequests.admitTopicChange(session.getIncarnation(), request.origin(), request.name());
+        if (request.validateOnly()) {
+            return List.of();
+        }
+        conflicts.recordDeletion(request.origin().connectionId(), request.name());
         return transaction.getChanges();
     }
 
-    private List<Change> commitOffsets(LogSession session, NodeMessage.CommitOffsets request) {
+    private List<Change> commitOffsets(NodeMessage.CommitOffsets request) {
         if (request.consumerGroup().length() > ConsumerOffset.MAX_GROUP_ID_LENGTH) {
             throw new AdminException(
                     Kind.INVALID, "a group id has at most " + ConsumerOffset.MAX_GROUP_ID_LENGTH + " characters");
@@ -212,7 +231,11 @@ public final class KafkaRequestHandler {
         }
         GroupOffsets update = new GroupOffsets(request.consumerGroup(), clock.getWallClockMs(), request.offsets());
         checkSize(update.name(), () -> SizeLimits.checkOffsets(store.getProposed(), update));
-        repeatedRequests.admitCommit(session.getIncarnation(), request);
+        GroupOffsets stored = store.getProposed().findConsumerGroup(update.name());
+        conflicts.admitCommit(request, stored != null && stored.isRewoundBy(update));
+        if (!request.memberId().isEmpty()) {
+            replyDelayMs = 0; // No admin client can change a group that has members.
+        }
         return List.of(new Change.CommitOffsets(update));
     }
 
@@ -249,7 +272,7 @@ public final class KafkaRequestHandler {
         }
     }
 
-    private Reply fetchOffsets(NodeMessage.FetchOffsets request, long changeNumber) {
+    private Reply fetchOffsets(NodeMessage.FetchOffsets request, long version) {
         GroupOffsets group = store.getCommitted().findConsumerGroup(request.consumerGroup());
         return new Reply(
                 request.requestId(),
@@ -258,7 +281,8 @@ public final class KafkaRequestHandler {
                 group == null ? List.of() : group.offsets(),
                 store.getCommitted().findGroupMembership(request.consumerGroup()),
                 List.of(),
-                changeNumber);
+                version,
+                0);
     }
 
     private Reply fetchJobSchema(NodeMessage.FetchJobSchema request) {
@@ -278,18 +302,20 @@ public final class KafkaRequestHandler {
                             name, membership == null ? "" : membership.protocolType(), membership != null);
                 })
                 .toList();
-        return new Reply(request.requestId(), Reply.Status.OK, "", List.of(), null, groups, 0);
+        return new Reply(request.requestId(), Reply.Status.OK, "", List.of(), null, groups, 0, 0);
     }
 
-    private List<Change> deleteGroup(LogSession session, NodeMessage.DeleteGroup request) {
+    private List<Change> deleteGroup(NodeMessage.DeleteGroup request) {
         String name = request.consumerGroup();
         if (store.getProposed().findGroupMembership(name) != null) {
             throw new AdminException(Kind.CONFLICT, "group=" + name + " has members");
         }
         if (store.getProposed().findConsumerGroup(name) == null) {
+            conflicts.recordGroupDeletion(request);
             throw new AdminException(Kind.NOT_FOUND, "group=" + name + " does not exist");
         }
-        repeatedRequests.admitGroupDeletion(session.getIncarnation(), request.origin(), name);
+        conflicts.checkGroupDeletion(request);
+        conflicts.recordGroupDeletion(request);
         return List.of(new Change.DeleteConsumerGroup(name));
     }
 }

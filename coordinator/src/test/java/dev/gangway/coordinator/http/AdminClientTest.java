@@ -68,6 +68,9 @@ class AdminClientTest {
                 new AdminRequest.AcceptDataLoss("request"),
                 new AdminRequest.ChangeNode("request", "worker-0"));
         for (Method method : AdminService.class.getMethods()) {
+            if (method.getName().endsWith("Version")) {
+                continue;
+            }
             for (Object argument : arguments) {
                 if (method.getParameterCount() == 1 && method.getParameterTypes()[0].isInstance(argument)) {
                     AdminClient.class
@@ -118,6 +121,9 @@ class AdminClientTest {
         assertThat(follower.calls)
                 .containsExactly(new FakeCoordinator.Call("cancelJob", CHANGE_JOB))
                 .isEqualTo(leader.calls);
+        assertThat(follower.conditions)
+                .containsExactly(leader.address.port() + ".jobs/" + CHANGE_JOB.name())
+                .isEqualTo(leader.conditions);
     }
 
     @Test

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class AdminHttpServerTest {
-    private static final String CANCEL = "POST /api/v1/commands/cancel-job HTTP/1.1\n";
+    private static final String CANCEL = "POST /api/v1/commands/cancel-job HTTP/1.1\nIf-Match: *\n";
     private static final String VALID_BODY = "{\"request_id\":\"request\",\"name\":\"job\"}";
 
     private final FakeCoordinator coordinator = new FakeCoordinator("coordinator-0", true, null);
@@ -107,6 +107,28 @@ class AdminHttpServerTest {
         assertThat(coordinator.calls)
                 .extracting(call -> ((AdminRequest.ChangeJob) call.argument()).name())
                 .containsExactly("job", "job");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "cancel-job | \"name\":\"job\" | 428",
+                "delete-topic | \"name\":\"topic\" | 428",
+                "alter-topic | \"name\":\"topic\",\"retention_ms\":1 | 428",
+                "remove-node | \"node_id\":\"log-0\" | 428",
+                "alter-topic | \"name\":\"topic\",\"schema\":{\"format\":\"JSON\"} | 200",
+                "suspend-job | \"name\":\"job\" | 200"
+            })
+    void onlyADestructiveCommandNeedsAVersion(String command, String fields, int expectedStatus) throws IOException {
+        String body = "{\"request_id\":\"request\"," + fields + "}";
+        String head = "POST /api/v1/commands/" + command
+                + " HTTP/1.1\nHost: localhost\nContent-Type: application/json\nContent-Length: " + body.length();
+
+        assertThat(coordinator.exchangeText(head, body)).startsWith("HTTP/1.1 " + expectedStatus);
+        assertThat(coordinator.calls).hasSize(expectedStatus == 200 ? 1 : 0);
+        assertThat(coordinator.exchangeText(head + "\nIf-Match: \"7.0\"", body)).startsWith("HTTP/1.1 200");
+        assertThat(coordinator.conditions).containsExactly("7.0");
     }
 
     @Test

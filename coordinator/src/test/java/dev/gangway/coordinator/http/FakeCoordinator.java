@@ -37,6 +37,9 @@ final class FakeCoordinator implements RecoveryControl, AutoCloseable {
     static final NodeStatus NODE = StatusFixtures.createCluster().nodes().get(0);
 
     final List<Call> calls = new CopyOnWriteArrayList<>();
+    /** The version of each conditional command. */
+    final List<String> conditions = new CopyOnWriteArrayList<>();
+
     final Address address;
     volatile boolean leading;
     volatile boolean outage;
@@ -61,15 +64,26 @@ final class FakeCoordinator implements RecoveryControl, AutoCloseable {
         AdminService service = (AdminService) Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {AdminService.class},
-                (proxy, method, arguments) -> answerCall(method.getName(), arguments));
+                (proxy, method, arguments) -> method.getName().equals("executeAtVersion")
+                        ? executeAtVersion((AdminService) proxy, arguments)
+                        : answerCall(method.getName(), arguments));
         server = new AdminHttpServer(new AdminHttpConfig(nodeId, addresses, credentials), service, this);
         server.start();
+    }
+
+    @SuppressWarnings("unchecked")
+    private CompletableFuture<?> executeAtVersion(AdminService service, Object[] arguments) {
+        conditions.add((String) arguments[1]);
+        return ((Function<AdminService, CompletableFuture<?>>) arguments[2]).apply(service);
     }
 
     private CompletableFuture<?> answerCall(String methodName, Object @Nullable [] arguments) {
         if (!leading) {
             return CompletableFuture.failedFuture(
                     new AdminException(new AdminError(AdminError.Kind.NOT_LEADER, "not the leader", leaderId)));
+        }
+        if (methodName.equals("getVersion")) {
+            return CompletableFuture.completedFuture(address.port() + "." + arguments[0]);
         }
         if (arguments != null) {
             Call call = new Call(methodName, arguments[0]);

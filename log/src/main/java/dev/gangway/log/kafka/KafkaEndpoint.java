@@ -42,7 +42,7 @@ public final class KafkaEndpoint {
         EventLoop loop = environment.loop();
         ClusterViewCache views = new ClusterViewCache(nodeId, service);
         ProduceHandler produceHandler = new ProduceHandler(service, views, loop);
-        TopicAdminHandler topicAdminHandler = new TopicAdminHandler(service, views, loop);
+        TopicAdminHandler topicAdminHandler = new TopicAdminHandler(views, loop);
         GroupRegistry groups = new GroupRegistry(service, views, loop);
         MembershipHandler membershipHandler = new MembershipHandler(groups);
         GroupAdminHandler groupAdminHandler = new GroupAdminHandler(groups, service);
@@ -80,6 +80,7 @@ public final class KafkaEndpoint {
         service.setShardListener(fetchHandler::onShardChanged);
         service.setRejoinListener(server::closeConnections);
         service.setIsolationListener(server::closeConnections);
+        service.setOutdatedConnectionsListener(server::closeOutdatedConnections);
         server.startListener(listenAddress);
     }
 }

@@ -20,7 +20,7 @@ final class CoordinatorRequests {
     private final NavigableMap<Long, PendingRequest> requestsById = new TreeMap<>();
     private long nextRequestId;
 
-    private record PendingRequest(long sentNs, Consumer<CoordinatorMessage.Reply> callback) {}
+    private record PendingRequest(long sentNs, NodeMessage message, Consumer<CoordinatorMessage.Reply> callback) {}
 
     CoordinatorRequests(LocalNode node, CoordinatorSession session) {
         this.node = node;
@@ -30,11 +30,12 @@ final class CoordinatorRequests {
 
     void sendRequest(LongFunction<NodeMessage> requestFactory, Consumer<CoordinatorMessage.Reply> callback) {
         if (requestsById.size() == MAX_REQUEST_COUNT) {
-            failOldest("too many requests wait for the coordinator");
+            failRequest(requestsById.firstKey(), "too many requests wait for the coordinator");
         }
         long requestId = nextRequestId++;
-        requestsById.put(requestId, new PendingRequest(node.getNanoTime(), callback));
-        session.sendMessage(requestFactory.apply(requestId));
+        NodeMessage message = requestFactory.apply(requestId);
+        requestsById.put(requestId, new PendingRequest(node.getNanoTime(), message, callback));
+        session.sendMessage(message);
     }
 
     void completeRequest(CoordinatorMessage.Reply reply) {
@@ -44,23 +45,29 @@ final class CoordinatorRequests {
         }
     }
 
-    /** Fails the requests of an earlier connection, which get no reply. */
-    void failAll() {
-        long endRequestId = nextRequestId;
-        while (requestsById.lowerKey(endRequestId) != null) {
-            failOldest("the connection to the coordinator has closed");
-        }
+    /**
+     * The requests of an earlier connection get no reply, and librdkafka's admin client retries no error. A membership
+     * fails instead, since it may lack members that only could not reach this node.
+     */
+    void repeatRequests() {
+        new TreeMap<>(requestsById).forEach((requestId, request) -> {
+            if (request.message instanceof NodeMessage.StoreMembership) {
+                failRequest(requestId, "the connection to the coordinator has closed");
+            } else {
+                session.sendMessage(request.message);
+            }
+        });
     }
 
     void expireRequests() {
         while (!requestsById.isEmpty()
                 && node.getElapsedMs(requestsById.firstEntry().getValue().sentNs) >= TIMEOUT_MS) {
-            failOldest("the coordinator has not answered within " + TIMEOUT_MS + " ms");
+            failRequest(requestsById.firstKey(), "the coordinator has not answered within " + TIMEOUT_MS + " ms");
         }
     }
 
-    private void failOldest(String detail) {
+    private void failRequest(long requestId, String detail) {
         completeRequest(new CoordinatorMessage.Reply(
-                requestsById.firstKey(), CoordinatorMessage.Reply.Status.UNAVAILABLE, detail, List.of()));
+                requestId, CoordinatorMessage.Reply.Status.UNAVAILABLE, detail, List.of()));
     }
 }

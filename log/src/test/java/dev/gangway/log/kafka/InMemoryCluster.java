@@ -29,6 +29,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.MemoryRecords;
@@ -137,8 +138,12 @@ final class InMemoryCluster {
                 addTopic(create.name(), TopicKind.INPUT, create.partitionCount(), create.retentionMs());
             }
         } else if (message instanceof NodeMessage.DeleteTopic delete) {
-            status = topics.removeIf(topic -> topic.name().equals(delete.name())) ? status : Reply.Status.NOT_FOUND;
-            publishTopology();
+            if (topics.stream().noneMatch(topic -> topic.name().equals(delete.name()))) {
+                status = Reply.Status.NOT_FOUND;
+            } else if (!delete.validateOnly()) {
+                topics.removeIf(topic -> topic.name().equals(delete.name()));
+                publishTopology();
+            }
         } else if (message instanceof NodeMessage.CommitOffsets commit) {
             commit.offsets()
                     .forEach(offset -> offsets.computeIfAbsent(commit.consumerGroup(), key -> new HashMap<>())
@@ -149,7 +154,7 @@ final class InMemoryCluster {
         } else if (message instanceof NodeMessage.FetchOffsets fetch) {
             List<ConsumerOffset> committed = List.copyOf(
                     offsets.getOrDefault(fetch.consumerGroup(), Map.of()).values());
-            return new Reply(0, status, "", committed, memberships.get(fetch.consumerGroup()), List.of(), 1);
+            return new Reply(0, status, "", committed, memberships.get(fetch.consumerGroup()), List.of(), 1, 0);
         } else if (message instanceof NodeMessage.DeleteGroup delete) {
             status = offsets.remove(delete.consumerGroup()) == null ? Reply.Status.NOT_FOUND : status;
         } else if (message instanceof NodeMessage.ListGroups) {
@@ -157,7 +162,7 @@ final class InMemoryCluster {
             offsets.keySet().forEach(name -> groups.put(name, new GroupListing(name, "", false)));
             memberships.forEach(
                     (name, stored) -> groups.put(name, new GroupListing(name, stored.protocolType(), true)));
-            return new Reply(0, status, "", List.of(), null, List.copyOf(groups.values()), 1);
+            return new Reply(0, status, "", List.of(), null, List.copyOf(groups.values()), 1, 0);
         }
         return new Reply(0, status, status.name(), List.of());
     }
@@ -354,6 +359,9 @@ final class InMemoryCluster {
 
         @Override
         public void setIsolationListener(Runnable listener) {}
+
+        @Override
+        public void setOutdatedConnectionsListener(LongConsumer listener) {}
 
         @Override
         public void requestCoordinator(LongFunction<NodeMessage> requestFactory, Consumer<Reply> callback) {

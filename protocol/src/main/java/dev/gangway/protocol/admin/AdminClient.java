@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,10 @@ public final class AdminClient {
 
     /** Covers a resume, which waits for the job's state to be restored. */
     private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(5);
+
+    /** They change nothing that exists. Every other command is conditional on the version that its subject had at its start. */
+    private static final Set<AdminEndpoint> UNCONDITIONAL_COMMANDS =
+            Set.of(AdminEndpoint.SUBMIT_JOB, AdminEndpoint.PLAN_UPDATE, AdminEndpoint.CREATE_TOPIC);
 
     private final AdminTransport transport;
     private final LeaderLocator locator;
@@ -173,7 +178,7 @@ public final class AdminClient {
                 .orElseThrow(() -> new AdminException(AdminError.Kind.UNAVAILABLE, "no coordinator is reachable"))
                 .address();
         try {
-            transport.sendRequest(address, endpoint, Map.of(), Object.class, ATTEMPT_TIMEOUT_MS);
+            transport.sendRequest(address, endpoint, Map.of(), null, Object.class, ATTEMPT_TIMEOUT_MS);
         } catch (IOException e) {
             throw createUnavailableException(address, e);
         }
@@ -189,8 +194,12 @@ public final class AdminClient {
 
     private <T> T callLeader(AdminEndpoint endpoint, Object argument, Class<T> responseType) {
         Address firstLeader = findLeader();
+        String version = argument instanceof AdminRequest request && !UNCONDITIONAL_COMMANDS.contains(endpoint)
+                ? repeatRequest(
+                        firstLeader, AdminEndpoint.GET_VERSION, AdminRequest.findSubject(request), null, String.class)
+                : null;
         try {
-            return repeatRequest(firstLeader, endpoint, argument, responseType);
+            return repeatRequest(firstLeader, endpoint, argument, version, responseType);
         } catch (AdminException e) {
             if (endpoint.isCommand() && isRetriable(e)) {
                 throw new AdminException(
@@ -215,13 +224,18 @@ public final class AdminClient {
         return kind == AdminError.Kind.NOT_LEADER || kind == AdminError.Kind.UNAVAILABLE;
     }
 
-    private <T> T repeatRequest(Address firstLeader, AdminEndpoint endpoint, Object argument, Class<T> responseType) {
+    private <T> T repeatRequest(
+            Address firstLeader,
+            AdminEndpoint endpoint,
+            Object argument,
+            @Nullable String version,
+            Class<T> responseType) {
         long startNs = System.nanoTime();
         int timeoutMs = endpoint == AdminEndpoint.CREATE_BACKUP ? BACKUP_ATTEMPT_TIMEOUT_MS : ATTEMPT_TIMEOUT_MS;
         try {
             for (Address leader = firstLeader; ; leader = findLeader()) {
                 try {
-                    return transport.sendRequest(leader, endpoint, argument, responseType, timeoutMs);
+                    return transport.sendRequest(leader, endpoint, argument, version, responseType, timeoutMs);
                 } catch (AdminException e) {
                     AdminError.Kind kind = e.getError().kind();
                     Duration timeout = kind == AdminError.Kind.NOT_LEADER ? COMMAND_TIMEOUT : leaderTimeout;

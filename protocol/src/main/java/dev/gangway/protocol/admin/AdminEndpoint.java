@@ -9,6 +9,7 @@ public enum AdminEndpoint {
     LIST_TOPICS("topics"),
     DESCRIBE_TOPIC("topics/"),
     GET_TOPIC_SCHEMA("schemas/"),
+    GET_VERSION("versions/"),
     SUBMIT_JOB("commands/submit-job"),
     UPDATE_JOB("commands/update-job"),
     PLAN_UPDATE("commands/plan-update"),

@@ -10,6 +10,24 @@ public sealed interface AdminRequest {
     /** Unique for each command of a user, and equal in its retries. */
     String requestId();
 
+    /** What {@code request} changes, as the argument of {@link AdminService#getVersion}. */
+    static String findSubject(AdminRequest request) {
+        if (request instanceof SubmitJob submission) {
+            return "jobs/" + submission.spec().name();
+        } else if (request instanceof UpdateJob update) {
+            return "jobs/" + update.spec().name();
+        } else if (request instanceof ChangeJob change) {
+            return "jobs/" + change.name();
+        } else if (request instanceof CreateTopic creation) {
+            return "topics/" + creation.name();
+        } else if (request instanceof AlterTopic change) {
+            return "topics/" + change.name();
+        } else if (request instanceof DeleteTopic deletion) {
+            return "topics/" + deletion.name();
+        }
+        return request instanceof ChangeNode change ? "nodes/" + change.nodeId() : "cluster";
+    }
+
     record SubmitJob(String requestId, JobSpec spec) implements AdminRequest {}
 
     /** The coordinator matches the windows of {@code spec} to the existing stages by output topic. */

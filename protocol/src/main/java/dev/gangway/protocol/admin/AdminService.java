@@ -2,6 +2,7 @@ package dev.gangway.protocol.admin;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * The administrative commands of a coordinator. Any thread may call them. A future completes on the coordinator's event
@@ -14,6 +15,16 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface AdminService {
     CompletableFuture<ClusterStatus> getClusterStatus();
+
+    /** Changes with every command for {@code subject}, which is a result of {@link AdminRequest#findSubject}. */
+    CompletableFuture<String> getVersion(String subject);
+
+    /**
+     * Runs {@code command}, which executes {@code request}. Fails with {@code CONFLICT} instead if the request is no retry
+     * and its subject has another version, so a command that the network has delayed cannot undo a later one.
+     */
+    <T> CompletableFuture<T> executeAtVersion(
+            AdminRequest request, String version, Function<AdminService, CompletableFuture<T>> command);
 
     /**
      * Reserves all slots and creates the output topics in one step. Completes after the job's first commit. Fails with

@@ -27,9 +27,16 @@ final class AdminTransport {
      * Sends one request and decodes its response.
      *
      * @param argument the body of a command, or the name in a query's path
+     * @param version on which a command is conditional
      * @throws AdminException if the coordinator answers with an error
      */
-    <T> T sendRequest(Address address, AdminEndpoint endpoint, Object argument, Class<T> responseType, int timeoutMs)
+    <T> T sendRequest(
+            Address address,
+            AdminEndpoint endpoint,
+            Object argument,
+            @Nullable String version,
+            Class<T> responseType,
+            int timeoutMs)
             throws IOException {
         String name = endpoint.takesName()
                 ? URLEncoder.encode(argument.toString(), StandardCharsets.UTF_8).replace("+", "%20")
@@ -42,6 +49,9 @@ final class AdminTransport {
         connection.setConnectTimeout(timeoutMs);
         connection.setReadTimeout(timeoutMs);
         connection.setInstanceFollowRedirects(false);
+        if (version != null) {
+            connection.setRequestProperty("If-Match", '"' + version + '"');
+        }
         try {
             if (endpoint.isCommand()) {
                 connection.setDoOutput(true);

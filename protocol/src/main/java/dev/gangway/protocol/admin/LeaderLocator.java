@@ -80,7 +80,7 @@ final class LeaderLocator {
         try {
             Thread.sleep(delayMs);
             CoordinatorStatus status = transport.sendRequest(
-                    address, AdminEndpoint.GET_COORDINATOR_STATUS, "", CoordinatorStatus.class, PROBE_TIMEOUT_MS);
+                    address, AdminEndpoint.GET_COORDINATOR_STATUS, "", null, CoordinatorStatus.class, PROBE_TIMEOUT_MS);
             String role = status.leader() ? "leader" : "follower";
             return new Probe(
                     address,

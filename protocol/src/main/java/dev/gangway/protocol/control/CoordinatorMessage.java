@@ -31,10 +31,17 @@ public sealed interface CoordinatorMessage {
                     Preload.class,
                     AdvancePreload.class,
                     Reply.class,
+                    ConnectionsOutdated.class,
                     Refused.class,
                     Schemas.class,
                     Relocated.class,
                     DiscardHistory.class));
+
+    /** The client connection {@code authorId} has made a change, after which older connections may get {@code SUPERSEDED}. */
+    record ConnectionsOutdated(long authorId) implements CoordinatorMessage {
+        /** A log node closes an admin client's outdated connection once it has been idle for so long. */
+        public static final long IDLE_TIMEOUT_MS = 70;
+    }
 
     /** Ends the session. */
     record NotLeader(@Nullable Address leaderAddress) implements CoordinatorMessage {}
@@ -150,7 +157,7 @@ public sealed interface CoordinatorMessage {
      * @param offsets the result of {@link NodeMessage.FetchOffsets}; otherwise empty
      * @param membership with {@link NodeMessage.FetchOffsets}, the group's stored membership, if it has members
      * @param groups the result of {@link NodeMessage.ListGroups}; otherwise empty
-     * @param changeNumber with {@link NodeMessage.FetchOffsets} and {@code STALE}, the number for the node's next changes
+     * @param version with {@link NodeMessage.FetchOffsets}, the version that changes of the group must name
      */
     record Reply(
             long requestId,
@@ -159,10 +166,11 @@ public sealed interface CoordinatorMessage {
             List<ConsumerOffset> offsets,
             @Nullable GroupMembership membership,
             List<GroupListing> groups,
-            long changeNumber)
+            long version,
+            long ageNs)
             implements CoordinatorMessage {
         public Reply(long requestId, Status status, String detail, List<ConsumerOffset> offsets) {
-            this(requestId, status, detail, offsets, null, List.of(), 0);
+            this(requestId, status, detail, offsets, null, List.of(), 0, 0);
         }
 
         public enum Status {
@@ -171,9 +179,9 @@ public sealed interface CoordinatorMessage {
             NOT_FOUND,
             INVALID,
             UNAVAILABLE,
-            /** The subject has changed since the request's change number. Nothing was changed. */
+            /** Another node has changed the group since this one has loaded it. Nothing was changed. */
             STALE,
-            /** The client may have repeated the request on another connection. Nothing was changed. */
+            /** Another client connection has made the conflicting change {@code version}, {@code ageNs} ago. Nothing was changed. */
             SUPERSEDED
         }
     }

@@ -248,13 +248,20 @@ public sealed interface NodeMessage {
     record Preloaded(long jobId, long preloadId) implements NodeMessage {}
 
     /**
+     * The client connection on which a change arrived.
+     *
+     * @param version of the coordinator's history; the changes up to it precede every request on the connection
+     */
+    record Origin(long connectionId, long version) {}
+
+    /**
      * From a Kafka admin client. Negative retention values select the defaults.
      *
-     * @param changeNumber in every change: that of a reply that the node had before it last saw its client waiting
+     * @param changeId equal in the node's retries, so that the change is applied once
      */
     record CreateTopic(
             long requestId,
-            long changeNumber,
+            String changeId,
             Origin origin,
             String name,
             int partitionCount,
@@ -264,28 +271,34 @@ public sealed interface NodeMessage {
             implements NodeMessage {}
 
     /**
-     * The client connection on which a change arrived.
+     * See {@link CreateTopic}.
      *
-     * @param openedNumber at most the change number at the time when it was accepted, or last proven to be in use
-     * @param generation of the committing group member, or -1
+     * @param knownTopicId a topic that is older than the request, so that its deletion needs no {@code origin}; or -1
+     * @param byId whether no other topic may be deleted
      */
-    record Origin(long connectionId, long openedNumber, int generation) {}
-
-    /** {@code expectedTopicId} is the id that the topic must have, or null for a deletion by name */
     record DeleteTopic(
             long requestId,
-            long changeNumber,
+            String changeId,
             Origin origin,
             String name,
-            @Nullable Integer expectedTopicId) implements NodeMessage {
-        public DeleteTopic(long requestId, long changeNumber, Origin origin, String name) {
-            this(requestId, changeNumber, origin, name, null);
-        }
-    }
+            int knownTopicId,
+            boolean byId,
+            boolean validateOnly)
+            implements NodeMessage {}
 
-    /** Without offsets, it only checks {@code changeNumber}. */
+    /**
+     * Without offsets, it only checks {@code groupVersion}.
+     *
+     * @param groupVersion in every change of a group: that of the reply from which the node has loaded it
+     * @param memberId empty if the client is no member
+     */
     record CommitOffsets(
-            long requestId, long changeNumber, Origin origin, String consumerGroup, List<ConsumerOffset> offsets)
+            long requestId,
+            long groupVersion,
+            Origin origin,
+            String consumerGroup,
+            String memberId,
+            List<ConsumerOffset> offsets)
             implements NodeMessage {}
 
     record FetchOffsets(long requestId, String consumerGroup) implements NodeMessage {}
@@ -294,12 +307,17 @@ public sealed interface NodeMessage {
     record FetchJobSchema(long requestId, String jobName) implements NodeMessage {}
 
     /** Replaces the membership that {@link FetchOffsets} returns. */
-    record StoreMembership(long requestId, long changeNumber, String consumerGroup, GroupMembership membership)
+    record StoreMembership(long requestId, long groupVersion, String consumerGroup, GroupMembership membership)
             implements NodeMessage {}
 
     /** Requests the next {@link GroupListing#PAGE_SIZE} consumer groups after {@code previousName}, ordered by name. */
     record ListGroups(long requestId, String previousName) implements NodeMessage {}
 
-    /** Deletes the committed offsets of a group without members. */
-    record DeleteGroup(long requestId, long changeNumber, Origin origin, String consumerGroup) implements NodeMessage {}
+    /**
+     * Deletes the committed offsets of a group without members.
+     *
+     * @param checksCommits whether a client's first commit conflicts with it, and not only another deletion
+     */
+    record DeleteGroup(long requestId, long groupVersion, Origin origin, String consumerGroup, boolean checksCommits)
+            implements NodeMessage {}
 }

@@ -36,6 +36,7 @@ public final class KafkaBroker implements AutoCloseable {
                 broker.heartbeat.interval.ms=500
                 broker.session.timeout.ms=4000
                 offsets.topic.replication.factor=1
+                offsets.topic.num.partitions=1
                 transaction.state.log.replication.factor=1
                 transaction.state.log.min.isr=1
                 transaction.state.log.num.partitions=1
@@ -101,6 +102,11 @@ public final class KafkaBroker implements AutoCloseable {
                 mainClass));
         command.addAll(List.of(arguments));
         return new Command(command);
+    }
+
+    /** The address of the listener without TLS and SASL. */
+    public String getPlaintextAddress() {
+        return "127.0.0.1:" + (port + 1);
     }
 
     public KafkaClients getClients() {

@@ -2,10 +2,7 @@ package dev.gangway.log.kafka.admin;
 
 import dev.gangway.log.kafka.topology.ClusterView;
 import dev.gangway.log.kafka.topology.ClusterViewCache;
-import dev.gangway.log.kafka.wire.ChangeFactory;
-import dev.gangway.log.kafka.wire.Countdown;
 import dev.gangway.log.kafka.wire.KafkaRequest;
-import dev.gangway.log.service.PartitionService;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.control.CoordinatorMessage.Reply;
 import dev.gangway.protocol.control.NodeMessage;
@@ -16,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
@@ -41,51 +39,51 @@ public final class TopicAdminHandler {
     private static final int MAX_MESSAGE_LENGTH = 1000;
     private static final int DEFAULT_PARTITION_COUNT = 1;
     private static final int MAX_REPLICATION_FACTOR = 3;
-    private static final long VISIBILITY_POLL_INTERVAL_NS = 5_000_000;
-    private static final int VISIBILITY_POLL_COUNT = 400;
+    /** kafka-python 2.3 opens a connection with this request, and its retry of NOT_CONTROLLER fails. */
+    private static final int KAFKA_PYTHON_DELETION_VERSION = 3;
 
-    private final PartitionService service;
+    private static final String SUPERSEDED_MESSAGE =
+            "another client has changed a topic of this request since the connection was opened; nothing was changed, so repeat the request";
+
     private final ClusterViewCache views;
     private final EventLoop loop;
 
-    public TopicAdminHandler(PartitionService service, ClusterViewCache views, EventLoop loop) {
-        this.service = service;
+    public TopicAdminHandler(ClusterViewCache views, EventLoop loop) {
         this.views = views;
         this.loop = loop;
     }
 
     public void handleCreateTopics(KafkaRequest<CreateTopicsRequestData> request) {
+        request.getChangeSender().trustAcceptTime();
         CreateTopicsResponseData response = new CreateTopicsResponseData();
-        Countdown countdown = new Countdown(() -> request.sendResponse(response));
-        boolean validateOnly = request.getBody().validateOnly();
+        TopicChanges changes = new TopicChanges(request.getChangeSender(), loop, () -> request.sendResponse(response));
         for (CreatableTopic topic : request.getBody().topics()) {
             CreatableTopicResult result = new CreatableTopicResult().setName(topic.name());
             response.topics().add(result);
-            countdown.addPart();
-            applyChange(
-                    request,
+            addChange(
+                    changes,
                     () -> {
                         checkRequest(request, request.getBody().topics().size());
-                        return convertCreation(request, topic, validateOnly);
+                        return convertCreation(topic);
                     },
-                    () -> validateOnly || views.getView().findTopic(topic.name()) != null,
+                    () -> views.getView().findTopic(topic.name()) != null,
                     error -> {
                         result.setErrorCode(error.error().code()).setErrorMessage(error.message());
                         if (error.isSuccess()) {
-                            describeCreation(topic, result);
+                            describeCreation(request, topic, result);
                         }
-                        countdown.completePart();
                     });
         }
-        countdown.completePart();
+        changes.applyChanges(request.getBody().validateOnly());
     }
 
-    private void describeCreation(CreatableTopic requested, CreatableTopicResult result) {
+    private void describeCreation(KafkaRequest<?> request, CreatableTopic requested, CreatableTopicResult result) {
         ClusterView view = views.getView();
         result.setNumPartitions(getPartitionCount(requested))
                 .setReplicationFactor((short) Math.min(view.getLiveNodes().size(), MAX_REPLICATION_FACTOR));
         TopicInfo topic = view.findTopic(requested.name());
         if (topic != null) {
+            request.getChangeSender().recordCreation(topic.id(), id -> view.findTopic(id) != null);
             result.setTopicId(view.getUuid(topic));
             TopicConfigs.describeConfigs(topic)
                     .forEach((name, value) -> result.configs()
@@ -99,8 +97,11 @@ public final class TopicAdminHandler {
     }
 
     public void handleDeleteTopics(KafkaRequest<DeleteTopicsRequestData> request) {
+        if (request.getVersion() == KAFKA_PYTHON_DELETION_VERSION) {
+            request.getChangeSender().trustAcceptTime();
+        }
         DeleteTopicsResponseData response = new DeleteTopicsResponseData();
-        Countdown countdown = new Countdown(() -> request.sendResponse(response));
+        TopicChanges changes = new TopicChanges(request.getChangeSender(), loop, () -> request.sendResponse(response));
         List<DeleteTopicState> topics = new ArrayList<>(request.getBody().topics());
         request.getBody().topicNames().forEach(name -> topics.add(new DeleteTopicState().setName(name)));
         for (DeleteTopicState requested : topics) {
@@ -110,20 +111,17 @@ public final class TopicAdminHandler {
             DeletableTopicResult result =
                     new DeletableTopicResult().setName(name).setTopicId(requested.topicId());
             response.responses().add(result);
-            countdown.addPart();
-            applyChange(
-                    request,
+            int knownId =
+                    topic != null && (byId || request.getChangeSender().isOlderThanRequest(topic)) ? topic.id() : -1;
+            addChange(
+                    changes,
                     () -> {
                         checkRequest(request, topics.size());
                         if (topic == null && byId) {
                             throw Errors.UNKNOWN_TOPIC_ID.exception();
                         }
-                        return (requestId, changeNumber) -> new NodeMessage.DeleteTopic(
-                                requestId,
-                                changeNumber,
-                                request.createOrigin(changeNumber, loop.getNanoTime(), -1),
-                                name,
-                                byId && topic != null ? topic.id() : null);
+                        return (requestId, changeId, origin, validateOnly) -> new NodeMessage.DeleteTopic(
+                                requestId, changeId, origin, name, knownId, byId, validateOnly);
                     },
                     () -> views.getView().findTopic(name, requested.topicId()) == null,
                     error -> {
@@ -131,10 +129,9 @@ public final class TopicAdminHandler {
                                 ? Errors.UNKNOWN_TOPIC_ID
                                 : error.error();
                         result.setErrorCode(code.code()).setErrorMessage(error.message());
-                        countdown.completePart();
                     });
         }
-        countdown.completePart();
+        changes.applyChanges(false);
     }
 
     public void handleCreatePartitions(KafkaRequest<CreatePartitionsRequestData> request) {
@@ -149,57 +146,16 @@ public final class TopicAdminHandler {
         request.sendResponse(response);
     }
 
-    /** Reports success only once {@code isVisible}, so that the client's next Metadata request shows the change. */
-    private void applyChange(
-            KafkaRequest<?> request, Change change, BooleanSupplier isVisible, Consumer<ApiError> callback) {
-        ChangeFactory requestFactory;
+    /** {@code conversion} throws an {@link ApiException} if the change is invalid. */
+    private static void addChange(
+            TopicChanges changes,
+            Supplier<TopicChanges.MessageFactory> conversion,
+            BooleanSupplier isVisible,
+            Consumer<ApiError> callback) {
         try {
-            requestFactory = change.validateAndConvert();
+            changes.addChange(conversion.get(), isVisible, reply -> callback.accept(convertReply(reply)));
         } catch (ApiException e) {
             callback.accept(createError(Errors.forException(e), String.valueOf(e.getMessage())));
-            return;
-        }
-        forwardChange(request, requestFactory, 0, reply -> {
-            if (reply.status() == Reply.Status.OK) {
-                waitUntil(isVisible, VISIBILITY_POLL_COUNT, () -> callback.accept(ApiError.NONE));
-            } else {
-                callback.accept(createError(convertStatus(reply.status()), reply.detail()));
-            }
-        });
-    }
-
-    /** The first attempt has no valid change number, and only fetches one. */
-    private void forwardChange(
-            KafkaRequest<?> request, ChangeFactory factory, long changeNumber, Consumer<Reply> callback) {
-        service.requestCoordinator(requestId -> factory.createMessage(requestId, changeNumber), reply -> {
-            if (reply.status() == Reply.Status.SUPERSEDED) {
-                request.probeClient(open -> {
-                    if (open) {
-                        forwardChange(request, factory, 0, callback);
-                    } else {
-                        callback.accept(reply);
-                    }
-                });
-                return;
-            } else if (reply.status() != Reply.Status.STALE) {
-                callback.accept(reply);
-                return;
-            }
-            request.confirmClientWaits(loop.getNanoTime(), waits -> {
-                if (waits) {
-                    forwardChange(request, factory, reply.changeNumber(), callback);
-                } else {
-                    callback.accept(reply);
-                }
-            });
-        });
-    }
-
-    private void waitUntil(BooleanSupplier condition, int remainingPolls, Runnable action) {
-        if (remainingPolls == 0 || condition.getAsBoolean()) {
-            action.run();
-        } else {
-            loop.scheduleTask(VISIBILITY_POLL_INTERVAL_NS, () -> waitUntil(condition, remainingPolls - 1, action));
         }
     }
 
@@ -213,7 +169,7 @@ public final class TopicAdminHandler {
         }
     }
 
-    private ChangeFactory convertCreation(KafkaRequest<?> request, CreatableTopic topic, boolean validateOnly) {
+    private static TopicChanges.MessageFactory convertCreation(CreatableTopic topic) {
         if (!topic.assignments().isEmpty()) {
             throw Errors.INVALID_REPLICA_ASSIGNMENT.exception("Gangway places the replicas itself");
         }
@@ -228,10 +184,10 @@ public final class TopicAdminHandler {
             throw Errors.INVALID_PARTITIONS.exception("numPartitions=" + partitionCount + " must be positive");
         }
         TopicConfigs configs = TopicConfigs.parseConfigs(topic.configs());
-        return (requestId, changeNumber) -> new NodeMessage.CreateTopic(
+        return (requestId, changeId, origin, validateOnly) -> new NodeMessage.CreateTopic(
                 requestId,
-                changeNumber,
-                request.createOrigin(changeNumber, loop.getNanoTime(), -1),
+                changeId,
+                origin,
                 topic.name(),
                 partitionCount,
                 configs.retentionMs(),
@@ -245,23 +201,20 @@ public final class TopicAdminHandler {
                 : topic.numPartitions();
     }
 
-    private static Errors convertStatus(Reply.Status status) {
-        return switch (status) {
-            case OK -> Errors.NONE;
-            case ALREADY_EXISTS -> Errors.TOPIC_ALREADY_EXISTS;
-            case NOT_FOUND -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
-            case INVALID -> Errors.INVALID_REQUEST;
-            case UNAVAILABLE, STALE, SUPERSEDED -> Errors.NOT_CONTROLLER; // Admin clients retry this one.
+    /** No client retries another error than NOT_CONTROLLER, and librdkafka may report REQUEST_TIMED_OUT as a success. */
+    private static ApiError convertReply(Reply reply) {
+        return switch (reply.status()) {
+            case OK -> ApiError.NONE;
+            case ALREADY_EXISTS -> createError(Errors.TOPIC_ALREADY_EXISTS, reply.detail());
+            case NOT_FOUND -> createError(Errors.UNKNOWN_TOPIC_OR_PARTITION, reply.detail());
+            case INVALID -> createError(Errors.INVALID_REQUEST, reply.detail());
+            case UNAVAILABLE -> createError(Errors.NOT_CONTROLLER, reply.detail());
+            case STALE, SUPERSEDED -> createError(Errors.NOT_CONTROLLER, SUPERSEDED_MESSAGE);
         };
     }
 
     /** A message may quote the client's text, and Kafka cannot encode a string above 32,767 bytes. */
     private static ApiError createError(Errors error, String message) {
         return new ApiError(error, message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH)));
-    }
-
-    private interface Change {
-        /** Throws an {@link ApiException} if the change is invalid. */
-        ChangeFactory validateAndConvert();
     }
 }

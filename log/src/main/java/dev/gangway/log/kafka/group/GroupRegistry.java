@@ -2,7 +2,6 @@ package dev.gangway.log.kafka.group;
 
 import dev.gangway.log.kafka.topology.ClusterView;
 import dev.gangway.log.kafka.topology.ClusterViewCache;
-import dev.gangway.log.kafka.wire.ChangeFactory;
 import dev.gangway.log.kafka.wire.KafkaRequest;
 import dev.gangway.log.service.PartitionService;
 import dev.gangway.protocol.cluster.LogNodeInfo;
@@ -20,6 +19,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -101,27 +101,29 @@ public final class GroupRegistry {
         lookUpGroup(request, groupId, new Lookup(loaded -> onGroup.accept(loaded.group), onError));
     }
 
-    /**
-     * Like {@link #findGroup}, for a request that changes what the coordinators store. {@code onGroup} runs only while the
-     * client still waits, and once more whenever the group was changed through another node.
-     */
+    /** Like {@link #findGroup}, but {@code onGroup} runs once more whenever the group was changed through another node. */
     void findGroupToChange(
             KafkaRequest<?> request,
             String groupId,
-            BiConsumer<ConsumerGroup, ChangeSender> onGroup,
+            BiConsumer<ConsumerGroup, GroupChangeSender> onGroup,
             Consumer<Errors> onError) {
-        Runnable retry = () -> findGroupToChange(request, groupId, onGroup, onError);
-        Consumer<LoadedGroup> confirm = loaded -> request.confirmClientWaits(loaded.loadNs, waits -> {
-            if (!waits) {
-                onError.accept(Errors.COORDINATOR_LOAD_IN_PROGRESS);
-            } else if (loaded.group.getState() == GroupState.DEAD) {
-                retry.run();
-            } else {
-                loaded.group.startDeferredSessions();
-                onGroup.accept(loaded.group, new ChangeSender(request, loaded, retry));
-            }
-        });
-        lookUpGroup(request, groupId, new Lookup(confirm, onError));
+        Consumer<LoadedGroup> change = loaded -> {
+            loaded.group.startDeferredSessions();
+            onGroup.accept(
+                    loaded.group,
+                    (factory, callback) -> request.getChangeSender()
+                            .sendChange(
+                                    (requestId, origin) -> factory.createMessage(requestId, loaded.version, origin),
+                                    reply -> {
+                                        if (reply.status() == Reply.Status.STALE) {
+                                            dropGroup(loaded);
+                                            findGroupToChange(request, groupId, onGroup, onError);
+                                        } else {
+                                            callback.accept(reply);
+                                        }
+                                    }));
+        };
+        lookUpGroup(request, groupId, new Lookup(change, onError));
     }
 
     private void lookUpGroup(KafkaRequest<?> request, String groupId, Lookup lookup) {
@@ -158,7 +160,8 @@ public final class GroupRegistry {
         ClusterView view = views.getView();
         service.requestCoordinator(requestId -> new NodeMessage.FetchOffsets(requestId, groupId), reply -> {
             dropMovedGroups();
-            if (reply.status() == Reply.Status.OK && views.isCurrent(view)) {
+            if (reply.status() == Reply.Status.OK && isServedLocally(groupId)) {
+                // After a change of the topology, the next request validates the group.
                 groups.put(groupId, new LoadedGroup(groupId, reply, view));
                 scheduleTick();
             }
@@ -169,9 +172,9 @@ public final class GroupRegistry {
     /** This node may have missed a topology in which another one served the group. */
     private void validateGroup(LoadedGroup loaded) {
         ClusterView view = views.getView();
-        ChangeFactory check = (requestId, changeNumber) -> new NodeMessage.CommitOffsets(
-                requestId, changeNumber, new NodeMessage.Origin(0, changeNumber, -1), loaded.id, List.of());
-        sendChange(loaded, check, reply -> {
+        LongFunction<NodeMessage> check = requestId -> new NodeMessage.CommitOffsets(
+                requestId, loaded.version, new NodeMessage.Origin(0, 0), loaded.id, "", List.of());
+        service.requestCoordinator(check, reply -> {
             if (reply.status() == Reply.Status.STALE || loaded.group.getState() == GroupState.DEAD) {
                 dropGroup(loaded);
                 loadGroup(loaded.id);
@@ -196,15 +199,11 @@ public final class GroupRegistry {
         }
     }
 
-    private void sendChange(LoadedGroup loaded, ChangeFactory factory, Consumer<Reply> callback) {
-        service.requestCoordinator(requestId -> factory.createMessage(requestId, loaded.changeNumber), callback);
-    }
-
     /** After a failure the stored membership is unknown, so the group is loaded again. */
     private void storeMembership(LoadedGroup loaded, GroupMembership membership, Runnable onStored) {
-        ChangeFactory change = (requestId, changeNumber) ->
-                new NodeMessage.StoreMembership(requestId, changeNumber, loaded.id, membership);
-        sendChange(loaded, change, reply -> {
+        LongFunction<NodeMessage> change =
+                requestId -> new NodeMessage.StoreMembership(requestId, loaded.version, loaded.id, membership);
+        service.requestCoordinator(change, reply -> {
             if (reply.status() == Reply.Status.OK) {
                 onStored.run();
             } else if (reply.status() == Reply.Status.INVALID) {
@@ -253,54 +252,26 @@ public final class GroupRegistry {
         });
     }
 
-    /** Sends one change of a group to the coordinator. */
-    final class ChangeSender {
-        private final KafkaRequest<?> request;
-        private final LoadedGroup loaded;
-        private final Runnable retry;
+    /** Sends a client's change of one group to the coordinator. */
+    interface GroupChangeSender {
+        void sendChange(ChangeFactory factory, Consumer<Reply> callback);
+    }
 
-        private ChangeSender(KafkaRequest<?> request, LoadedGroup loaded, Runnable retry) {
-            this.request = request;
-            this.loaded = loaded;
-            this.retry = retry;
-        }
-
-        NodeMessage.Origin createOrigin(int generation) {
-            return request.createOrigin(loaded.changeNumber, loaded.loadNs, generation);
-        }
-
-        void sendChange(ChangeFactory factory, Consumer<Reply> callback) {
-            GroupRegistry.this.sendChange(loaded, factory, reply -> {
-                if (reply.status() == Reply.Status.STALE) {
-                    dropGroup(loaded);
-                    retry.run();
-                } else if (reply.status() == Reply.Status.SUPERSEDED) {
-                    request.probeClient(open -> {
-                        if (open) {
-                            retry.run();
-                        } else {
-                            callback.accept(reply);
-                        }
-                    });
-                } else {
-                    callback.accept(reply);
-                }
-            });
-        }
+    interface ChangeFactory {
+        NodeMessage createMessage(long requestId, long groupVersion, NodeMessage.Origin origin);
     }
 
     private record Lookup(Consumer<LoadedGroup> onGroup, Consumer<Errors> onError) {}
 
     private final class LoadedGroup {
         final String id;
-        final long changeNumber;
-        final long loadNs = loop.getNanoTime();
+        final long version;
         final ConsumerGroup group;
         ClusterView validatedView;
 
         LoadedGroup(String id, Reply stored, ClusterView view) {
             this.id = id;
-            changeNumber = stored.changeNumber();
+            version = stored.version();
             validatedView = view;
             group = new ConsumerGroup(
                     stored.membership(),

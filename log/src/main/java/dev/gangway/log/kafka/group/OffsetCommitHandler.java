@@ -39,7 +39,7 @@ public final class OffsetCommitHandler {
                 request,
                 body.groupId(),
                 (group, sender) -> commitToGroup(request, group, sender),
-                error -> commitOffsets(request, error, null, () -> {}));
+                error -> commitOffsets(request, "", error, null, () -> {}));
     }
 
     /**
@@ -47,15 +47,17 @@ public final class OffsetCommitHandler {
      * member. That commit counts as the former member's. A dynamic one then leaves, so that the join does not wait for it.
      */
     private void commitToGroup(
-            KafkaRequest<OffsetCommitRequestData> request, ConsumerGroup group, GroupRegistry.ChangeSender sender) {
+            KafkaRequest<OffsetCommitRequestData> request,
+            ConsumerGroup group,
+            GroupRegistry.GroupChangeSender sender) {
         OffsetCommitRequestData body = request.getBody();
         int generation = body.generationIdOrMemberEpoch();
         String formerId = body.memberId().isEmpty()
                 ? group.findOwnerId(body.groupInstanceId(), generation, listPartitions(body))
                 : null;
-        Errors error =
-                group.checkCommit(formerId == null ? body.memberId() : formerId, body.groupInstanceId(), generation);
-        commitOffsets(request, error, sender, () -> {
+        String memberId = formerId == null ? body.memberId() : formerId;
+        Errors error = group.checkCommit(memberId, body.groupInstanceId(), generation);
+        commitOffsets(request, generation < 0 ? "" : memberId, error, sender, () -> {
             if (formerId != null && body.groupInstanceId() == null) {
                 group.handleLeave(formerId, null);
             }
@@ -71,8 +73,9 @@ public final class OffsetCommitHandler {
 
     private void commitOffsets(
             KafkaRequest<OffsetCommitRequestData> request,
+            String memberId,
             Errors groupError,
-            GroupRegistry.@Nullable ChangeSender sender,
+            GroupRegistry.@Nullable GroupChangeSender sender,
             Runnable onCommitted) {
         OffsetCommitResponseData response = new OffsetCommitResponseData();
         List<ConsumerOffset> offsets = new ArrayList<>();
@@ -112,10 +115,9 @@ public final class OffsetCommitHandler {
             return;
         }
         String groupId = request.getBody().groupId();
-        NodeMessage.Origin origin = sender.createOrigin(request.getBody().generationIdOrMemberEpoch());
         sender.sendChange(
-                (requestId, changeNumber) ->
-                        new NodeMessage.CommitOffsets(requestId, changeNumber, origin, groupId, offsets),
+                (requestId, groupVersion, origin) ->
+                        new NodeMessage.CommitOffsets(requestId, groupVersion, origin, groupId, memberId, offsets),
                 reply -> {
                     acceptedResults.forEach(result -> result.setErrorCode(
                             convertCommitStatus(reply.status()).code()));

@@ -2,6 +2,7 @@ package dev.gangway.log.kafka.wire;
 
 import dev.gangway.log.fault.ClientQueue;
 import dev.gangway.log.kafka.topology.ClientView;
+import dev.gangway.protocol.control.CoordinatorMessage.ConnectionsOutdated;
 import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.ConnectionBudget;
 import dev.gangway.runtime.Environment;
@@ -11,8 +12,11 @@ import dev.gangway.runtime.Permissions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
-import java.util.function.Consumer;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -36,6 +40,16 @@ final class KafkaConnection implements Connection.Listener {
     private static final int MAX_UNSENT_BYTES = 1 << 20;
 
     private static final long UNSENT_POLL_INTERVAL_NS = 2_000_000;
+    private static final long IDLE_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(ConnectionsOutdated.IDLE_TIMEOUT_MS);
+    private static final Set<ApiKeys> RECORD_APIS =
+            EnumSet.of(ApiKeys.INIT_PRODUCER_ID, ApiKeys.FETCH, ApiKeys.JOIN_GROUP, ApiKeys.HEARTBEAT);
+    private static final Set<ApiKeys> ADMIN_APIS = EnumSet.of(
+            ApiKeys.CREATE_TOPICS,
+            ApiKeys.DELETE_TOPICS,
+            ApiKeys.DESCRIBE_CONFIGS,
+            ApiKeys.LIST_GROUPS,
+            ApiKeys.DESCRIBE_GROUPS,
+            ApiKeys.DELETE_GROUPS);
 
     /** Is called once, after the last request has started. */
     interface CloseListener {
@@ -46,7 +60,7 @@ final class KafkaConnection implements Connection.Listener {
     private final Connection connection;
     private final Environment environment;
     private final ApiTable apis;
-    private final ClientProbe probe;
+    private final ChangeSender changeSender;
     private final ConnectionBudget.Account requestAccount;
     private final ResponseBudget responses;
     private final Supplier<Runnable> blockListener;
@@ -61,11 +75,14 @@ final class KafkaConnection implements Connection.Listener {
     private EventLoop.@Nullable Timer releaseTimer;
     private long waitingBytes;
     private long runningBytes;
-    private long confirmedOpenNs;
+    private long lastResponseNs;
     private boolean hasHigherRequestLimit;
     private boolean processing;
     private boolean pollScheduled;
     private boolean produced;
+    private boolean usesRecords;
+    private boolean administers;
+    private boolean closeScheduled;
     private boolean closed;
     private boolean closedOrderly;
     private boolean closeReported;
@@ -79,6 +96,7 @@ final class KafkaConnection implements Connection.Listener {
             ResponseBudget responses,
             Supplier<Runnable> blockListener,
             ClientQueue clientQueue,
+            ChangeSender changeSender,
             CloseListener closeListener) {
         this.id = id;
         this.connection = connection;
@@ -88,9 +106,7 @@ final class KafkaConnection implements Connection.Listener {
         this.blockListener = blockListener;
         this.clientQueue = clientQueue;
         this.closeListener = closeListener;
-        probe = new ClientProbe(connection, environment.loop());
-        // A node that resumes from a pause accepts connections that their clients have closed since.
-        confirmedOpenNs = environment.loop().getNanoTime() - Long.MAX_VALUE / 2;
+        this.changeSender = changeSender;
         requestAccount = requests.openAccount(() -> {
             LOG.warn("Closing the connection of a Kafka client: the requests of all clients exceed their limit");
             environment.loop().executeTask(this::abortConnection);
@@ -115,7 +131,7 @@ final class KafkaConnection implements Connection.Listener {
     public void onClose() {
         closedOrderly = waitingFrames.isEmpty() && runningRequests.stream().noneMatch(KafkaRequest::expectsResponse);
         closed = true;
-        probe.handleClose();
+        changeSender.recordClose();
         interruptRunningRequest();
         processRequests();
     }
@@ -127,19 +143,26 @@ final class KafkaConnection implements Connection.Listener {
         while (!waitingFrames.isEmpty()) {
             removeWaitingFrame().release();
         }
-        probe.handleClose();
+        changeSender.recordClose();
         interruptRunningRequest();
         processRequests();
     }
 
-    /** See {@link KafkaRequest#confirmClientWaits}. While reading is paused, a close may wait behind unread requests. */
-    void confirmOpen(long sinceNs, Consumer<Boolean> callback) {
-        long startNs = environment.loop().getNanoTime();
-        environment.loop().executeAfterReads(() -> {
-            if (canRead()) {
-                confirmedOpenNs = startNs;
-            }
-            callback.accept(!closed && confirmedOpenNs - sinceNs >= 0);
+    /** Closes the connection once it is idle, unless a producer or a consumer may depend on it. */
+    void closeIdleAdminConnection() {
+        if (closed || closeScheduled || produced || !changeSender.hasHandshake() || (usesRecords && !administers)) {
+            return;
+        }
+        long remainingNs = IDLE_TIMEOUT_NS
+                - (runningRequests.isEmpty() ? environment.loop().getNanoTime() - lastResponseNs : 0);
+        if (remainingNs <= 0) {
+            abortConnection();
+            return;
+        }
+        closeScheduled = true;
+        environment.loop().scheduleTask(remainingNs, () -> {
+            closeScheduled = false;
+            closeIdleAdminConnection();
         });
     }
 
@@ -151,17 +174,8 @@ final class KafkaConnection implements Connection.Listener {
         return clientView;
     }
 
-    long getUsedSinceNs() {
-        return probe.getUsedSinceNs();
-    }
-
-    /** See {@link KafkaRequest#probeClient}. */
-    void probeClient(Consumer<Boolean> callback) {
-        if (closed) {
-            callback.accept(false);
-        } else {
-            probe.probeClient(callback);
-        }
+    ChangeSender getChangeSender() {
+        return changeSender;
     }
 
     long getId() {
@@ -243,7 +257,12 @@ final class KafkaConnection implements Connection.Listener {
             ByteBuf response = request.getEncodedResponse();
             if (response != null) {
                 connection.sendFrame(response);
-                probe.handleResponse();
+                lastResponseNs = environment.loop().getNanoTime();
+            }
+            if (changeSender.mustClose()) {
+                abortConnection();
+            } else if (waitingFrames.isEmpty() && runningRequests.isEmpty()) {
+                changeSender.recordResponse(request.getApiKey() == ApiKeys.API_VERSIONS);
             }
         }
     }
@@ -306,6 +325,11 @@ final class KafkaConnection implements Connection.Listener {
                 : reader.readMessage(key.messageType.newRequest(), version);
         KafkaRequest<?> request = new KafkaRequest<>(this, header, body, reader);
         produced |= key == ApiKeys.PRODUCE;
+        administers |= ADMIN_APIS.contains(key);
+        usesRecords |= RECORD_APIS.contains(key)
+                || (body instanceof MetadataRequestData metadata
+                        && metadata.topics() != null
+                        && !metadata.topics().isEmpty());
         runningRequests.add(request);
         runningBytes += request.getSizeInBytes();
         apis.dispatchRequest(key, request);

@@ -2,13 +2,10 @@ package dev.gangway.log.kafka.wire;
 
 import dev.gangway.log.fault.ClientQueue;
 import dev.gangway.log.kafka.topology.ClientView;
-import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.runtime.Permissions;
 import dev.gangway.runtime.Role;
 import io.netty.buffer.ByteBuf;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -77,12 +74,8 @@ public final class KafkaRequest<T extends ApiMessage> {
         interruptHandler = handler;
     }
 
-    /**
-     * Yields whether the connection is open, and was seen open at or after {@code sinceNs}. A client closes it before it
-     * gives up on a request. {@code callback} never runs inside this call.
-     */
-    public void confirmClientWaits(long sinceNs, Consumer<Boolean> callback) {
-        connection.confirmOpen(sinceNs, callback);
+    public ChangeSender getChangeSender() {
+        return connection.getChangeSender();
     }
 
     public ClientView getClientView() {
@@ -119,20 +112,6 @@ public final class KafkaRequest<T extends ApiMessage> {
             }
         }
         connection.processRequests();
-    }
-
-    /** Yields whether a {@link ClientProbe} has proven that the client still waits, which renews {@link #createOrigin}. */
-    public void probeClient(Consumer<Boolean> callback) {
-        connection.probeClient(callback);
-    }
-
-    /**
-     * Change numbers count microseconds, and {@code changeNumber} was current at or before {@code receivedNs}. A client
-     * sends its changes after the answer to its ApiVersions request, so after the connection was accepted.
-     */
-    public NodeMessage.Origin createOrigin(long changeNumber, long receivedNs, int generation) {
-        long openedNumber = changeNumber + TimeUnit.NANOSECONDS.toMicros(connection.getUsedSinceNs() - receivedNs);
-        return new NodeMessage.Origin(connection.getId(), openedNumber, generation);
     }
 
     /** Also drops the client's later requests. It is the only way to report an error to a client that expects no response. */

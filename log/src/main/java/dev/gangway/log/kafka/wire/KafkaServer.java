@@ -40,6 +40,13 @@ public final class KafkaServer {
         List.copyOf(connectionsById.values()).forEach(KafkaConnection::abortConnection);
     }
 
+    /** Most admin clients reconnect unnoticed after such a close, but librdkafka's retries no refused request. */
+    public void closeOutdatedConnections(long authorId) {
+        List.copyOf(connectionsById.values()).stream()
+                .filter(connection -> connection.getId() != authorId)
+                .forEach(KafkaConnection::closeIdleAdminConnection);
+    }
+
     private Connection.Listener acceptConnection(Connection connection) {
         // Random, since connection ids must differ between nodes and between restarts.
         long connectionId = environment.loop().getRandom().nextLong(Long.MAX_VALUE);
@@ -52,6 +59,7 @@ public final class KafkaServer {
                 responses,
                 service::addBlockedProducer,
                 service.createClientQueue(),
+                new ChangeSender(connectionId, service, environment.loop()),
                 (produced, orderly) -> {
                     connectionsById.remove(connectionId);
                     if (produced) {
