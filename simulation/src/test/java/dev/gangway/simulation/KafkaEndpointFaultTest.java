@@ -586,6 +586,21 @@ class KafkaEndpointFaultTest {
         assertThat(countMembers(client)).isZero();
     }
 
+    /** A killed node has closed its connections, so no member waits for it. */
+    @Test
+    void deadMemberOfAGroupThatIsOnlyDescribedExpiresAfterACrash() {
+        int firstIndex = findGroupNode(0);
+        joinGroup(new Client(firstIndex));
+        fixture.getLogNode(firstIndex).killProcess();
+        fixture.runForSeconds(5);
+        Client client = new Client(findGroupNode((firstIndex + 1) % 3));
+        assertThat(countMembers(client)).isEqualTo(1);
+
+        fixture.runForSeconds(7);
+
+        assertThat(countMembers(client)).isZero();
+    }
+
     /** The member has a session of 6 s, and sends no heartbeat. */
     @ParameterizedTest(name = "paused={0}")
     @ValueSource(booleans = {true, false})

@@ -2,7 +2,6 @@ package dev.gangway.coordinator.metadata;
 
 import dev.gangway.protocol.admin.TopicSchema;
 import dev.gangway.protocol.cluster.TopicInfo;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param schemaDeclared whether a user has stated the schema, rather than the first job that read the topic
  */
 public record Topic(TopicInfo info, long jobId, @Nullable TopicSchema schema, boolean schemaDeclared) {
-    public static final long DEFAULT_RETENTION_MS = TimeUnit.HOURS.toMillis(24);
+    public static final long DEFAULT_RETENTION_MS = TopicInfo.DEFAULT_RETENTION_MS;
 
     public Topic(TopicInfo info, long jobId, @Nullable TopicSchema schema) {
         this(info, jobId, schema, false);

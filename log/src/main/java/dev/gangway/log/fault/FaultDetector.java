@@ -505,6 +505,10 @@ public final class FaultDetector {
         return Math.min(silenceMs, formerAddresses.findSilenceMs());
     }
 
+    public boolean hasSilentPeer() {
+        return findPeerSilenceMs() != NO_SILENCE;
+    }
+
     private long findPeerSilenceMs() {
         long shortestMs = NO_SILENCE;
         for (PeerPresence peer : peersById.values()) {

@@ -318,6 +318,11 @@ final class LocalPartitionService implements PartitionService {
     }
 
     @Override
+    public boolean hasSilentPeer() {
+        return services.faults().hasSilentPeer();
+    }
+
+    @Override
     public void setRejoinListener(Runnable listener) {
         services.faults().setRejoinListener(listener);
     }

@@ -79,6 +79,9 @@ public interface PartitionService {
     /** Whether the topology still names a failed node as a leader of an input topic, and will probably change soon. */
     boolean isFailingOver(int topicId);
 
+    /** Whether another log node neither answers nor has closed its connections. */
+    boolean hasSilentPeer();
+
     /** {@code listener} runs when this node has returned from a network partition. */
     void setRejoinListener(Runnable listener);
 

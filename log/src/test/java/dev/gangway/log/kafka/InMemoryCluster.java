@@ -364,6 +364,11 @@ final class InMemoryCluster {
         public void setOutdatedConnectionsListener(LongConsumer listener) {}
 
         @Override
+        public boolean hasSilentPeer() {
+            return false;
+        }
+
+        @Override
         public void requestCoordinator(LongFunction<NodeMessage> requestFactory, Consumer<Reply> callback) {
             Reply reply = applyRequest(requestFactory.apply(0));
             loop.executeTask(() -> callback.accept(reply));

@@ -22,6 +22,7 @@ public record TopicInfo(
         long partitionRetentionBytes,
         List<String> rowTopics) {
     public static final long UNLIMITED = -1;
+    public static final long DEFAULT_RETENTION_MS = 24 * 60 * 60 * 1000L;
 
     /** Has no limit for a single partition, and no corrections. */
     public TopicInfo(

@@ -10,6 +10,23 @@ import org.jspecify.annotations.Nullable;
  * @param members empty once the last member has left; the first is the leader
  */
 public record GroupMembership(int generation, String protocolType, String protocolName, List<Member> members) {
+    /** Null unless a member has {@code instanceId} and another id than {@code newId}. */
+    public @Nullable GroupMembership replaceStaticId(@Nullable String instanceId, String newId) {
+        List<Member> replaced = members.stream()
+                .map(old -> instanceId == null || !instanceId.equals(old.instanceId)
+                        ? old
+                        : new Member(
+                                newId,
+                                instanceId,
+                                old.clientId,
+                                old.sessionTimeoutMs,
+                                old.rebalanceTimeoutMs,
+                                old.protocols,
+                                old.assignment))
+                .toList();
+        return replaced.equals(members) ? null : new GroupMembership(generation, protocolType, protocolName, replaced);
+    }
+
     /**
      * The subscriptions and the assignment are opaque to the cluster.
      *

@@ -6,6 +6,7 @@ import dev.gangway.log.service.PartitionService;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.control.CoordinatorMessage.Reply;
 import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.protocol.job.JobSpecValidator;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.config.ConfigResource;
@@ -14,6 +15,7 @@ import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfig
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsSynonym;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
 
@@ -46,7 +48,10 @@ public final class ConfigHandler {
             return;
         }
         request.sendResponse(new DescribeConfigsResponseData()
-                .setResults(resources.stream().map(this::describeResource).toList()));
+                .setResults(resources.stream()
+                        .map(resource ->
+                                describeResource(resource, request.getBody().includeSynonyms()))
+                        .toList()));
     }
 
     private static DescribeConfigsResult describeJob(DescribeConfigsResource resource, Reply reply) {
@@ -83,24 +88,35 @@ public final class ConfigHandler {
                 .setErrorMessage(null);
     }
 
-    private DescribeConfigsResult describeResource(DescribeConfigsResource resource) {
+    private DescribeConfigsResult describeResource(DescribeConfigsResource resource, boolean includeSynonyms) {
         DescribeConfigsResult result = createResult(resource);
         if (resource.resourceType() != ConfigResource.Type.TOPIC.id()) {
             return result;
         }
         TopicInfo topic = views.getView().findTopic(resource.resourceName());
         if (topic == null) {
-            return result.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
+            return result.setErrorCode((JobSpecValidator.isValidTopicName(resource.resourceName())
+                            ? Errors.UNKNOWN_TOPIC_OR_PARTITION
+                            : Errors.INVALID_TOPIC_EXCEPTION)
+                    .code());
         }
         List<String> requestedNames = resource.configurationKeys();
         TopicConfigs.describeConfigs(topic).forEach((name, value) -> {
             if (requestedNames == null || requestedNames.isEmpty() || requestedNames.contains(name)) {
+                byte source = TopicConfigs.getSource(name, value).id();
+                var synonym = new DescribeConfigsSynonym()
+                        .setName(name)
+                        .setValue(value)
+                        .setSource(source);
                 result.configs()
                         .add(new DescribeConfigsResourceResult()
                                 .setName(name)
                                 .setValue(value)
                                 .setReadOnly(TopicConfigs.isFixed(name))
-                                .setConfigSource(TopicConfigs.getSource(name).id()));
+                                .setConfigSource(source)
+                                .setConfigType(TopicConfigs.getType(name).id())
+                                .setDocumentation(null)
+                                .setSynonyms(includeSynonyms ? List.of(synonym) : List.of()));
             }
         });
         return result;

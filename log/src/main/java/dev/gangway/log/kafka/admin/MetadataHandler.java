@@ -10,6 +10,7 @@ import dev.gangway.log.service.PartitionService;
 import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.job.JobSpecValidator;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.EventLoop;
 import java.util.AbstractList;
@@ -65,11 +66,17 @@ public final class MetadataHandler {
 
     public void handleDescribeCluster(KafkaRequest<DescribeClusterRequestData> request) {
         ClusterView view = views.getView();
-        DescribeClusterResponseData response = new DescribeClusterResponseData().setClusterId(view.getClusterId());
-        if (request.getBody().endpointType() != EndpointType.BROKER.id()) {
-            response.setErrorCode(Errors.MISMATCHED_ENDPOINT_TYPE.code())
-                    .setErrorMessage("a log node is a broker; use bootstrap.servers");
+        EndpointType type = EndpointType.fromId(request.getBody().endpointType());
+        if (type != EndpointType.BROKER) {
+            Errors error = type == EndpointType.CONTROLLER
+                    ? Errors.MISMATCHED_ENDPOINT_TYPE
+                    : Errors.UNSUPPORTED_ENDPOINT_TYPE;
+            request.sendResponse(new DescribeClusterResponseData()
+                    .setErrorCode(error.code())
+                    .setErrorMessage("a log node is a broker; use bootstrap.servers"));
+            return;
         }
+        DescribeClusterResponseData response = new DescribeClusterResponseData().setClusterId(view.getClusterId());
         for (LogNodeInfo node : view.getLiveNodes()) {
             response.brokers()
                     .add(new DescribeClusterBroker()
@@ -154,10 +161,15 @@ public final class MetadataHandler {
         MetadataResponseTopic result = new MetadataResponseTopic();
         TopicInfo topic = view.findTopic(requested.name(), requested.topicId());
         if (topic == null) {
+            boolean invalidName =
+                    requested.topicId().equals(Uuid.ZERO_UUID) && !JobSpecValidator.isValidTopicName(requested.name());
             boolean nullName = !requested.topicId().equals(Uuid.ZERO_UUID) && request.getVersion() >= NULL_NAME_VERSION;
             return result.setName(nullName ? null : requested.name())
                     .setTopicId(requested.topicId())
-                    .setErrorCode(view.explainMissingTopic(requested.topicId()).code());
+                    .setErrorCode((invalidName
+                                    ? Errors.INVALID_TOPIC_EXCEPTION
+                                    : view.explainMissingTopic(requested.topicId()))
+                            .code());
         }
         result.setName(topic.name()).setTopicId(view.getUuid(topic));
         if (request.getBody().includeTopicAuthorizedOperations()) {

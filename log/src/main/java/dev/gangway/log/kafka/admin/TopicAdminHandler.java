@@ -6,9 +6,12 @@ import dev.gangway.log.kafka.wire.KafkaRequest;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.control.CoordinatorMessage.Reply;
 import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.protocol.job.JobSpecValidator;
 import dev.gangway.runtime.EventLoop;
 import dev.gangway.runtime.Role;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -58,12 +61,17 @@ public final class TopicAdminHandler {
         CreateTopicsResponseData response = new CreateTopicsResponseData();
         TopicChanges changes = new TopicChanges(request.getChangeSender(), loop, () -> request.sendResponse(response));
         for (CreatableTopic topic : request.getBody().topics()) {
+            if (response.topics().find(topic.name()) != null) {
+                continue;
+            }
             CreatableTopicResult result = new CreatableTopicResult().setName(topic.name());
             response.topics().add(result);
             addChange(
                     changes,
                     () -> {
                         checkRequest(request, request.getBody().topics().size());
+                        requireOnce(
+                                request.getBody().topics().findAll(topic.name()).size());
                         return convertCreation(topic);
                     },
                     () -> views.getView().findTopic(topic.name()) != null,
@@ -85,15 +93,16 @@ public final class TopicAdminHandler {
         if (topic != null) {
             request.getChangeSender().recordCreation(topic.id(), id -> view.findTopic(id) != null);
             result.setTopicId(view.getUuid(topic));
-            TopicConfigs.describeConfigs(topic)
-                    .forEach((name, value) -> result.configs()
-                            .add(new CreatableTopicConfigs()
-                                    .setName(name)
-                                    .setValue(value)
-                                    .setReadOnly(TopicConfigs.isFixed(name))
-                                    .setConfigSource(
-                                            TopicConfigs.getSource(name).id())));
         }
+        TopicConfigs.parseConfigs(requested.configs())
+                .describeConfigs()
+                .forEach((name, value) -> result.configs()
+                        .add(new CreatableTopicConfigs()
+                                .setName(name)
+                                .setValue(value)
+                                .setReadOnly(TopicConfigs.isFixed(name))
+                                .setConfigSource(
+                                        TopicConfigs.getSource(name, value).id())));
     }
 
     public void handleDeleteTopics(KafkaRequest<DeleteTopicsRequestData> request) {
@@ -104,12 +113,13 @@ public final class TopicAdminHandler {
         TopicChanges changes = new TopicChanges(request.getChangeSender(), loop, () -> request.sendResponse(response));
         List<DeleteTopicState> topics = new ArrayList<>(request.getBody().topics());
         request.getBody().topicNames().forEach(name -> topics.add(new DeleteTopicState().setName(name)));
-        for (DeleteTopicState requested : topics) {
+        for (DeleteTopicState requested : new LinkedHashSet<>(topics)) {
             TopicInfo topic = views.getView().findTopic(requested.name(), requested.topicId());
             String name = topic == null ? Objects.requireNonNullElse(requested.name(), "") : topic.name();
             boolean byId = !requested.topicId().equals(Uuid.ZERO_UUID);
-            DeletableTopicResult result =
-                    new DeletableTopicResult().setName(name).setTopicId(requested.topicId());
+            DeletableTopicResult result = new DeletableTopicResult()
+                    .setName(topic == null ? requested.name() : name)
+                    .setTopicId(requested.topicId());
             response.responses().add(result);
             int knownId =
                     topic != null && (byId || request.getChangeSender().isOlderThanRequest(topic)) ? topic.id() : -1;
@@ -117,7 +127,10 @@ public final class TopicAdminHandler {
                     changes,
                     () -> {
                         checkRequest(request, topics.size());
-                        if (topic == null && byId) {
+                        requireOnce(Collections.frequency(topics, requested));
+                        if (byId == (requested.name() != null)) {
+                            throw Errors.INVALID_REQUEST.exception("a topic needs either a name or an id");
+                        } else if (topic == null && byId) {
                             throw Errors.UNKNOWN_TOPIC_ID.exception();
                         }
                         return (requestId, changeId, origin, validateOnly) -> new NodeMessage.DeleteTopic(
@@ -129,6 +142,9 @@ public final class TopicAdminHandler {
                                 ? Errors.UNKNOWN_TOPIC_ID
                                 : error.error();
                         result.setErrorCode(code.code()).setErrorMessage(error.message());
+                        if (error.isSuccess() && topic != null) {
+                            result.setTopicId(views.getView().getUuid(topic));
+                        }
                     });
         }
         changes.applyChanges(false);
@@ -137,11 +153,14 @@ public final class TopicAdminHandler {
     public void handleCreatePartitions(KafkaRequest<CreatePartitionsRequestData> request) {
         CreatePartitionsResponseData response = new CreatePartitionsResponseData();
         for (CreatePartitionsTopic topic : request.getBody().topics()) {
+            CreatePartitionsTopicResult result = new CreatePartitionsTopicResult().setName(topic.name());
             response.results()
-                    .add(new CreatePartitionsTopicResult()
-                            .setName(topic.name())
-                            .setErrorCode(Errors.INVALID_PARTITIONS.code())
-                            .setErrorMessage("the partition count of a Gangway topic is fixed; create a new topic"));
+                    .add(
+                            views.getView().findTopic(topic.name()) == null
+                                    ? result.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code())
+                                    : result.setErrorCode(Errors.INVALID_PARTITIONS.code())
+                                            .setErrorMessage(
+                                                    "the partition count of a Gangway topic is fixed; create a new topic"));
         }
         request.sendResponse(response);
     }
@@ -169,7 +188,17 @@ public final class TopicAdminHandler {
         }
     }
 
+    private static void requireOnce(int occurrenceCount) {
+        if (occurrenceCount > 1) {
+            throw Errors.INVALID_REQUEST.exception("the request names this topic more than once");
+        }
+    }
+
     private static TopicChanges.MessageFactory convertCreation(CreatableTopic topic) {
+        if (!JobSpecValidator.isValidTopicName(topic.name())) {
+            throw Errors.INVALID_TOPIC_EXCEPTION.exception(
+                    "a topic name has 1 to 249 letters, digits, '.', '_' and '-'");
+        }
         if (!topic.assignments().isEmpty()) {
             throw Errors.INVALID_REPLICA_ASSIGNMENT.exception("Gangway places the replicas itself");
         }

@@ -2,7 +2,9 @@ package dev.gangway.log.kafka.admin;
 
 import dev.gangway.log.kafka.produce.BatchValidator;
 import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.cluster.TopicKind;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.config.TopicConfig;
@@ -10,6 +12,7 @@ import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
+import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigType;
 
 /** The retention of a topic as Kafka configuration entries. A negative value selects the default. */
 record TopicConfigs(long retentionMs, long retentionBytes) {
@@ -36,6 +39,18 @@ record TopicConfigs(long retentionMs, long retentionBytes) {
         return new TopicConfigs(retentionMs, retentionBytes);
     }
 
+    /** The entries of a topic that would be created with this retention. */
+    Map<String, String> describeConfigs() {
+        return describeConfigs(new TopicInfo(
+                0,
+                "",
+                TopicKind.INPUT,
+                1,
+                List.of(0),
+                retentionMs < 0 ? TopicInfo.DEFAULT_RETENTION_MS : retentionMs,
+                retentionBytes));
+    }
+
     static Map<String, String> describeConfigs(TopicInfo topic) {
         long retentionMs = topic.retentionMs() >= UNLIMITED_RETENTION_MS ? -1 : topic.retentionMs();
         Map<String, String> values = new LinkedHashMap<>(FIXED_VALUES);
@@ -52,8 +67,17 @@ record TopicConfigs(long retentionMs, long retentionBytes) {
         return FIXED_VALUES.containsKey(name);
     }
 
-    static ConfigSource getSource(String name) {
-        return isFixed(name) ? ConfigSource.DEFAULT_CONFIG : ConfigSource.TOPIC_CONFIG;
+    static ConfigSource getSource(String name, String value) {
+        boolean isDefault = isFixed(name) || (name.equals(TopicConfig.RETENTION_BYTES_CONFIG) && value.equals("-1"));
+        return isDefault ? ConfigSource.DEFAULT_CONFIG : ConfigSource.TOPIC_CONFIG;
+    }
+
+    static ConfigType getType(String name) {
+        return switch (name) {
+            case TopicConfig.CLEANUP_POLICY_CONFIG -> ConfigType.LIST;
+            case TopicConfig.MAX_MESSAGE_BYTES_CONFIG -> ConfigType.INT;
+            default -> isFixed(name) ? ConfigType.STRING : ConfigType.LONG;
+        };
     }
 
     private static long parseLimit(CreatableTopicConfig entry) {

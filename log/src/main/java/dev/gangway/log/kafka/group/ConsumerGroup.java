@@ -76,6 +76,10 @@ final class ConsumerGroup {
     /** The loaded members that have sent no heartbeat since. */
     private final Set<String> unconfirmedIds = new HashSet<>();
 
+    /** What the next node would load, once the {@code pendingIdCount} ids that it has got are durable. */
+    private @Nullable GroupMembership storedMembership;
+
+    private int pendingIdCount;
     private GroupState state = GroupState.EMPTY;
     private boolean sessionsDeferred;
     private int generation;
@@ -88,6 +92,7 @@ final class ConsumerGroup {
         this.loop = loop;
         this.clockNs = clockNs;
         this.store = store;
+        storedMembership = stored;
         stateChangeNs = clockNs.getAsLong();
         earliestJoinEndNs = stateChangeNs;
         if (stored != null && !stored.members().isEmpty()) {
@@ -135,6 +140,7 @@ final class ConsumerGroup {
             if (existing != null) {
                 failRequests(existing, Errors.REBALANCE_IN_PROGRESS);
             }
+            storeStaticId(member);
             startRebalance();
         }
     }
@@ -150,6 +156,7 @@ final class ConsumerGroup {
                 .map(other -> other.equals(predecessor) ? member : other)
                 .toList());
         failRequests(predecessor, Errors.FENCED_INSTANCE_ID);
+        storeStaticId(member);
         ConsumerGroupMember leader = members.values().iterator().next();
         if (state != GroupState.STABLE
                 || !protocolName.equals(findCommonProtocol(leader))
@@ -159,7 +166,7 @@ final class ConsumerGroup {
         }
         member.setAssignment(predecessor.getAssignment());
         int storedGeneration = generation;
-        store.storeMembership(getMembership(), () -> {
+        storeMembership(getMembership(), () -> {
             if (state == GroupState.STABLE && generation == storedGeneration) {
                 JoinGroupResponseData response = createJoinResponse(
                                 member, canSkipAssignment ? leader.getId() : previousLeaderId)
@@ -167,6 +174,25 @@ final class ConsumerGroup {
                 loop.executeTask(member.answerJoin(response, clockNs.getAsLong()));
             }
         });
+    }
+
+    /** No join completes meanwhile. Otherwise the next node could fence the member for its predecessor's stored id. */
+    private void storeStaticId(ConsumerGroupMember member) {
+        GroupMembership updated = storedMembership == null
+                ? null
+                : storedMembership.replaceStaticId(member.getInstanceId(), member.getId());
+        if (updated != null) {
+            pendingIdCount++;
+            storeMembership(updated, () -> {
+                pendingIdCount--;
+                tryCompleteJoin();
+            });
+        }
+    }
+
+    private void storeMembership(GroupMembership membership, Runnable onStored) {
+        storedMembership = membership;
+        store.storeMembership(membership, onStored);
     }
 
     void handleSync(SyncGroupRequestData request, Consumer<SyncGroupResponseData> callback) {
@@ -417,13 +443,16 @@ final class ConsumerGroup {
 
     private void tryCompleteJoin() {
         long nowNs = clockNs.getAsLong();
-        if (state != GroupState.PREPARING_REBALANCE || nowNs - earliestJoinEndNs < 0 || !isJoinComplete(nowNs)) {
+        if (state != GroupState.PREPARING_REBALANCE
+                || pendingIdCount > 0
+                || nowNs - earliestJoinEndNs < 0
+                || !isJoinComplete(nowNs)) {
             return;
         }
         generation = generation == Integer.MAX_VALUE ? 1 : generation + 1;
         if (members.isEmpty()) {
             setState(GroupState.EMPTY);
-            store.storeMembership(getMembership(), () -> {});
+            storeMembership(getMembership(), () -> {});
             return;
         }
         setState(GroupState.COMPLETING_REBALANCE);
@@ -480,7 +509,7 @@ final class ConsumerGroup {
             }
         }
         int storedGeneration = generation;
-        store.storeMembership(getMembership(), () -> {
+        storeMembership(getMembership(), () -> {
             if (state == GroupState.COMPLETING_REBALANCE && generation == storedGeneration) {
                 setState(GroupState.STABLE);
                 members.values()

@@ -75,8 +75,10 @@ final class ConsumerGroupMember {
 
     /** A static member that restarts may keep its predecessor's {@code generation}. The ids of 0.4.0 do not tell. */
     boolean mayHavePredecessorIn(int generation) {
+        int index = id.indexOf(GENERATION_SEPARATOR);
+        // An id that was stored during a rebalance may be of a later generation.
         return instanceId != null
-                && (!id.contains(GENERATION_SEPARATOR) || id.endsWith(GENERATION_SEPARATOR + generation));
+                && (index < 0 || Integer.parseInt(id.substring(index + GENERATION_SEPARATOR.length())) >= generation);
     }
 
     GroupMembership.Member toStored() {

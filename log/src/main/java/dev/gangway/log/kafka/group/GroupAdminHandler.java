@@ -113,7 +113,9 @@ public final class GroupAdminHandler {
                 if (error != Errors.GROUP_ID_NOT_FOUND) {
                     result.setErrorCode(error.code());
                 } else if (request.getVersion() >= NOT_FOUND_ERROR_VERSION) {
-                    result.setErrorCode(error.code()).setErrorMessage("Group " + groupId + " not found.");
+                    result.setErrorCode(error.code())
+                            .setErrorMessage("Group " + groupId + " not found.")
+                            .setGroupState(GroupState.DEAD.toString());
                 } else {
                     result.setGroupState(GroupState.DEAD.toString());
                 }
@@ -126,17 +128,20 @@ public final class GroupAdminHandler {
 
     private void describeGroup(ConsumerGroup group, DescribedGroup result, Consumer<Errors> callback) {
         GroupMembership membership = group.getMembership();
+        // During a rebalance, the protocol and the assignments are those of no generation.
+        boolean isStable = group.getState() == GroupState.STABLE;
         result.setGroupState(group.getState().toString())
                 .setProtocolType(membership.protocolType())
-                .setProtocolData(membership.protocolName());
+                .setProtocolData(isStable ? membership.protocolName() : "");
         for (GroupMembership.Member member : membership.members()) {
             result.members()
                     .add(new DescribedGroupMember()
                             .setMemberId(member.id())
                             .setGroupInstanceId(member.instanceId())
                             .setClientId(member.clientId())
-                            .setMemberMetadata(member.getSubscription(membership.protocolName()))
-                            .setMemberAssignment(member.assignment()));
+                            .setMemberMetadata(
+                                    isStable ? member.getSubscription(membership.protocolName()) : new byte[0])
+                            .setMemberAssignment(isStable ? member.assignment() : new byte[0]));
         }
         if (group.getState() != GroupState.EMPTY) {
             callback.accept(Errors.NONE);

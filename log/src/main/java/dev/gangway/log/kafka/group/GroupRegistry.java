@@ -95,7 +95,7 @@ public final class GroupRegistry {
                 onError);
     }
 
-    /** Like {@link #findGroup}, but does not start the sessions of a loaded group's members. */
+    /** Like {@link #findGroup}, but does not start the sessions of a loaded group's members while they may wait for a silent node. */
     void findGroupToRead(
             KafkaRequest<?> request, String groupId, Consumer<ConsumerGroup> onGroup, Consumer<Errors> onError) {
         lookUpGroup(request, groupId, new Lookup(loaded -> onGroup.accept(loaded.group), onError));
@@ -243,6 +243,9 @@ public final class GroupRegistry {
             tickScheduled = false;
             dropMovedGroups();
             for (LoadedGroup loaded : List.copyOf(groups.values())) {
+                if (!service.hasSilentPeer()) {
+                    loaded.group.startDeferredSessions();
+                }
                 loaded.group.checkTimeouts();
                 if (loaded.group.isUnused()) {
                     dropGroup(loaded);

@@ -5,14 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.protocol.control.GroupMembership;
 import dev.gangway.runtime.EventLoop;
 import dev.gangway.simulatedruntime.Simulator;
-import dev.gangway.testsupport.KnownIssue;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
 class LoadedStaticMemberTest {
+    private final Simulator simulator = new Simulator(1);
+    private final EventLoop loop =
+            simulator.addHost("log").start().createEnvironment().loop();
+    private final List<Runnable> pendingStores = new ArrayList<>();
+    private GroupMembership stored = new GroupMembership(
+            1,
+            "consumer",
+            "range",
+            List.of(new GroupMembership.Member("stored", "instance", "client", 6_000, 6_000, List.of(), new byte[0])));
     private final ConsumerGroup group = loadGroup();
 
     @Test
@@ -35,26 +45,40 @@ class LoadedStaticMemberTest {
         assertThat(group.checkCommit("", "instance", 1)).isEqualTo(Errors.FENCED_INSTANCE_ID);
     }
 
-    /** The previous node has answered a join with a new id, and failed before it stored the assignment. */
+    /** The node answers a join with a new id, and fails before it stores the assignment. */
     @Test
-    void fencesAnotherIdOnlyAfterItsOwnHeartbeat() throws Exception {
-        KnownIssue.expectFailure(
-                "unstored-static-member",
-                "FENCED_INSTANCE_ID",
-                () -> assertThat(group.handleHeartbeat("unstored", "instance", 2))
-                        .isEqualTo(Errors.UNKNOWN_MEMBER_ID));
-        assertThat(group.handleHeartbeat("stored", "instance", 1)).isEqualTo(Errors.NONE);
-        assertThat(group.handleHeartbeat("unstored", "instance", 2)).isEqualTo(Errors.FENCED_INSTANCE_ID);
+    void idFromARebalanceIsStoredBeforeItsResponse() {
+        List<JoinGroupResponseData> responses = new ArrayList<>();
+        group.handleJoin(createJoin(), "client", (short) 5, responses::add);
+        simulator.runFor(Duration.ofSeconds(1));
+        assertThat(responses).isEmpty();
+        pendingStores.forEach(Runnable::run);
+        simulator.runFor(Duration.ofSeconds(1));
+
+        JoinGroupResponseData joined = responses.get(0);
+        ConsumerGroup next = loadGroup();
+        assertThat(next.handleHeartbeat(joined.memberId(), "instance", joined.generationId()))
+                .isEqualTo(Errors.ILLEGAL_GENERATION);
+        assertThat(next.handleHeartbeat("stored", "instance", 1)).isEqualTo(Errors.FENCED_INSTANCE_ID);
     }
 
-    private static ConsumerGroup loadGroup() {
-        var member = new GroupMembership.Member("stored", "instance", "client", 6_000, 6_000, List.of(), new byte[0]);
-        EventLoop loop =
-                new Simulator(1).addHost("log").start().createEnvironment().loop();
+    private static JoinGroupRequestData createJoin() {
+        var join = new JoinGroupRequestData()
+                .setGroupInstanceId("instance")
+                .setProtocolType("consumer")
+                .setSessionTimeoutMs(6_000);
+        join.protocols().add(new JoinGroupRequestData.JoinGroupRequestProtocol().setName("sticky"));
+        return join;
+    }
+
+    private ConsumerGroup loadGroup() {
         return new ConsumerGroup(
-                new GroupMembership(1, "consumer", "range", List.of(member)),
+                stored,
                 loop,
                 loop::getNanoTime,
-                (membership, onStored) -> onStored.run());
+                (membership, onStored) -> pendingStores.add(() -> {
+                    stored = membership;
+                    onStored.run();
+                }));
     }
 }
