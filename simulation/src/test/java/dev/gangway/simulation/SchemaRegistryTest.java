@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.FormerRules;
+import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.operators.format.ByteReader;
 import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.protocol.admin.AdminRequest;
@@ -19,7 +20,6 @@ import dev.gangway.protocol.registry.WriterSchema;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulation.cluster.ConsensusGroup;
 import dev.gangway.simulation.cluster.SimulatedSchemaRegistry;
-import dev.gangway.testsupport.KnownIssue;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -247,7 +247,7 @@ class SchemaRegistryTest {
 
     /** Two large schemas leave 128 KiB of the limit of the definitions, so that few ids reach it. */
     @Test
-    void missingIdsDoNotFillTheDefinitions() throws Exception {
+    void missingIdsDoNotFillTheDefinitions() {
         submitJob();
         for (String schema : List.of(VERSION_1, VERSION_2)) {
             sendEvent(registry.addSchema(schema + " ".repeat((8 << 20) - (64 << 10))), schema);
@@ -260,10 +260,53 @@ class SchemaRegistryTest {
                         .toArray(byte[][]::new));
         base.runForSeconds(4);
 
-        KnownIssue.expectFailure(
-                "missing-id-limit",
-                "above the limit of 16 MiB",
-                () -> assertThat(base.getJob("job").reason()).isEmpty());
+        assertThat(base.getJob("job").reason()).isEmpty();
+        assertThat(fixture.readRows("job-exceptions")).hasSize(4_000);
+    }
+
+    /** The first missing id is assigned after the stream, when only the checked range still records its denial. */
+    @Test
+    void streamOfDistinctMissingIdsKeepsFewEntriesAndItsClasses() {
+        submitJob();
+        sendEvent(VERSION_1);
+        base.runForSeconds(2);
+        int nextId = registry.addSchema(VERSION_1) + 1;
+        long malformedTimeMs = fixture.getTimeMs();
+        long malformedId = sendEvent(nextId, VERSION_2);
+        for (int index = 0; index < 200; index++) {
+            fixture.appendValue(
+                    0,
+                    IntStream.range(50 * index, 50 * index + 50)
+                            .mapToObj(id -> SchemaPrefix.addPrefix(1_000 + id, new byte[0]))
+                            .toArray(byte[][]::new));
+            base.simulator.runFor(Duration.ofMillis(100));
+        }
+        base.runForSeconds(3);
+        SchemaRegistry stored = readStoredRegistry();
+        assertThat(stored.findWriterSchema(nextId)).isNull();
+        assertThat(stored.writerSchemas()).hasSizeLessThan(3_000);
+
+        assertThat(registry.addSchema(VERSION_2)).isEqualTo(nextId);
+        sendEvent(VERSION_2);
+        base.runForSeconds(2);
+        int requestCount = registry.fetchedSubjects.size();
+        restartNodes();
+        base.runForSeconds(5);
+        fixture.stopSending("job");
+
+        WriterSchema found = readStoredRegistry().resolveId(nextId);
+        assertThat(found.schema()).isNotNull();
+        assertThat(malformedTimeMs).isBetween(found.missingFromMs(), found.missingThroughMs());
+        assertThat(registry.fetchedSubjects).hasSize(requestCount).containsOnly(RecoveryFixture.TOPIC + "-value");
+        sentIds.remove(malformedId);
+        assertThat(readField("cards", "card")).isEqualTo(sentIds);
+        assertThat(fixture.readRows("job-exceptions")).hasSize(10_001);
+    }
+
+    private SchemaRegistry readStoredRegistry() {
+        Metadata metadata =
+                FormerRules.replayCommands(base.cluster.getConsensus().listCommittedCommands());
+        return metadata.findRegistry(metadata.findJob("job"));
     }
 
     @Test
@@ -280,7 +323,7 @@ class SchemaRegistryTest {
 
     /** Until then, the job gets the same answers as for a wrong id, which must not stop it. */
     @Test
-    void idThatAppearsAfterFiveSecondsIsNotMissing() throws Exception {
+    void idThatAppearsAfterFiveSecondsIsMissingForItsRecord() {
         submitJob();
         int id = registry.addSchema(VERSION_1) + 1;
         sendEvent(id, VERSION_2);
@@ -288,10 +331,10 @@ class SchemaRegistryTest {
         assertThat(registry.addSchema(VERSION_2)).isEqualTo(id);
         fixture.stopSending("job");
 
-        KnownIssue.expectFailure(
-                "K21",
-                "does not exist",
-                () -> assertThat(fixture.readRows("job-exceptions")).isEmpty());
+        assertThat(fixture.readRows("job-exceptions"))
+                .singleElement()
+                .asString()
+                .contains("does not exist");
     }
 
     @Test
@@ -590,6 +633,7 @@ class SchemaRegistryTest {
         registry.denyNextFetch();
         base.runForSeconds(15);
 
+        assertThat(registry.fetchedSubjects).containsOnly(RecoveryFixture.TOPIC + "-value");
         assertThat(readField("chained", "id")).isEqualTo(sentIds);
     }
 

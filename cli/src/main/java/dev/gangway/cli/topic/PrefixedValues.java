@@ -49,7 +49,7 @@ final class PrefixedValues {
         return convertersById
                 .computeIfAbsent(
                         id,
-                        key -> awaitAnswer(registry.fetchSchema(url, id))
+                        key -> awaitAnswer(registry.fetchSchema(url, SchemaRegistry.buildSubject(topic), id))
                                 .filter(text -> !text.equals(WriterSchema.NOT_AVRO))
                                 .map(text -> new AvroJsonConverter(AvroSchemas.parseWriterSchema(text))))
                 .orElseThrow(() -> new IllegalArgumentException("the registry has no Avro schema with id=" + id))

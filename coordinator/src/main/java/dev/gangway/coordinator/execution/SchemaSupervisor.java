@@ -17,6 +17,7 @@ import dev.gangway.protocol.admin.OutputSchemas;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.registry.SchemaRegistry;
 import dev.gangway.protocol.registry.SchemaRegistryService;
 import dev.gangway.protocol.registry.WriterSchema;
@@ -33,6 +34,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,12 +60,14 @@ public final class SchemaSupervisor {
     /** {@code id} is a schema id, or the id of the stage whose rows need one. */
     private record Request(long jobId, boolean output, int id) {}
 
-    /** A denial of the id applies to the append times up to {@code decidedThroughMs}. */
+    /** A denial of the id applies to the append times up to {@code decidedThroughMs}, and is needed up to {@code neededThroughMs}. */
     private record Fetch(
             String url,
+            String subject,
             Request request,
             long appendTimeMs,
             long decidedThroughMs,
+            long neededThroughMs,
             @Nullable Execution execution) {}
 
     /** The fetches of one job. */
@@ -119,9 +123,9 @@ public final class SchemaSupervisor {
                 : job.definition().parentId();
         List<WriterSchema> entries = new ArrayList<>();
         for (int id : message.schemaIds()) {
-            WriterSchema entry = registry.findWriterSchema(id);
+            WriterSchema entry = registry.resolveId(id);
             Request request = new Request(jobId, false, id);
-            if (entry != null && entry.coversRecord(message.appendTimeMs())) {
+            if (entry.coversRecord(message.appendTimeMs())) {
                 entries.add(entry);
             } else if (activeRequests.add(request)) {
                 // A denial says nothing about the records that were appended shortly before it. A row's timestamp does
@@ -131,15 +135,29 @@ public final class SchemaSupervisor {
                         : membership.estimateLogTimeMs().orElse(message.appendTimeMs()) - PROPAGATION_MS;
                 enqueueFetch(new Fetch(
                         registry.url(),
+                        findSubject(job),
                         request,
                         message.appendTimeMs(),
                         propagatedThroughMs,
+                        message.lastAppendTimeMs() + PROPAGATION_MS,
                         executor.findExecution(job)));
             }
         }
         if (!entries.isEmpty()) {
             session.sendMessage(new CoordinatorMessage.Schemas(message.attempt(), entries));
         }
+    }
+
+    /** Unique rows keep the ids that their writer has read, and so belong to the subject of its input. */
+    private String findSubject(Job job) {
+        Topic input = store.getCommitted().findTopic(job.definition().inputTopicId());
+        Job writer = input == null ? null : store.getCommitted().findJob(input.jobId());
+        JobDefinition.Stage stage = writer == null ? null : writer.definition().findStage(JobSpec.DEDUPLICATE_STAGE_ID);
+        return writer != null
+                        && stage != null
+                        && stage.outputTopicId() == job.definition().inputTopicId()
+                ? findSubject(writer)
+                : SchemaRegistry.buildSubject(job.spec().source().topic());
     }
 
     private void enqueueFetch(Fetch fetch) {
@@ -153,7 +171,7 @@ public final class SchemaSupervisor {
     }
 
     private void sendFetch(FetchQueue queue, Fetch fetch) {
-        CompletableFuture<Optional<String>> answer = service.fetchSchema(fetch.url, fetch.request.id());
+        CompletableFuture<Optional<String>> answer = service.fetchSchema(fetch.url, fetch.subject, fetch.request.id());
         awaitAnswer(fetch.request, answer, (job, schema) -> {
             if (schema.isPresent()) {
                 commitAnswers(job, List.of(fetch), schema.get());
@@ -181,8 +199,14 @@ public final class SchemaSupervisor {
             long throughMs = Math.max(fetch.appendTimeMs, store.getProposed().findInputTimeMs(job, logTimeMs));
             clock.scheduleMs(
                     PROPAGATION_MS,
-                    () -> enqueueFetch(
-                            new Fetch(fetch.url, fetch.request, fetch.appendTimeMs, throughMs, fetch.execution)));
+                    () -> enqueueFetch(new Fetch(
+                            fetch.url,
+                            fetch.subject,
+                            fetch.request,
+                            fetch.appendTimeMs,
+                            throughMs,
+                            fetch.neededThroughMs,
+                            fetch.execution)));
             return;
         }
         List<Fetch> denials = denialsByJobId.computeIfAbsent(job.id(), jobId -> new ArrayList<>());
@@ -205,13 +229,17 @@ public final class SchemaSupervisor {
 
     /** {@code schema} is the answer to each of {@code fetches}; null for a denial. */
     private void commitAnswers(Job job, List<Fetch> fetches, @Nullable String schema) {
-        SchemaRegistry registry = requireNonNull(store.getProposed().findRegistry(job));
+        SchemaRegistry stored = requireNonNull(store.getProposed().findRegistry(job));
+        List<WriterSchema> others = schema == null ? extendCheckedRange(job, stored) : List.of();
+        SchemaRegistry registry = stored.mergeAnswers(others, List.of(), Map.of());
         List<WriterSchema> entries = fetches.stream()
                 .map(fetch -> buildEntry(registry, fetch, schema))
                 .toList();
+        List<WriterSchema> changed =
+                Stream.concat(others.stream(), entries.stream()).toList();
         try {
             store.proposeChanges(
-                    List.of(new Change.RecordSchemas(job.id(), entries, listRemovableIds(job, registry), Map.of())),
+                    List.of(new Change.RecordSchemas(job.id(), changed, listRemovableIds(job, registry), Map.of())),
                     () -> {
                         fetches.forEach(fetch -> activeRequests.remove(fetch.request));
                         fetches.stream()
@@ -224,13 +252,27 @@ public final class SchemaSupervisor {
         }
     }
 
+    /** A live job has read every record that was appended before its committed watermark. The range begins at its first denial. */
+    private static List<WriterSchema> extendCheckedRange(Job job, SchemaRegistry registry) {
+        long watermark = job.committed().watermark();
+        if (job.spec().source().mode() == JobSpec.Mode.BACKFILL || watermark <= Watermarks.MIN) {
+            return List.of();
+        }
+        WriterSchema old = registry.findWriterSchema(WriterSchema.OTHER_IDS);
+        long fromMs = old == null ? watermark : old.missingFromMs();
+        long throughMs = Math.max(watermark - 1, old == null ? Long.MIN_VALUE : old.missingThroughMs());
+        return List.of(new WriterSchema(WriterSchema.OTHER_IDS, fromMs, throughMs, Long.MIN_VALUE, null));
+    }
+
     private static WriterSchema buildEntry(SchemaRegistry registry, Fetch fetch, @Nullable String schema) {
-        WriterSchema old = registry.findWriterSchema(fetch.request.id());
-        long missingThroughMs = old == null ? Long.MIN_VALUE : old.missingThroughMs();
+        WriterSchema old = registry.resolveId(fetch.request.id());
+        long deniedThroughMs =
+                schema == null ? Math.min(fetch.decidedThroughMs, fetch.neededThroughMs) : Long.MIN_VALUE;
         return new WriterSchema(
-                fetch.request.id(),
-                schema == null ? Math.max(missingThroughMs, fetch.decidedThroughMs) : missingThroughMs,
-                old == null ? Long.MIN_VALUE : old.rejectedThroughMs(),
+                old.id(),
+                schema == null && fetch.appendTimeMs < old.missingFromMs() ? Long.MIN_VALUE : old.missingFromMs(),
+                Math.max(old.missingThroughMs(), deniedThroughMs),
+                old.rejectedThroughMs(),
                 schema);
     }
 
@@ -242,16 +284,21 @@ public final class SchemaSupervisor {
         }
     }
 
-    /** Arbitrary values that begin with a zero byte must not fill the metadata. */
+    /** Those that the checked range replaces, and the oldest of the others once the job has passed them. */
     private static List<Integer> listRemovableIds(Job job, SchemaRegistry registry) {
+        WriterSchema others = registry.resolveId(WriterSchema.OTHER_IDS);
         List<WriterSchema> missing = registry.writerSchemas().stream()
-                .filter(entry -> entry.schema() == null)
+                .filter(entry -> entry.schema() == null && entry.id() != WriterSchema.OTHER_IDS)
                 .sorted(Comparator.comparingLong(WriterSchema::findDecidedThroughMs))
                 .toList();
         long passedMs = job.committed().watermark() - job.spec().computeReadBackMs();
-        return missing.stream()
-                .limit(Math.max(0, missing.size() - MAX_MISSING_ID_COUNT))
-                .filter(entry -> entry.findDecidedThroughMs() < passedMs)
+        return Stream.concat(
+                        missing.stream()
+                                .filter(entry -> others.coversRecord(entry.missingFromMs())
+                                        && others.coversRecord(entry.findDecidedThroughMs())),
+                        missing.stream()
+                                .limit(Math.max(0, missing.size() - MAX_MISSING_ID_COUNT))
+                                .filter(entry -> entry.findDecidedThroughMs() < passedMs))
                 .map(WriterSchema::id)
                 .toList();
     }

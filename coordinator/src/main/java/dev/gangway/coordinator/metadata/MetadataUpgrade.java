@@ -94,6 +94,8 @@ final class MetadataUpgrade {
                     .forEach(schema -> ((ObjectNode) schema).put("rejectedThroughMs", Long.MIN_VALUE));
         }
         if (version < 9) {
+            record.findParents("missingThroughMs")
+                    .forEach(schema -> ((ObjectNode) schema).put("missingFromMs", Long.MIN_VALUE));
             record.findParents("digest").forEach(request -> ((ObjectNode) request).putNull("subject"));
             record.findParents("emittedThrough").forEach(position -> ((ObjectNode) position).put("corrections", false));
         }

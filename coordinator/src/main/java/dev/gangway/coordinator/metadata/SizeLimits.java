@@ -5,8 +5,10 @@ import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.TopicSchema;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.control.GroupMembership;
+import dev.gangway.protocol.registry.SchemaRegistry;
 import io.netty.buffer.ByteBufUtil;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.ToLongFunction;
 
 /**
@@ -20,6 +22,7 @@ public final class SizeLimits {
     static final long MAX_OFFSET_BYTES = 64 << 20;
     static final long MAX_MEMBERSHIP_BYTES = 32 << 20;
 
+    private static final int BYTES_PER_MISSING_ID = 80;
     private static final int BYTES_PER_CHECKPOINT = 40;
 
     private SizeLimits() {}
@@ -31,6 +34,12 @@ public final class SizeLimits {
                         || change instanceof Change.AddCopy
                         || change instanceof Change.RecordSchemas)) {
             checkGrowth("the jobs' definitions", MAX_DEFINITION_BYTES, SizeLimits::countDefinitionBytes, before, after);
+            checkGrowth(
+                    "the missing schema ids that jobs have not passed",
+                    MAX_DEFINITION_BYTES,
+                    SizeLimits::countMissingIdBytes,
+                    before,
+                    after);
         }
         if (changes.stream().anyMatch(Change.PutTopic.class::isInstance)) {
             checkGrowth("the topics' schemas", MAX_SCHEMA_BYTES, SizeLimits::countSchemaBytes, before, after);
@@ -88,9 +97,27 @@ public final class SizeLimits {
 
     private static long countDefinitionBytes(Metadata metadata) {
         return metadata.getCopiesAndFills().stream()
-                .mapToLong(job -> (long) MetadataCodec.encodeValue(job.definition()).length
+                .mapToLong(job -> (long) MetadataCodec.encodeValue(removeMissingIds(job.definition())).length
                         + MetadataCodec.encodeValue(job.fence()).length)
                 .sum();
+    }
+
+    private static JobDefinition removeMissingIds(JobDefinition definition) {
+        SchemaRegistry registry = definition.spec().source().decoding().registry();
+        return registry == null
+                ? definition
+                : definition.replaceStages(
+                        definition.spec().replaceRegistry(registry.removeMissingIds()), stage -> stage);
+    }
+
+    private static long countMissingIdBytes(Metadata metadata) {
+        return BYTES_PER_MISSING_ID
+                * metadata.getCopiesAndFills().stream()
+                        .map(job -> job.spec().source().decoding().registry())
+                        .filter(Objects::nonNull)
+                        .flatMap(registry -> registry.writerSchemas().stream())
+                        .filter(entry -> entry.schema() == null)
+                        .count();
     }
 
     private static long countSchemaBytes(Metadata metadata) {

@@ -10,18 +10,30 @@ import org.jspecify.annotations.Nullable;
 
 /** The entries of a job's schema ids that one source has received, and the append time of the batch that it reads. */
 public final class WriterSchemas {
+    private static final int INITIAL_ENTRY_LIMIT = 1 << 16;
+
+    private int maxEntryCount = INITIAL_ENTRY_LIMIT;
     private final Map<Integer, WriterSchema> entriesById = new HashMap<>();
     private @Nullable WriterSchema lastEntry;
     private long appendTimeMs;
 
     /** The coordinators' answers may arrive in any order. */
     public void addEntries(List<WriterSchema> entries) {
+        if (entriesById.size() > maxEntryCount) {
+            // The coordinators answer again for those that a slower partition still needs.
+            entriesById
+                    .values()
+                    .removeIf(entry -> entry.schema() == null && entry.findDecidedThroughMs() < appendTimeMs);
+            maxEntryCount = INITIAL_ENTRY_LIMIT + 2 * entriesById.size();
+        }
         for (WriterSchema entry : entries) {
             entriesById.merge(
                     entry.id(),
                     entry,
                     (old, update) -> old.schema() != null
-                                    || (update.schema() == null && old.coversRecord(update.findDecidedThroughMs()))
+                                    || (update.schema() == null
+                                            && old.coversRecord(update.missingFromMs())
+                                            && old.coversRecord(update.findDecidedThroughMs()))
                             ? old
                             : update);
         }
@@ -41,7 +53,7 @@ public final class WriterSchemas {
     /** Throws {@link MalformedDataException} unless the decided {@code id} has an Avro schema for the batch. */
     String getSchema(int id) {
         WriterSchema entry = requireNonNull(findEntry(id));
-        if (appendTimeMs <= entry.missingThroughMs()) {
+        if (appendTimeMs >= entry.missingFromMs() && appendTimeMs <= entry.missingThroughMs()) {
             throw new MalformedDataException("schema id " + id + " does not exist in the registry");
         }
         String schema =

@@ -55,16 +55,19 @@ final class BatchReader {
             // A request for each batch would cost a metadata commit for each.
             int nextIndex = index + RecordBatches.getSize(batches, index);
             long scannedBytes = 0;
+            long lastAppendTimeMs = appendTimeMs;
             while (recordBytes >= 0
                     && nextIndex < batches.writerIndex()
                     && scannedBytes < MAX_LOOKAHEAD_BYTES
                     && unknownIds.size() < MAX_REQUESTED_IDS) {
                 recordBytes = collectUnknownIds(schemas, batches, nextIndex, unknownIds);
                 scannedBytes += recordBytes;
+                lastAppendTimeMs =
+                        Math.max(lastAppendTimeMs, batches.getLong(nextIndex + RecordBatches.MAX_TIMESTAMP_OFFSET));
                 nextIndex += RecordBatches.getSize(batches, nextIndex);
             }
             throw new UnknownSchemasException(
-                    unknownIds.stream().mapToInt(Integer::intValue).toArray(), appendTimeMs);
+                    unknownIds.stream().mapToInt(Integer::intValue).toArray(), appendTimeMs, lastAppendTimeMs);
         }
         if (recordBytes >= 0) {
             cursor.wrapRecords(cursor.getArray(), 0, recordBytes);

@@ -8,11 +8,13 @@ public final class UnknownSchemasException extends RuntimeException {
 
     private final int[] schemaIds;
     private final long appendTimeMs;
+    private final long lastAppendTimeMs;
 
-    UnknownSchemasException(int[] schemaIds, long appendTimeMs) {
+    UnknownSchemasException(int[] schemaIds, long appendTimeMs, long lastAppendTimeMs) {
         super("unknown schemaIds=" + Arrays.toString(schemaIds), null, false, false);
         this.schemaIds = schemaIds;
         this.appendTimeMs = appendTimeMs;
+        this.lastAppendTimeMs = lastAppendTimeMs;
     }
 
     public int[] getSchemaIds() {
@@ -21,5 +23,10 @@ public final class UnknownSchemasException extends RuntimeException {
 
     public long getAppendTimeMs() {
         return appendTimeMs;
+    }
+
+    /** Of the later batches whose ids are included. */
+    public long getLastAppendTimeMs() {
+        return lastAppendTimeMs;
     }
 }

@@ -240,9 +240,10 @@ public sealed interface NodeMessage {
 
     /**
      * A member waits at a batch with {@code schemaIds}, and repeats this message until {@link CoordinatorMessage.Schemas}
-     * covers the batch's {@code appendTimeMs}.
+     * covers the batch's {@code appendTimeMs}. It includes the ids of later batches, up to {@code lastAppendTimeMs}.
      */
-    record NeedSchemas(long attempt, int[] schemaIds, long appendTimeMs) implements AttemptReport {}
+    record NeedSchemas(long attempt, int[] schemaIds, long appendTimeMs, long lastAppendTimeMs)
+            implements AttemptReport {}
 
     /** Every key group of the {@link CoordinatorMessage.Preload} with {@code preloadId} has caught up. */
     record Preloaded(long jobId, long preloadId) implements NodeMessage {}

@@ -50,6 +50,27 @@ public record SchemaRegistry(String url, List<WriterSchema> writerSchemas, Map<I
         return index < 0 ? null : writerSchemas.get(index);
     }
 
+    /** Also applies {@link WriterSchema#OTHER_IDS}. The result need not cover any record. */
+    public WriterSchema resolveId(int id) {
+        WriterSchema entry = findWriterSchema(id);
+        WriterSchema others = findWriterSchema(WriterSchema.OTHER_IDS);
+        if (entry != null && (entry.schema() != null || others == null)) {
+            return entry;
+        }
+        WriterSchema base = entry != null
+                ? entry
+                : others != null ? others : new WriterSchema(id, Long.MIN_VALUE, Long.MIN_VALUE, null);
+        long throughMs = Math.max(base.missingThroughMs(), others == null ? Long.MIN_VALUE : others.missingThroughMs());
+        return new WriterSchema(id, base.missingFromMs(), throughMs, base.rejectedThroughMs(), null);
+    }
+
+    public SchemaRegistry removeMissingIds() {
+        return new SchemaRegistry(
+                url,
+                writerSchemas.stream().filter(entry -> entry.schema() != null).toList(),
+                outputIdsByStageId);
+    }
+
     /** Adds or replaces {@code entries} and {@code outputIds}, and removes {@code removedIds}. */
     public SchemaRegistry mergeAnswers(
             List<WriterSchema> entries, List<Integer> removedIds, Map<Integer, Integer> outputIds) {

@@ -110,10 +110,16 @@ public final class SchemaRegistryClient implements SchemaRegistryService {
     }
 
     @Override
-    public CompletableFuture<Optional<String>> fetchSchema(String url, int id) {
+    public CompletableFuture<Optional<String>> fetchSchema(String url, String subject, int id) {
         return submitCall(url, () -> {
             try {
-                JsonNode answer = sendRequest(url, "/schemas/ids/" + id, null, SCHEMA_NOT_FOUND);
+                String path = "/schemas/ids/" + id;
+                JsonNode answer = sendRequest(
+                        url, path + "?subject=" + encodeSubject(subject), null, SUBJECT_NOT_FOUND, SCHEMA_NOT_FOUND);
+                if (answer == null) {
+                    // Not every registry continues with the default context if the subject lacks the id.
+                    answer = sendRequest(url, path, null, SCHEMA_NOT_FOUND);
+                }
                 return answer == null ? Optional.empty() : Optional.of(resolveReferences(url, answer));
             } catch (OversizedAnswerException e) {
                 return Optional.of(WriterSchema.NOT_AVRO);
@@ -138,7 +144,17 @@ public final class SchemaRegistryClient implements SchemaRegistryService {
     }
 
     private static String buildPath(String subject) {
-        return "/subjects/" + URLEncoder.encode(subject, UTF_8).replace("+", "%20");
+        return "/subjects/" + encodeSubject(subject);
+    }
+
+    private static String encodeSubject(String subject) {
+        return URLEncoder.encode(subject, UTF_8).replace("+", "%20");
+    }
+
+    /** A reference without a context, which is a prefix such as {@code :.linked:}, is in that of its schema. */
+    private static String qualifyReference(String subject, String parentSubject) {
+        boolean inherits = parentSubject.startsWith(":.") && !subject.startsWith(":.");
+        return inherits ? parentSubject.substring(0, parentSubject.indexOf(':', 1) + 1) + subject : subject;
     }
 
     private <T> CompletableFuture<T> submitCall(String url, Callable<T> call) {
@@ -206,8 +222,10 @@ public final class SchemaRegistryClient implements SchemaRegistryService {
         }
         for (JsonNode reference : answer.path("references")) {
             if (names.add(reference.path("name").asText())) {
-                String path = buildPath(reference.path("subject").asText()) + "/versions/"
-                        + reference.path("version").asInt() + "?deleted=true";
+                String path = buildPath(qualifyReference(
+                                reference.path("subject").asText(),
+                                answer.path("subject").asText()))
+                        + "/versions/" + reference.path("version").asInt() + "?deleted=true";
                 if (!collectTexts(url, requireNonNull(sendRequest(url, path, null)), names, texts, size)) {
                     return false;
                 }

@@ -8,8 +8,8 @@ import java.util.concurrent.CompletableFuture;
  * has given a definite answer, with a message that contains no credentials.
  */
 public interface SchemaRegistryService {
-    /** The result is as in {@link WriterSchema#schema}; empty if the registry states that {@code id} does not exist. */
-    CompletableFuture<Optional<String>> fetchSchema(String url, int id);
+    /** The result is as in {@link WriterSchema#schema}; empty if the registry states that {@code id} does not exist. The {@code subject} of the record selects the context of the id. */
+    CompletableFuture<Optional<String>> fetchSchema(String url, String subject, int id);
 
     /** Returns the id of {@code schema}, and registers it unless {@code subject} already has it. */
     CompletableFuture<Integer> registerSchema(String url, String subject, String schema);

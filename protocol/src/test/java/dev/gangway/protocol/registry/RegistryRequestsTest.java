@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpServer;
-import dev.gangway.testsupport.KnownIssue;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -21,6 +20,7 @@ import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -49,8 +49,9 @@ class RegistryRequestsTest {
         server.start();
         try {
             String url = "http://localhost:" + server.getAddress().getPort();
-            assertThatThrownBy(() ->
-                            new SchemaRegistryClient(null).fetchSchema(url, 1).get())
+            assertThatThrownBy(() -> new SchemaRegistryClient(null)
+                            .fetchSchema(url, "input-value", 1)
+                            .get())
                     .hasMessageContaining("status=302")
                     .hasMessageNotContaining("confidential");
         } finally {
@@ -61,7 +62,7 @@ class RegistryRequestsTest {
 
     @Test
     void urlCannotChooseTheEndOfThePath() throws IOException {
-        assertThat(recordRequests()).containsExactly("GET /schemas/ids/1");
+        assertThat(recordRequests()).containsExactly("GET /schemas/ids/1?subject=input-value");
         assertThat(List.of("http://registry/a?", "http://registry/a#", "http://registry/a%3F", "file:///a"))
                 .noneMatch(SchemaRegistry::isValidUrl);
     }
@@ -137,7 +138,9 @@ class RegistryRequestsTest {
         try {
             String url = "http://localhost:" + server.getAddress().getPort();
 
-            assertThat(new SchemaRegistryClient(null).fetchSchema(url, 1).get())
+            assertThat(new SchemaRegistryClient(null)
+                            .fetchSchema(url, "input-value", 1)
+                            .get())
                     .contains(isAccepted ? "{\"type\":\"int\",\"other\":[0]}" : WriterSchema.NOT_AVRO);
         } finally {
             server.stop(0);
@@ -170,10 +173,12 @@ class RegistryRequestsTest {
             String url = "http://localhost:" + server.getAddress().getPort();
             Path credentialsFile = Files.createFile(directory.resolve("credentials"));
             SchemaRegistryClient client = new SchemaRegistryClient(credentialsFile.toString(), resolver);
-            assertThatThrownBy(() -> client.fetchSchema(url, 1).get()).hasMessageContaining("link-local");
+            assertThatThrownBy(() -> client.fetchSchema(url, "input-value", 1).get())
+                    .hasMessageContaining("link-local");
 
             Files.writeString(credentialsFile, url);
-            assertThatThrownBy(() -> client.fetchSchema(url, 1).get()).hasMessageContaining("status=404");
+            assertThatThrownBy(() -> client.fetchSchema(url, "input-value", 1).get())
+                    .hasMessageContaining("status=404");
         } finally {
             server.stop(0);
         }
@@ -186,7 +191,8 @@ class RegistryRequestsTest {
     /** Requests a schema from a mock on loopback, and waits until {@code writer} has ended. */
     private static String fetchFailureMessage(ResponseWriter writer) throws Exception {
         try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            var answer = new SchemaRegistryClient(null).fetchSchema("http://localhost:" + server.getLocalPort(), 1);
+            var answer = new SchemaRegistryClient(null)
+                    .fetchSchema("http://localhost:" + server.getLocalPort(), "input-value", 1);
             try (Socket socket = server.accept()) {
                 var request = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
                 assertThat(request.lines().takeWhile(line -> !line.isEmpty())).isNotEmpty();
@@ -198,11 +204,39 @@ class RegistryRequestsTest {
         }
     }
 
+    /** Id 1 is in two contexts, and so is the subject that it refers to. Only the default context has id 2. */
     @Test
-    void serverThatNoOperatorHasListedGetsNoRequest() throws Exception {
-        List<String> requests = recordRequests();
+    void subjectSelectsTheContextOfAnIdAndOfItsReferences() throws Exception {
+        Map<String, String> answers = Map.of(
+                "/schemas/ids/1?subject=input-value",
+                        "{'subject':':.linked:input-value','schema':'`Card`','references':[{'name':'Card','subject':'card','version':1}]}",
+                "/schemas/ids/1", "{'schema':'`int`'}",
+                "/subjects/%3A.linked%3Acard/versions/1?deleted=true",
+                        "{'schema':'{`type`:`fixed`,`name`:`Card`,`size`:8}'}",
+                "/subjects/card/versions/1?deleted=true", "{'schema':'{`type`:`fixed`,`name`:`Card`,`size`:4}'}",
+                "/schemas/ids/2", "{'schema':'`long`'}");
+        HttpServer server = HttpServer.create(new InetSocketAddress("localhost", 0), 0);
+        server.createContext("/", exchange -> {
+            String uri = exchange.getRequestURI().toString();
+            byte[] body = answers.getOrDefault(uri, "{'error_code':40403}")
+                    .replace('\'', '"')
+                    .replace("`", "\\\"")
+                    .getBytes(UTF_8);
+            exchange.sendResponseHeaders(answers.containsKey(uri) ? 200 : 404, body.length);
+            exchange.getResponseBody().write(body);
+            exchange.close();
+        });
+        server.start();
+        try {
+            String url = "http://localhost:" + server.getAddress().getPort();
+            SchemaRegistryClient client = new SchemaRegistryClient(null);
 
-        KnownIssue.expectFailure(
-                "K37", "/schemas/ids/1", () -> assertThat(requests).isEmpty());
+            assertThat(client.fetchSchema(url, "input-value", 1).get().orElseThrow())
+                    .contains("\"size\":8");
+            assertThat(client.fetchSchema(url, "input-value", 2).get()).contains("\"long\"");
+            assertThat(client.fetchSchema(url, "input-value", 3).get()).isEmpty();
+        } finally {
+            server.stop(0);
+        }
     }
 }

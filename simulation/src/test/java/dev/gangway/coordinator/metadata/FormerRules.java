@@ -50,7 +50,7 @@ public final class FormerRules {
                 .rules();
     }
 
-    private static Metadata replayCommands(List<byte[]> commands) {
+    public static Metadata replayCommands(List<byte[]> commands) {
         Metadata metadata = new Metadata();
         commands.forEach(command -> metadata.applyCommand(MetadataCodec.decodeValue(command, Command.class)));
         return metadata;

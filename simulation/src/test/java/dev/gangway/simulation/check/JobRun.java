@@ -133,7 +133,8 @@ public record JobRun(
         if (registry == null) {
             return null;
         }
-        RegistrySchemas schemas = new RegistrySchemas(file.source().decoding().findRegistryUrl());
+        RegistrySchemas schemas = new RegistrySchemas(
+                file.source().decoding().findRegistryUrl(), file.source().topic());
         schemas.putSchema(AvroVersions.MISSING_ID, null);
         for (int id = 1; id <= registry.countSchemas(); id++) {
             schemas.putSchema(id, new Schema.Parser().parse(registry.getSchema(id)));

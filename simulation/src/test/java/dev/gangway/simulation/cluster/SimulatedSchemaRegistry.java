@@ -10,6 +10,9 @@ import java.util.function.Supplier;
 
 /** A schema registry in memory, which assigns ids from 1. */
 public final class SimulatedSchemaRegistry implements SchemaRegistryService {
+    /** One for each request for an id. */
+    public final List<String> fetchedSubjects = new ArrayList<>();
+
     private final List<String> schemas = new ArrayList<>();
     private boolean reachable = true;
     private boolean denying;
@@ -47,7 +50,8 @@ public final class SimulatedSchemaRegistry implements SchemaRegistryService {
     }
 
     @Override
-    public CompletableFuture<Optional<String>> fetchSchema(String url, int id) {
+    public CompletableFuture<Optional<String>> fetchSchema(String url, String subject, int id) {
+        fetchedSubjects.add(subject);
         boolean found = !denying && id >= 1 && id <= schemas.size();
         denying = false;
         return createAnswer(url, () -> found ? Optional.of(getSchema(id)) : Optional.empty());

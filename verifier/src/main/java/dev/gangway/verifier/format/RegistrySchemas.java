@@ -38,15 +38,17 @@ public final class RegistrySchemas {
     private static final int SCHEMA_NOT_FOUND = 40403;
 
     private final String url;
+    private final String subject;
     private final Duration timeout;
     private final HttpClient client = HttpClient.newHttpClient();
     private final Map<Integer, Optional<Schema>> schemasById = new ConcurrentHashMap<>();
 
-    public RegistrySchemas(String url) {
-        this(url, Duration.ofSeconds(30));
+    public RegistrySchemas(String url, String topic) {
+        this(url, topic, Duration.ofSeconds(30));
     }
 
-    RegistrySchemas(String url, Duration timeout) {
+    RegistrySchemas(String url, String topic, Duration timeout) {
+        subject = topic + "-value";
         this.timeout = timeout;
         this.url = url.replaceFirst("/$", "");
     }
@@ -60,7 +62,8 @@ public final class RegistrySchemas {
     Optional<Schema> findSchema(int id) {
         return schemasById.computeIfAbsent(id, unused -> {
             try {
-                JsonNode entry = fetchJson("/schemas/ids/" + id);
+                JsonNode inContext = fetchJson("/schemas/ids/" + id + "?subject=" + subject);
+                JsonNode entry = inContext.has("schema") ? inContext : fetchJson("/schemas/ids/" + id);
                 return entry.has("schema")
                                 && entry.path("schemaType").asText("AVRO").equals("AVRO")
                         ? Optional.of(parseEntry(
@@ -78,11 +81,13 @@ public final class RegistrySchemas {
             throws IOException, InterruptedException {
         for (JsonNode reference : entry.path("references")) {
             if (parsedNames.add(reference.get("name").asText())) {
+                String name = reference.get("subject").asText();
+                String context = name.startsWith(":.")
+                        ? ""
+                        : entry.path("subject").asText().replaceFirst("^(:\\.[^:]*:)?.*", "$1");
                 String path = "/subjects/%s/versions/%s?deleted=true"
                         .formatted(
-                                URLEncoder.encode(reference.get("subject").asText(), UTF_8)
-                                        .replace("+", "%20"),
-                                reference.get("version"));
+                                URLEncoder.encode(context + name, UTF_8).replace("+", "%20"), reference.get("version"));
                 parseEntry(fetchJson(path), parser, parsedNames);
             }
         }

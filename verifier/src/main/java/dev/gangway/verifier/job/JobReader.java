@@ -110,7 +110,9 @@ public final class JobReader {
                                 ? startFrom
                                 : source.path("start_from").asText("earliest")),
                 source.hasNonNull("schema_registry")
-                        ? new RegistrySchemas(source.get("schema_registry").asText())
+                        ? new RegistrySchemas(
+                                source.get("schema_registry").asText(),
+                                source.path("topic").asText())
                         : null);
     }
 

@@ -23,11 +23,11 @@ class RegistrySchemasTest {
         server.start();
         try {
             var schemas = new RegistrySchemas(
-                    "http://localhost:" + server.getAddress().getPort(), Duration.ofSeconds(2));
+                    "http://localhost:" + server.getAddress().getPort(), "input", Duration.ofSeconds(2));
 
             assertThatThrownBy(() -> schemas.findSchema(1))
                     .isInstanceOf(UncheckedIOException.class)
-                    .hasMessageContaining("no complete response for /schemas/ids/1 within 2 s");
+                    .hasMessageContaining("no complete response for /schemas/ids/1?subject=input-value within 2 s");
         } finally {
             server.stop(0);
         }

@@ -62,7 +62,7 @@ class JobOptionsRecountTest {
     void schemaIdThatWasAssignedAfterItsDenialIsInconclusive() {
         Schema schema =
                 SchemaBuilder.record("Event").fields().requiredLong("id").endRecord();
-        RegistrySchemas registry = new RegistrySchemas("http://registry");
+        RegistrySchemas registry = new RegistrySchemas("http://registry", "input");
         registry.putSchema(1, schema);
         Job job = new Job(
                 new Job.Source("input", schema, null, 0, 10, 0, 0, false, Job.Source.EARLIEST, registry),

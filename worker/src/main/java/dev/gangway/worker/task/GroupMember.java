@@ -164,8 +164,8 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     }
 
     @Override
-    public void requestSchemas(int[] schemaIds, long appendTimeMs) {
-        reports.accept(new NodeMessage.NeedSchemas(deployment.attempt(), schemaIds, appendTimeMs));
+    public void requestSchemas(int[] schemaIds, long appendTimeMs, long lastAppendTimeMs) {
+        reports.accept(new NodeMessage.NeedSchemas(deployment.attempt(), schemaIds, appendTimeMs, lastAppendTimeMs));
     }
 
     /** Stops all tasks. The replicas keep their uncommitted changes until the next attempt undoes them. */

@@ -213,7 +213,7 @@ final class SourceTask {
 
     private void blockInput(PendingInput input, UnknownSchemasException cause) {
         blockedInputs.add(input);
-        context.requestSchemas(cause.getSchemaIds(), cause.getAppendTimeMs());
+        context.requestSchemas(cause.getSchemaIds(), cause.getAppendTimeMs(), cause.getLastAppendTimeMs());
         if (!schemaRetryScheduled) {
             schemaRetryScheduled = true;
             context.getServices().loop().scheduleTask(SCHEMA_RETRY_NS, () -> {

@@ -37,7 +37,7 @@ interface TaskContext {
     void reportInputArrived();
 
     /** Asks the coordinator for the schemas of a batch. */
-    void requestSchemas(int[] schemaIds, long appendTimeMs);
+    void requestSchemas(int[] schemaIds, long appendTimeMs, long lastAppendTimeMs);
 
     /** Ends the attempt because a restart could not succeed either. */
     void failPermanently(String reason);
