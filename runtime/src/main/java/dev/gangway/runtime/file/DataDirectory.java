@@ -28,6 +28,9 @@ import java.util.stream.Stream;
  * run at any time.
  */
 final class DataDirectory {
+    /** Covers the prefix between the consecutive batches of a partition in one log entry. */
+    private static final int MAX_READ_GAP_BYTES = 8;
+
     private static final String LOCK_FILE = ".lock";
     private static final String TRASH_DIRECTORY = ".trash";
     private static final int MAX_OPEN_FILES = 256;
@@ -76,23 +79,29 @@ final class DataDirectory {
         }
     }
 
-    /** Adjacent ranges share a system call. */
+    /** Ranges that are at most {@link #MAX_READ_GAP_BYTES} apart share a system call. */
     ByteBuf readFile(Path file, long[] positions, int[] lengths) throws IOException {
-        ByteBuf data = allocator.directBuffer(Arrays.stream(lengths).reduce(0, Math::addExact));
+        int byteCount = Arrays.stream(lengths).reduce(0, Math::addExact);
+        ByteBuf data = allocator.directBuffer(byteCount + MAX_READ_GAP_BYTES * Math.max(0, positions.length - 1));
         try (Handle handle = handles.acquireHandle(file, false)) {
-            int index = 0;
-            while (index < positions.length) {
-                long position = positions[index];
-                long endPosition = position;
-                while (index < positions.length && positions[index] == endPosition) {
-                    endPosition += lengths[index++];
+            for (int first = 0, end = 0; first < positions.length; first = end) {
+                long endPosition = positions[first];
+                while (end < positions.length
+                        && positions[end] >= endPosition
+                        && positions[end] - endPosition <= MAX_READ_GAP_BYTES) {
+                    endPosition = positions[end] + lengths[end++];
                 }
-                while (position < endPosition) {
-                    int byteCount = data.writeBytes(handle.channel, position, (int) (endPosition - position));
-                    if (byteCount < 0) {
+                int start = data.writerIndex();
+                for (long position = positions[first]; position < endPosition; ) {
+                    int readCount = data.writeBytes(handle.channel, position, (int) (endPosition - position));
+                    if (readCount < 0) {
                         throw new EOFException(file + " ends before position=" + endPosition);
                     }
-                    position += byteCount;
+                    position += readCount;
+                }
+                data.writerIndex(start + lengths[first]);
+                for (int index = first + 1; index < end; index++) {
+                    data.writeBytes(data, start + (int) (positions[index] - positions[first]), lengths[index]);
                 }
             }
         } catch (IOException e) {

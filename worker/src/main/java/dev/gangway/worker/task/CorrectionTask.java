@@ -14,7 +14,8 @@ import java.util.function.LongSupplier;
 
 /** Connects the corrector of one window key group to its changelog, and to its stage's stream of the corrections topic. */
 final class CorrectionTask {
-    private static final int SLICE_WORK = 1 << 12;
+    /** A few hundred microseconds. */
+    private static final int SLICE_WORK = 1 << 11;
 
     private final KeyGroupId id;
     private final LongSupplier durableTime;

@@ -365,7 +365,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         return nowNs - startNs >= quantumNs;
     }
 
-    /** Returns false when idle. */
+    /** Returns false if the quantum ends. */
     private boolean runOperatorSlice() {
         PlanTasks.Progress progress = stages.runSlice();
         if (state == State.RUNNING && progress == PlanTasks.Progress.ROWS) {
@@ -373,6 +373,9 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
             timeDurableRows();
         } else if (state == State.RUNNING && progress == PlanTasks.Progress.CORRECTIONS) {
             appender.flushRanges();
+            // The loop polls its sockets before the next slice, since they may have a barrier.
+            registration.requestQuantum();
+            return false;
         } else if (state == State.RUNNING && progress == PlanTasks.Progress.PARTIAL) {
             appender.flushFullRequests();
         }
