@@ -13,7 +13,7 @@ public final class Increments {
 
     private Increments() {}
 
-    static long encodeLate(long latenessMs) {
+    public static long encodeLate(long latenessMs) {
         return latenessMs << 1 | 1;
     }
 

@@ -56,6 +56,8 @@ class FileDiskTest {
         assertThat(composite.refCnt()).isZero();
         assertThat(readText("a/b/file", new long[] {6, 0, 2}, new int[] {2, 2, 1}))
                 .isEqualTo("cd012");
+        assertThat(readText("a/b/file", new long[] {0, 2, 7, 3}, new int[] {1, 4, 1, 2}))
+                .isEqualTo("023abd3a");
         assertThat(decodeText(disk.readBlocking("a/b/file", 5, 100))).isEqualTo("bcd");
         assertThat(disk.listDirectory("")).containsExactly("a");
         assertThat(disk.listDirectory("missing")).isEmpty();

@@ -3,6 +3,7 @@ package dev.gangway.worker.task;
 import dev.gangway.operators.format.RecordBatchWriter;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.cluster.EmitPosition;
 import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.ShardInfo;
@@ -108,7 +109,7 @@ final class MemberFixture {
         return member;
     }
 
-    /** Member 0 reads the input. */
+    /** Member 0 reads the input. It writes corrections, beside the rows, only if those of {@code base} lag. */
     static Deployment buildDeployment(
             JobSpec spec, List<Deployment.Member> members, Deployment.Stage stage, Deployment.CommittedEpoch base) {
         return new Deployment(
@@ -118,7 +119,9 @@ final class MemberFixture {
                 members,
                 INPUT_TOPIC_ID,
                 Deployment.NO_TOPIC,
-                Deployment.NO_TOPIC,
+                base.emitPositions().stream().anyMatch(EmitPosition::corrections)
+                        ? OUTPUT_TOPIC_ID
+                        : Deployment.NO_TOPIC,
                 new int[] {0},
                 stage.keyGroupOwners(),
                 List.of(stage),
