@@ -7,7 +7,6 @@ import dev.gangway.systemtests.support.EventProducer;
 import dev.gangway.systemtests.support.KafkaBroker;
 import dev.gangway.systemtests.support.TestCluster;
 import dev.gangway.systemtests.support.Waiting;
-import dev.gangway.testsupport.KnownIssue;
 import dev.gangway.testsupport.TestPorts;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -106,49 +106,51 @@ class BridgeNodeLossTest {
                 admin.deleteTopics(List.of(positionTopic)).all().get();
             }
             try (Command export = startBridge("export", "copied", broker)) {
+                assertThat(waitForSessionStart(export)).contains("has lost the export's position");
+                export.waitForResult().requireExitCode(1);
+            }
+            try (Command export = startBridge("export --accept-data-loss", "copied", broker)) {
                 waitForMessage(export, "copying");
                 Waiting.waitUntil(() -> countRecords(broker, "copied"), count -> count == 2);
             }
         }
     }
 
-    /** The group has no checkpoint of the lost position, as for an export that was killed before its offset commit. */
+    /** Aborted records and those of another writer follow the copied one. The export was killed right after its commit. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void exportReportsTheLossOfAPositionWithoutCheckpoint(boolean isTotalLoss, @TempDir Path directory)
-            throws Exception {
+    void exportReportsTheLossOfItsLastPosition(boolean isTotalLoss, @TempDir Path directory) throws Exception {
         String topic = isTotalLoss ? "total-loss" : "recent";
-        String positionTopic = "gangway-export." + topic + "." + topic;
-        try (KafkaBroker broker = new KafkaBroker(directory, TestPorts.getBasePort() + 990);
-                Admin admin = CLUSTER.getClients().createAdmin()) {
+        try (KafkaBroker broker = new KafkaBroker(directory, TestPorts.getBasePort() + 990)) {
             CLUSTER.getClients().createTopic(topic, 1);
             long initialBytes = exportRecord(topic, broker);
-            admin.deleteConsumerGroups(List.of(fetchGroupId(broker, positionTopic)))
-                    .all()
-                    .get();
-            truncateTopic(broker, positionTopic, isTotalLoss ? 0 : initialBytes);
+            try (var producer = broker.getClients().createProducer(Map.of("transactional.id", "other"))) {
+                producer.initTransactions();
+                producer.beginTransaction();
+                for (int index = 0; index < 20_000; index++) {
+                    var unused = producer.send(new ProducerRecord<>(topic, new byte[1]));
+                }
+                producer.flush();
+                producer.abortTransaction();
+                producer.beginTransaction();
+                var unused = producer.send(new ProducerRecord<>(topic, new byte[1]));
+                producer.commitTransaction();
+            }
+            Waiting.waitUntil(() -> countRecords(broker, topic), count -> count == 2);
+            truncateTopic(broker, "gangway-export." + topic + "." + topic, isTotalLoss ? 0 : initialBytes);
 
             try (Command export = startBridge("export", topic, broker)) {
-                String stderr = waitForSessionStart(export);
-                KnownIssue.expectFailure(
-                        "export-position-loss",
-                        "copying",
-                        () -> assertThat(stderr).contains("has lost the export's position"));
-                int recordCount = Waiting.waitUntil(
-                        () -> countRecords(broker, topic), count -> count > 1 || !stderr.contains("copying"));
-                KnownIssue.expectFailure(
-                        "export-position-loss",
-                        "but was: 2",
-                        () -> assertThat(recordCount).isEqualTo(1));
+                assertThat(waitForSessionStart(export)).contains("has lost the export's position");
+                export.waitForResult().requireExitCode(1);
             }
+            assertThat(countRecords(broker, topic)).isEqualTo(2);
         }
     }
 
-    /** Returns the size of the position topic before the record, once the export's group has the offset after it. */
+    /** Returns the size of the position topic before the record. */
     private static long exportRecord(String topic, KafkaBroker broker) throws Exception {
         String positionTopic = "gangway-export." + topic + "." + topic;
-        try (Command export = startBridge("export", topic, broker);
-                Admin admin = CLUSTER.getClients().createAdmin()) {
+        try (Command export = startBridge("export", topic, broker)) {
             waitForMessage(export, "copying");
             // The session's marker and the initial position.
             Waiting.waitUntil(() -> countRecords(broker, positionTopic), count -> count >= 2);
@@ -156,27 +158,8 @@ class BridgeNodeLossTest {
             try (EventProducer producer = new EventProducer(CLUSTER.getClients(), topic)) {
                 producer.sendValue(0, new byte[1]);
             }
-            String groupId = fetchGroupId(broker, positionTopic);
             Waiting.waitUntil(() -> countRecords(broker, topic), count -> count == 1);
-            Waiting.waitUntil(
-                    () -> admin.listConsumerGroupOffsets(groupId)
-                            .partitionsToOffsetAndMetadata()
-                            .toCompletionStage()
-                            .toCompletableFuture()
-                            .join(),
-                    offsets -> offsets.values().stream().anyMatch(offset -> offset.offset() == 1));
             return initialBytes;
-        }
-    }
-
-    private static String fetchGroupId(KafkaBroker broker, String positionTopic) throws Exception {
-        try (Admin admin = broker.getClients().createAdmin()) {
-            return "gangway-export."
-                    + admin.describeTopics(List.of(positionTopic))
-                            .allTopicNames()
-                            .get()
-                            .get(positionTopic)
-                            .topicId();
         }
     }
 

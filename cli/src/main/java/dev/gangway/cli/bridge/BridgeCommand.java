@@ -55,10 +55,9 @@ public final class BridgeCommand {
                     + "bridge export --dir /tmp/gangway --kafka-config kafka.properties card-counts card-counts")
     static void exportTopic(@Mixin BridgeOptions options) throws IOException, InterruptedException {
         try (Endpoint target = options.openKafka(options.targetTopic);
-                Endpoint source = options.openGangway(options.sourceTopic);
-                ExportCheckpoints checkpoints = new ExportCheckpoints(source)) {
-            Exporter exporter = new Exporter(checkpoints);
-            options.runSessions(source, () -> exporter.runSession(source, target, options));
+                Endpoint source = options.openGangway(options.sourceTopic)) {
+            Exporter exporter = new Exporter(source, target, options);
+            options.runSessions(source, exporter::runSession);
         }
     }
 }

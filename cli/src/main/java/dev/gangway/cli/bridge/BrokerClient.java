@@ -14,6 +14,7 @@ import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.NetworkClientUtils;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.NetworkException;
@@ -26,16 +27,20 @@ import org.apache.kafka.common.utils.LogContext;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.Timer;
 
-/** Sends requests that Kafka's public clients cannot. It never retries, and must be closed after an exception. */
+/** Sends requests that Kafka's public clients cannot. It never retries. */
 final class BrokerClient implements AutoCloseable {
     private final Metrics metrics = new Metrics();
     private final NetworkClient client;
     private final int timeoutMs;
 
-    /** A request fails after the endpoint's {@code request.timeout.ms}, or after {@code maxTimeoutMs} if that is less. */
+    /**
+     * A request fails after the endpoint's {@code request.timeout.ms}, or after {@code maxTimeoutMs} if that is less. A handshake
+     * outlasts such a failure, for up to {@code request.timeout.ms}.
+     */
     BrokerClient(Endpoint endpoint, int maxTimeoutMs) {
         AdminClientConfig config = new AdminClientConfig(endpoint.copyConfig());
-        timeoutMs = Math.min(maxTimeoutMs, config.getInt(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG));
+        int handshakeTimeoutMs = config.getInt(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG);
+        timeoutMs = Math.min(maxTimeoutMs, handshakeTimeoutMs);
         client = ClientUtils.createNetworkClient(
                 config,
                 "gangway-import",
@@ -45,14 +50,14 @@ final class BrokerClient implements AutoCloseable {
                 new ApiVersions(),
                 Time.SYSTEM,
                 /* maxInFlightRequestsPerConnection= */ 1,
-                timeoutMs,
+                handshakeTimeoutMs,
                 new ManualMetadataUpdater(),
                 new DefaultHostResolver());
     }
 
     static Node findLeader(TopicDescription topic, int partition) {
         Node leader = topic.partitions().get(partition).leader();
-        if (leader == null) {
+        if (leader == null || leader.isEmpty()) {
             throw Errors.LEADER_NOT_AVAILABLE.exception(
                     "partition=" + partition + " of topic=" + topic.name() + " has no leader");
         }
@@ -66,8 +71,23 @@ final class BrokerClient implements AutoCloseable {
     /** Sends all requests at once, and returns their responses in the order of arrival. */
     <R extends AbstractResponse> List<R> sendRequests(
             Map<Node, AbstractRequest.Builder<?>> requests, Class<R> responseType) {
+        requests.keySet().forEach(node -> client.ready(node, Time.SYSTEM.milliseconds()));
         requests.keySet().forEach(this::connectToNode);
-        requests.forEach(this::sendRequest);
+        try {
+            requests.forEach(this::sendRequest);
+            return receiveResponses(requests, responseType);
+        } catch (KafkaException error) {
+            // A later call must not receive the responses to these requests.
+            requests.keySet().stream()
+                    .map(Node::idString)
+                    .filter(client::hasInFlightRequests)
+                    .forEach(client::close);
+            throw error;
+        }
+    }
+
+    private <R extends AbstractResponse> List<R> receiveResponses(
+            Map<Node, AbstractRequest.Builder<?>> requests, Class<R> responseType) {
         List<R> responses = new ArrayList<>();
         while (responses.size() < requests.size()) {
             if (Thread.currentThread().isInterrupted()) {
@@ -118,6 +138,8 @@ final class BrokerClient implements AutoCloseable {
                 throw new TimeoutException("cannot connect to the node " + node);
             }
         } catch (IOException error) {
+            // Resets the reconnect backoff, which would lengthen an outage.
+            client.close(node.idString());
             throw new NetworkException(error);
         }
     }
@@ -127,7 +149,7 @@ final class BrokerClient implements AutoCloseable {
         if (!client.isReady(node, nowMs)) {
             throw new NetworkException("the node " + node + " has closed the connection");
         }
-        client.send(client.newClientRequest(node.idString(), request, nowMs, true), nowMs);
+        client.send(client.newClientRequest(node.idString(), request, nowMs, true, timeoutMs, null), nowMs);
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.gangway.cli.bridge;
 import dev.gangway.cli.command.CommandException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,8 +15,9 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
-import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -29,9 +31,10 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
@@ -45,8 +48,8 @@ final class Endpoint implements AutoCloseable {
     private final Map<String, Object> config;
     private Admin admin;
 
-    /** A group's request may wait for a coordinator, and would delay the requests of {@link #admin} to the same node. */
-    private @Nullable Admin groupAdmin;
+    /** Null for {@code default.api.timeout.ms}. */
+    private @Nullable Integer callTimeoutMs;
 
     Endpoint(String clusterName, String topic, Map<String, Object> config) {
         this.clusterName = clusterName;
@@ -64,8 +67,8 @@ final class Endpoint implements AutoCloseable {
         return topic;
     }
 
-    /** Applies to the admin client and to later clients. Another thread may call only {@link #commitGroupOffsets}. */
-    synchronized void replaceBootstrapServers(Object servers) {
+    /** Applies to the admin client and to later clients. */
+    void replaceBootstrapServers(Object servers) {
         Map<String, Object> newConfig = copyConfig();
         if (!servers.equals(newConfig.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, servers))) {
             Admin newAdmin = Admin.create(newConfig);
@@ -75,14 +78,15 @@ final class Endpoint implements AutoCloseable {
         }
     }
 
-    /** The copy's admin calls fail after {@code request.timeout.ms}, or after {@code maxTimeoutMs} if that is less. */
+    /**
+     * The copy's descriptions and offset queries fail after {@code request.timeout.ms}, or after {@code maxTimeoutMs} if that is
+     * less. A handshake outlasts such a failure, for up to {@code request.timeout.ms}.
+     */
     Endpoint copyWithTimeout(int maxTimeoutMs) {
-        Map<String, Object> newConfig = copyConfig();
-        int timeoutMs = Math.min(
+        Endpoint copy = new Endpoint(clusterName, topic, copyConfig());
+        copy.callTimeoutMs = Math.min(
                 maxTimeoutMs, new AdminClientConfig(config).getInt(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG));
-        newConfig.put(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG, timeoutMs);
-        newConfig.put(AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG, timeoutMs);
-        return new Endpoint(clusterName, topic, newConfig);
+        return copy;
     }
 
     Map<String, Object> copyConfig() {
@@ -105,11 +109,21 @@ final class Endpoint implements AutoCloseable {
         return describeTopic(topic);
     }
 
+    /** The index of each partition in the result is its number. */
     private TopicDescription describeTopic(String name) {
         try {
-            return Objects.requireNonNull(
-                    waitForResult(admin.describeTopics(List.of(name)).allTopicNames())
-                            .get(name));
+            TopicDescription found = Objects.requireNonNull(waitForResult(
+                            admin.describeTopics(List.of(name), new DescribeTopicsOptions().timeoutMs(callTimeoutMs))
+                                    .allTopicNames())
+                    .get(name));
+            List<TopicPartitionInfo> partitions = found.partitions().stream()
+                    .sorted(Comparator.comparingInt(TopicPartitionInfo::partition))
+                    .toList();
+            if (partitions.isEmpty() || partitions.get(partitions.size() - 1).partition() != partitions.size() - 1) {
+                throw new KafkaException(clusterName + " has omitted partitions of topic=" + name);
+            }
+            return new TopicDescription(
+                    name, found.isInternal(), partitions, found.authorizedOperations(), found.topicId());
         } catch (UnknownTopicOrPartitionException error) {
             throw new UnknownTopicOrPartitionException(clusterName + " has no topic=" + name);
         }
@@ -148,58 +162,44 @@ final class Endpoint implements AutoCloseable {
             TopicDescription description, OffsetSpec spec, IsolationLevel isolationLevel) {
         Map<TopicPartition, OffsetSpec> specs = new HashMap<>();
         listPartitions(description).forEach(partition -> specs.put(partition, spec));
-        return waitForResult(
-                admin.listOffsets(specs, new ListOffsetsOptions(isolationLevel)).all());
+        var offsets =
+                waitForResult(admin.listOffsets(specs, new ListOffsetsOptions(isolationLevel).timeoutMs(callTimeoutMs))
+                        .all());
+        if (offsets.values().stream().anyMatch(found -> found.offset() < 0)) {
+            throw new KafkaException("ListOffsets has returned no offset for a partition of " + this);
+        }
+        return offsets;
     }
 
     /** Includes fenced brokers, whose addresses a topic's description lacks. Empty if the request fails, as before Kafka 4.0. */
     Collection<Node> fetchRegisteredBrokers() {
         try {
-            return waitForResult(admin.describeCluster(new DescribeClusterOptions().includeFencedBrokers(true))
+            return waitForResult(admin.describeCluster(new DescribeClusterOptions()
+                            .includeFencedBrokers(true)
+                            .timeoutMs(callTimeoutMs))
                     .nodes());
         } catch (KafkaException error) {
             return List.of();
         }
     }
 
-    /** The committed offsets of this topic, by partition. */
-    Map<Integer, OffsetAndMetadata> fetchGroupOffsets(String groupId) {
-        Map<Integer, OffsetAndMetadata> offsets = new HashMap<>();
-        waitForResult(getGroupAdmin().listConsumerGroupOffsets(groupId).partitionsToOffsetAndMetadata())
-                .forEach((partition, offset) -> {
-                    if (offset != null && partition.topic().equals(topic)) {
-                        offsets.put(partition.partition(), offset);
-                    }
-                });
-        return offsets;
-    }
-
-    synchronized KafkaFuture<Void> commitGroupOffsets(
-            String groupId, Map<Integer, OffsetAndMetadata> offsetsByPartition) {
-        Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
-        offsetsByPartition.forEach((partition, offset) -> offsets.put(new TopicPartition(topic, partition), offset));
-        return getGroupAdmin().alterConsumerGroupOffsets(groupId, offsets).all();
-    }
-
-    private synchronized Admin getGroupAdmin() {
-        if (groupAdmin == null) {
-            groupAdmin = Admin.create(config);
-        }
-        return groupAdmin;
-    }
-
-    /** Null without the permission {@code DescribeConfigs}. */
-    @Nullable
-    Config describeConfig() {
-        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    /** The entries that have a value, by name. Empty if the broker refuses {@code DescribeConfigs} or does not implement it. */
+    Map<String, ConfigEntry> describeConfig() {
+        Map<String, ConfigEntry> entries = new HashMap<>();
         try {
-            return waitForResult(admin.describeConfigs(List.of(resource)).all()).get(resource);
+            waitForResult(admin.describeConfigs(List.of(new ConfigResource(ConfigResource.Type.TOPIC, topic)))
+                            .all())
+                    .values()
+                    .stream()
+                    .flatMap(found -> found.entries().stream())
+                    .filter(entry -> entry.value() != null)
+                    .forEach(entry -> entries.put(entry.name(), entry));
         } catch (KafkaException error) {
-            if (error.getCause() instanceof AuthorizationException) {
-                return null;
+            if (Sessions.hasCause(error, RetriableException.class)) {
+                throw error;
             }
-            throw error;
         }
+        return entries;
     }
 
     static List<TopicPartition> listPartitions(TopicDescription description) {
@@ -208,7 +208,7 @@ final class Endpoint implements AutoCloseable {
                 .toList();
     }
 
-    <T> T waitForResult(KafkaFuture<T> future) {
+    private <T> T waitForResult(KafkaFuture<T> future) {
         try {
             return future.get();
         } catch (InterruptedException error) {
@@ -226,11 +226,7 @@ final class Endpoint implements AutoCloseable {
     }
 
     @Override
-    public synchronized void close() {
+    public void close() {
         admin.close(Duration.ZERO);
-        if (groupAdmin != null) {
-            groupAdmin.close(Duration.ZERO);
-            groupAdmin = null;
-        }
     }
 }

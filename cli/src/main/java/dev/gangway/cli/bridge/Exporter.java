@@ -5,16 +5,15 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import dev.gangway.cli.command.CommandException;
 import dev.gangway.protocol.log.ProgressHeader;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -27,13 +26,15 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidTimestampException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,9 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>It fences every earlier session, and so aborts that one's open transaction.
  *   <li>It commits a marker to a compacted topic, and reads the last position before it. A consumer group's offsets would
- *       expire. {@link ExportCheckpoints} shows whether Kafka has lost a later position.
+ *       expire.
+ *   <li>It reads the last record of each target partition. A higher {@linkplain ExportSequences sequence number} than the
+ *       position's shows that Kafka has lost a later position.
  *   <li>Each transaction writes some records and the position after them.
  * </ol>
  */
@@ -62,23 +65,34 @@ final class Exporter {
             TopicConfig.SEGMENT_BYTES_CONFIG,
             Integer.toString(16 << 20));
 
-    private final ExportCheckpoints checkpoints;
+    /** Bounds the search in a partition that only other writers, or a release before 0.6.0, have written. */
+    private static final int MAX_UNNUMBERED_RECORDS = 10_000;
 
-    Exporter(ExportCheckpoints checkpoints) {
-        this.checkpoints = checkpoints;
+    private final Endpoint source;
+    private final Endpoint target;
+    private final BridgeOptions options;
+
+    /** Names both the transactional producer and the topic of its position. */
+    private final String exportId;
+
+    private boolean hasCommittedPosition;
+
+    Exporter(Endpoint source, Endpoint target, BridgeOptions options) {
+        this.source = source;
+        this.target = target;
+        this.options = options;
+        exportId = "gangway-export." + source.getTopic() + "." + target.getTopic();
     }
 
-    void runSession(Endpoint source, Endpoint target, BridgeOptions options) throws InterruptedException {
-        // Names both the transactional producer and the topic of its position.
-        String exportId = "gangway-export." + source.getTopic() + "." + target.getTopic();
+    void runSession() throws InterruptedException {
         TopicDescription sourceTopic = source.describeTopic();
         TopicDescription targetTopic =
-                createMissingTarget(target, sourceTopic.partitions().size());
+                createMissingTarget(sourceTopic.partitions().size());
         TargetRetention retention = new TargetRetention(target, options);
-        TopicDescription positionTopic =
-                target.createMissingTopic(exportId, () -> definePositionTopic(exportId, target, targetTopic));
+        target.createMissingTopic(exportId, () -> definePositionTopic(targetTopic));
+        ExportSequences sequences = new ExportSequences(source.getTopic());
         List<TopicPartition> positionPartitions = List.of(new TopicPartition(exportId, 0));
-        Map<String, Object> config = createProducerConfig(target, exportId);
+        Map<String, Object> config = createProducerConfig();
         int batchBytes = Integer.parseInt(
                 String.valueOf(config.get(ProducerConfig.BATCH_SIZE_CONFIG)).strip());
         KafkaProducer<byte[], byte[]> producer =
@@ -86,16 +100,14 @@ final class Exporter {
         try (SourceReader reader = new SourceReader(source, sourceTopic, options, /* usesFingerprints= */ true)) {
             try (KafkaConsumer<byte[], byte[]> consumer = target.createConsumer()) {
                 Sessions.waitUntilQuiet(consumer, positionPartitions);
-                checkpoints.fetchCheckpoint(Objects.requireNonNullElse(positionTopic.topicId(), Uuid.ZERO_UUID));
                 ConsumerRecord<byte[], byte[]> record =
                         takeOverPosition(producer, consumer, exportId, MARKER_TIMEOUT, options);
-                checkpoints.checkPosition(record, exportId, options);
-                SourcePosition stored = record == null ? null : SourcePosition.parseHeader(record);
+                verifyPosition(record, sequences, producer, consumer, targetTopic);
+                SourcePosition stored = SourcePosition.parseHeader(record);
                 reader.seekPositions(partition -> stored);
             }
-            long recordOffset = commitRecords(
-                    producer, batchBytes, ConsumerRecords.empty(), targetTopic, exportId, reader.getPosition());
-            checkpoints.recordInitialPosition(recordOffset, reader.getPosition(), options);
+            commitRecords(producer, batchBytes, ConsumerRecords.empty(), targetTopic, sequences, reader.getPosition());
+            hasCommittedPosition = true;
             Sessions.printStatus("copying " + source + " to " + target);
             while (true) {
                 SourcePosition previous = reader.getPosition().copyPosition();
@@ -103,9 +115,7 @@ final class Exporter {
                 // An accepted loss changes the position without a record.
                 if (!reader.getPosition().equals(previous)) {
                     records.forEach(retention::checkRecord);
-                    recordOffset =
-                            commitRecords(producer, batchBytes, records, targetTopic, exportId, reader.getPosition());
-                    checkpoints.recordPosition(recordOffset, reader.getPosition());
+                    commitRecords(producer, batchBytes, records, targetTopic, sequences, reader.getPosition());
                 }
             }
         } catch (KafkaException error) {
@@ -131,10 +141,7 @@ final class Exporter {
             BridgeOptions options)
             throws InterruptedException {
         producer.initTransactions();
-        producer.beginTransaction();
-        Future<RecordMetadata> marker = producer.send(new ProducerRecord<>(exportId, 0, MARKER_KEY, new byte[0]));
-        producer.commitTransaction();
-        long markerOffset = awaitOffset(marker);
+        long markerOffset = commitMarker(producer, exportId);
         List<TopicPartition> partitions = List.of(new TopicPartition(exportId, 0));
         long deadlineMs = SourceMonitor.getMonotonicTimeMs() + markerTimeout.toMillis();
         Map<TopicPartition, Long> endOffsets = consumer.endOffsets(partitions);
@@ -146,37 +153,79 @@ final class Exporter {
             Thread.sleep(MARKER_POLL_INTERVAL_MS);
             endOffsets = consumer.endOffsets(partitions);
         }
-        return StoredPositions.readPositions(consumer, endOffsets, options)
-                .records()
-                .get(0);
+        return LastRecords.findPositions(consumer, endOffsets, options).get(0);
     }
 
-    private static long awaitOffset(Future<RecordMetadata> sentRecord) throws InterruptedException {
+    /** Returns the marker's offset. Fails if another session has fenced this one. */
+    private static long commitMarker(Producer<byte[], byte[]> producer, String exportId) throws InterruptedException {
+        producer.beginTransaction();
+        Future<RecordMetadata> marker = producer.send(new ProducerRecord<>(exportId, 0, MARKER_KEY, new byte[0]));
+        producer.commitTransaction();
         try {
-            return sentRecord.get().offset();
+            if (!marker.get().hasOffset()) {
+                throw new KafkaException(
+                        "Kafka has acknowledged a record of topic=" + exportId + " without its offset");
+            }
+            return marker.get().offset();
         } catch (ExecutionException error) {
             throw new KafkaException(error.getCause());
         }
     }
 
+    /** Raises {@code sequences} to those of the position and of the target's last records. */
+    private void verifyPosition(
+            @Nullable ConsumerRecord<?, ?> position,
+            ExportSequences sequences,
+            Producer<byte[], byte[]> producer,
+            Consumer<byte[], byte[]> consumer,
+            TopicDescription targetTopic)
+            throws InterruptedException {
+        boolean isLost = position == null && hasCommittedPosition;
+        if (position != null) {
+            sequences.mergeHeader(position);
+        }
+        try {
+            var endOffsets = consumer.endOffsets(Endpoint.listPartitions(targetTopic));
+            for (var last : LastRecords.findRecords(
+                            consumer, endOffsets, sequences.getHeaderName(), MAX_UNNUMBERED_RECORDS)
+                    .values()) {
+                isLost |= sequences.mergeHeader(last);
+            }
+        } catch (TopicAuthorizationException error) {
+            throw CommandException.createFailure(
+                    "the export needs the permission Read on " + target + " to verify its position");
+        }
+        if (isLost) {
+            // The later records may be those of a process that has taken over since the position was read.
+            commitMarker(producer, exportId);
+            Sessions.reportLoss(
+                    options,
+                    "Kafka has lost the export's position in topic=" + exportId
+                            + (position == null
+                                    ? ", so starting again at --from could repeat or skip records"
+                                    : ", so continuing at the earlier one at offset=" + position.offset()
+                                            + " would repeat records"));
+        }
+    }
+
     /** The position must survive every fault that the rows survive, and Kafka's default is one replica. */
-    private static NewTopic definePositionTopic(String name, Endpoint target, TopicDescription targetTopic) {
+    private NewTopic definePositionTopic(TopicDescription targetTopic) {
         Map<String, String> config = new HashMap<>(POSITION_TOPIC_CONFIG);
         Optional<Short> replicaCount = targetTopic.partitions().stream()
                 .map(partition -> (short) partition.replicas().size())
                 .min(Short::compare)
                 .filter(count -> count > 1);
-        Config targetConfig = replicaCount.isPresent() ? target.describeConfig() : null;
-        ConfigEntry minReplicas =
-                targetConfig == null ? null : targetConfig.get(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG);
-        if (minReplicas != null && minReplicas.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG) {
-            config.put(minReplicas.name(), minReplicas.value());
+        if (replicaCount.isPresent()) {
+            ConfigEntry minReplicas = target.describeConfig().get(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG);
+            if (minReplicas != null && minReplicas.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG) {
+                config.put(minReplicas.name(), minReplicas.value());
+            }
         }
-        return new NewTopic(name, Optional.of(1), replicaCount).configs(config);
+        return new NewTopic(exportId, Optional.of(1), replicaCount).configs(config);
     }
 
     /** The timestamp of a row is its event time or its window's end, which may be any distance from Kafka's clock. */
-    private static TopicDescription createMissingTarget(Endpoint target, int partitionCount) {
+    private TopicDescription createMissingTarget(int partitionCount) {
         Map<String, String> config = new HashMap<>(Map.of(
                 TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG,
                 TimestampType.CREATE_TIME.name,
@@ -196,31 +245,46 @@ final class Exporter {
         }
     }
 
-    /** Returns the offset of the position's record. A failed send makes the commit fail. */
+    /** The last record for each target partition carries its sequence number. A failed send makes the commit fail. */
     @SuppressWarnings("FutureReturnValueIgnored")
-    private static long commitRecords(
+    private void commitRecords(
             KafkaProducer<byte[], byte[]> producer,
             int batchBytes,
             ConsumerRecords<byte[], byte[]> records,
-            TopicDescription target,
-            String exportId,
-            SourcePosition position)
-            throws InterruptedException {
-        producer.beginTransaction();
+            TopicDescription targetTopic,
+            ExportSequences sequences,
+            SourcePosition position) {
+        record Copy(ProducerRecord<byte[], byte[]> record, ConsumerRecord<?, ?> original, long sequence) {}
+        List<Copy> copies = new ArrayList<>(records.count());
+        Map<Integer, Copy> lastCopies = new HashMap<>();
+        int partitionCount = targetTopic.partitions().size();
         for (ConsumerRecord<byte[], byte[]> record : records) {
             if (record.value() != null || record.headers().lastHeader(ProgressHeader.NAME) == null) {
-                producer.send(convertRecord(record, target));
-                if (record.serializedKeySize() + record.serializedValueSize() >= batchBytes) {
-                    // If a small record joined this batch and Kafka refused it, the producer would split it without
-                    // end.
-                    producer.flush();
-                }
+                Copy copy = new Copy(
+                        convertRecord(record, targetTopic), record, sequences.nextSequence(record.partition()));
+                copies.add(copy);
+                lastCopies.put(
+                        record.key() == null
+                                ? record.partition() % partitionCount
+                                : BuiltInPartitioner.partitionForKey(record.key(), partitionCount),
+                        copy);
             }
         }
-        Future<RecordMetadata> positionRecord = producer.send(
-                new ProducerRecord<>(exportId, 0, POSITION_KEY, new byte[0], position.formatHeadersWithFingerprints()));
+        for (Copy last : lastCopies.values()) {
+            last.record.headers().add(sequences.formatHeader(last.original.partition(), last.sequence));
+        }
+        producer.beginTransaction();
+        for (Copy copy : copies) {
+            producer.send(copy.record);
+            if (copy.original.serializedKeySize() + copy.original.serializedValueSize() >= batchBytes) {
+                // If a small record joined this batch and Kafka refused it, the producer would split it without end.
+                producer.flush();
+            }
+        }
+        List<Header> headers = position.formatHeadersWithFingerprints();
+        headers.add(sequences.formatHeader());
+        producer.send(new ProducerRecord<>(exportId, 0, POSITION_KEY, new byte[0], headers));
         producer.commitTransaction();
-        return awaitOffset(positionRecord);
     }
 
     /** Kafka's partitioner places a record with a key. Records without one keep the order of their partition. */
@@ -237,7 +301,7 @@ final class Exporter {
                 SourcePosition.copyHeaders(record));
     }
 
-    private static Map<String, Object> createProducerConfig(Endpoint target, String exportId) {
+    private Map<String, Object> createProducerConfig() {
         Map<String, Object> config = target.copyConfig();
         config.putIfAbsent(ProducerConfig.BATCH_SIZE_CONFIG, 64 << 10);
         config.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, exportId);

@@ -45,19 +45,22 @@ final class Importer {
     private long reachedProbeMs = RetryHolds.NO_PROGRESS;
     private long progressMs;
 
-    private Importer(SourceReader reader, SourceMonitor monitor, ConditionalAppender appender, StoredPositions stored) {
+    private Importer(
+            SourceReader reader,
+            SourceMonitor monitor,
+            ConditionalAppender appender,
+            int partitionCount,
+            Map<Integer, ConsumerRecord<byte[], byte[]>> stored) {
         this.reader = reader;
         this.monitor = monitor;
         this.appender = appender;
-        int partitionCount = stored.endOffsets().size();
         for (int index = 0; index < partitionCount; index++) {
             Map<Integer, OffsetAndMetadata> offsets =
                     new TreeMap<>(reader.getPosition().nextOffsets());
             int targetIndex = index;
             offsets.keySet().removeIf(sourceIndex -> sourceIndex % partitionCount != targetIndex);
             partitions.add(new ImportedPartition(
-                    new SourcePosition(reader.getPosition().topicId(), offsets),
-                    readProgressMs(stored.records().get(index))));
+                    new SourcePosition(reader.getPosition().topicId(), offsets), readProgressMs(stored.get(index))));
         }
     }
 
@@ -73,19 +76,19 @@ final class Importer {
         List<TopicPartition> partitions = Endpoint.listPartitions(target.createMissingTopic(
                 target.getTopic(), sourceTopic.partitions().size(), Map.of()));
         TopicDescription targetTopic;
-        StoredPositions stored;
+        Map<TopicPartition, Long> endOffsets;
+        Map<Integer, ConsumerRecord<byte[], byte[]>> stored;
         try (KafkaConsumer<byte[], byte[]> consumer = target.createConsumer()) {
             Sessions.waitUntilQuiet(consumer, partitions);
             // Appends name this topic id, so they fail if the topic is created again after this line.
             targetTopic = target.describeTopic();
-            stored = StoredPositions.readPositions(
-                    consumer, consumer.endOffsets(Endpoint.listPartitions(targetTopic)), options);
+            endOffsets = consumer.endOffsets(Endpoint.listPartitions(targetTopic));
+            stored = LastRecords.findPositions(consumer, endOffsets, options);
         }
         try (SourceReader reader = new SourceReader(source, sourceTopic, options);
-                ConditionalAppender appender = new ConditionalAppender(target, targetTopic, stored.endOffsets())) {
-            reader.seekPositions(partition ->
-                    stored.findPosition(partition % stored.endOffsets().size()));
-            Importer importer = new Importer(reader, monitor, appender, stored);
+                ConditionalAppender appender = new ConditionalAppender(target, targetTopic, endOffsets)) {
+            reader.seekPositions(partition -> SourcePosition.parseHeader(stored.get(partition % endOffsets.size())));
+            Importer importer = new Importer(reader, monitor, appender, endOffsets.size(), stored);
             importer.appendRecords(true);
             Sessions.printStatus("copying " + source + " to " + target);
             importer.copyRecords();

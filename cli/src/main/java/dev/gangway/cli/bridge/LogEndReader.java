@@ -1,7 +1,6 @@
 package dev.gangway.cli.bridge;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -15,7 +14,9 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.NetworkException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection;
@@ -24,7 +25,6 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
 import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the offsets after every record that has reached the leaders of a Kafka topic. {@code ListOffsets} gives only the
@@ -40,13 +40,14 @@ final class LogEndReader implements AutoCloseable {
     private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private final Endpoint source;
-    private @Nullable BrokerClient client;
+    private final BrokerClient client;
 
     /** Both maps are by partition. */
     record LogEnds(Map<Integer, Long> offsets, Map<Integer, Optional<Integer>> leaderEpochs) {}
 
     LogEndReader(Endpoint source) {
         this.source = source;
+        client = new BrokerClient(source, MAX_REQUEST_TIMEOUT_MS);
     }
 
     /** Returns once consumers can read up to the ends, so the call lasts as long as a producer's request would. */
@@ -88,8 +89,8 @@ final class LogEndReader implements AutoCloseable {
      * @throws KafkaException unless {@code leaderEpoch} is the partition's current one
      */
     long fetchEpochEnd(TopicDescription topic, int partition, int leaderEpoch, int epoch) {
-        return Collections.min(fetchEpochEnds(topic, List.of(createQuery(partition, leaderEpoch, epoch)))
-                .values());
+        return fetchEpochEnds(topic, List.of(createQuery(partition, leaderEpoch, epoch)))
+                .getOrDefault(partition, -1L);
     }
 
     static OffsetForLeaderPartition createQuery(int partition, int leaderEpoch, int epoch) {
@@ -110,7 +111,16 @@ final class LogEndReader implements AutoCloseable {
         return requests;
     }
 
-    /** Returns the leaders' answers by partition. A follower that knows a later leader epoch fails the call. */
+    static List<EpochEndOffset> listEpochEnds(OffsetsForLeaderEpochResponse response) {
+        return response.data().topics().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .toList();
+    }
+
+    /**
+     * Returns the leaders' answers by partition, or none if a broker does not implement the request. A follower that knows a
+     * later leader epoch fails the call.
+     */
     private Map<Integer, Long> fetchEpochEnds(TopicDescription topic, List<OffsetForLeaderPartition> queries) {
         Map<Node, List<OffsetForLeaderPartition>> queriesByNode = new HashMap<>();
         for (OffsetForLeaderPartition query : queries) {
@@ -121,13 +131,19 @@ final class LogEndReader implements AutoCloseable {
                     .computeIfAbsent(node, key -> new ArrayList<>())
                     .add(query));
         }
-        if (client == null) {
-            client = new BrokerClient(source, MAX_REQUEST_TIMEOUT_MS);
+        List<OffsetsForLeaderEpochResponse> responses;
+        try {
+            responses = client.sendRequests(
+                    createRequests(topic.name(), queriesByNode), OffsetsForLeaderEpochResponse.class);
+        } catch (NetworkException error) {
+            if (error.getCause() instanceof UnsupportedVersionException) {
+                return Map.of();
+            }
+            throw error;
         }
         Map<Integer, Long> offsets = new HashMap<>();
-        for (var response :
-                client.sendRequests(createRequests(topic.name(), queriesByNode), OffsetsForLeaderEpochResponse.class)) {
-            for (EpochEndOffset end : response.data().topics().iterator().next().partitions()) {
+        for (var response : responses) {
+            for (EpochEndOffset end : listEpochEnds(response)) {
                 Errors error = Errors.forCode(end.errorCode());
                 switch (error) {
                     case NONE -> offsets.put(end.partition(), end.endOffset());
@@ -145,12 +161,8 @@ final class LogEndReader implements AutoCloseable {
         return offsets;
     }
 
-    /** Must follow an exception. The next read connects again. */
     @Override
     public void close() {
-        if (client != null) {
-            client.close();
-            client = null;
-        }
+        client.close();
     }
 }

@@ -12,7 +12,6 @@ import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetFor
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the replicas outside the ISR for a later leader epoch. An unclean election, or one among the eligible leader
@@ -23,20 +22,17 @@ final class OutOfSyncReplicas implements AutoCloseable {
     /** A replica that misses this timeout gets no other request until it has answered or reconnected. */
     private static final int RESPONSE_TIMEOUT_MS = 500;
 
-    private static final int MAX_REQUEST_TIMEOUT_MS = 5_000;
-
     private record Replica(int nodeId, int partition) {}
 
-    private final Endpoint source;
     /** A deposed leader's metadata has no address for a broker that was down when it was cut off. */
     private final Map<Integer, Node> nodesById = new HashMap<>();
     /** The leader epoch that each replica has fenced in its last answer. */
     private final Map<Replica, Integer> fencedEpochs = new HashMap<>();
 
-    private @Nullable BrokerClient client;
+    private final BrokerClient client;
 
     OutOfSyncReplicas(Endpoint source) {
-        this.source = source;
+        client = new BrokerClient(source, LogEndReader.MAX_REQUEST_TIMEOUT_MS);
     }
 
     /** Throws a {@link org.apache.kafka.common.KafkaException} if a replica knows a later epoch than {@code leaderEpochs}. */
@@ -69,16 +65,12 @@ final class OutOfSyncReplicas implements AutoCloseable {
         epochs.forEach((replica, epoch) -> queriesByNode
                 .computeIfAbsent(nodesById.get(replica.nodeId()), node -> new ArrayList<>())
                 .add(LogEndReader.createQuery(replica.partition(), epoch, epoch)));
-        if (client == null) {
-            client = new BrokerClient(source, MAX_REQUEST_TIMEOUT_MS);
-        }
         client.sendToConnectedNodes(
                         LogEndReader.createRequests(topic, queriesByNode),
                         OffsetsForLeaderEpochResponse.class,
                         RESPONSE_TIMEOUT_MS)
                 .forEach((node, response) -> {
-                    for (EpochEndOffset end :
-                            response.data().topics().iterator().next().partitions()) {
+                    for (EpochEndOffset end : LogEndReader.listEpochEnds(response)) {
                         Replica replica = new Replica(node.id(), end.partition());
                         fencedEpochs.compute(
                                 replica,
@@ -91,8 +83,6 @@ final class OutOfSyncReplicas implements AutoCloseable {
 
     @Override
     public void close() {
-        if (client != null) {
-            client.close();
-        }
+        client.close();
     }
 }

@@ -123,7 +123,6 @@ final class SourceMonitor implements AutoCloseable {
                 Sessions.printStatus("results wait for " + source + ": " + Sessions.describeError(error));
             }
             failed = true;
-            logEnds.close();
             return maxIntervalMs;
         }
     }

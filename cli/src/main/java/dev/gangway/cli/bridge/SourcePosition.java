@@ -16,6 +16,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far a source topic has been copied. It is stored in the target, atomically with the copied records, as the header
@@ -34,8 +35,11 @@ record SourcePosition(
         this(topicId, nextOffsets, Map.of());
     }
 
-    /** {@code record} must have the header. */
-    static SourcePosition parseHeader(ConsumerRecord<?, ?> record) {
+    /** {@code record} must have the header, or be null. */
+    static @Nullable SourcePosition parseHeader(@Nullable ConsumerRecord<?, ?> record) {
+        if (record == null) {
+            return null;
+        }
         String text = readText(record.headers().lastHeader(HEADER));
         try {
             String[] fields = text.split("[ :]", -1);
@@ -57,12 +61,21 @@ record SourcePosition(
             }
             return new SourcePosition(Uuid.fromString(fields[0]), nextOffsets, fingerprints);
         } catch (IllegalArgumentException | IndexOutOfBoundsException error) {
-            throw CommandException.createFailure("topic=" + record.topic() + " partition=" + record.partition()
-                    + " offset=" + record.offset() + " has an invalid header " + HEADER);
+            throw createHeaderError(record, HEADER);
         }
     }
 
-    private static String readText(Header header) {
+    static CommandException createHeaderError(ConsumerRecord<?, ?> record, String headerName) {
+        return CommandException.createFailure("topic=" + record.topic() + " partition=" + record.partition()
+                + " offset=" + record.offset() + " has an invalid header " + headerName);
+    }
+
+    /** A broker before Kafka 2.8 reports no topic id, and assigns one in its upgrade. */
+    boolean matchesTopicId(Uuid otherId) {
+        return topicId.equals(otherId) || topicId.equals(Uuid.ZERO_UUID) || otherId.equals(Uuid.ZERO_UUID);
+    }
+
+    static String readText(Header header) {
         return new String(Objects.requireNonNullElse(header.value(), new byte[0]), US_ASCII);
     }
 
@@ -101,6 +114,7 @@ record SourcePosition(
         for (Header header : record.headers()) {
             if (!header.key().equals(HEADER)
                     && !header.key().equals(FINGERPRINT_HEADER)
+                    && !header.key().startsWith(ExportSequences.HEADER_PREFIX)
                     && !header.key().equals(ProgressHeader.NAME)) {
                 headers.add(header);
             }

@@ -79,7 +79,7 @@ final class SourceReader implements AutoCloseable {
         Set<TopicPartition> unreadPartitions = new HashSet<>();
         for (TopicPartition partition : partitions) {
             SourcePosition stored = findPosition.apply(partition.partition());
-            boolean sameTopic = stored != null && stored.topicId().equals(topic.topicId());
+            boolean sameTopic = stored != null && stored.matchesTopicId(topic.topicId());
             if (stored != null && !sameTopic) {
                 Sessions.reportLoss(
                         options,

@@ -1,7 +1,8 @@
 package dev.gangway.cli.bridge;
 
 import java.time.Instant;
-import org.apache.kafka.clients.admin.Config;
+import java.util.Map;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.record.TimestampType;
@@ -46,18 +47,26 @@ final class TargetRetention {
                 && System.currentTimeMillis() - record.timestamp() > retentionMs;
     }
 
+    /** A broker may omit any entry. An omitted policy or timestamp type is taken as Kafka's default. */
     private long fetchRetentionMs() {
-        Config config = target.describeConfig();
-        if (config == null) {
-            Sessions.printStatus("cannot check the retention.ms of " + target + " without DescribeConfigs");
+        Map<String, ConfigEntry> config = target.describeConfig();
+        if (!getValue(config, TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_DELETE)
+                        .contains(TopicConfig.CLEANUP_POLICY_DELETE)
+                || getValue(config, TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG, "")
+                        .equals(TimestampType.LOG_APPEND_TIME.name)) {
             return UNLIMITED;
         }
-        boolean deletesByTimestamp = config.get(TopicConfig.CLEANUP_POLICY_CONFIG)
-                        .value()
-                        .contains(TopicConfig.CLEANUP_POLICY_DELETE)
-                && config.get(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG).value().equals(TimestampType.CREATE_TIME.name);
-        return deletesByTimestamp
-                ? Long.parseLong(config.get(TopicConfig.RETENTION_MS_CONFIG).value())
-                : UNLIMITED;
+        try {
+            return Long.parseLong(getValue(config, TopicConfig.RETENTION_MS_CONFIG, ""));
+        } catch (NumberFormatException error) {
+            Sessions.printStatus("cannot check the retention.ms of " + target
+                    + ": DescribeConfigs is refused, or has no such value");
+            return UNLIMITED;
+        }
+    }
+
+    private static String getValue(Map<String, ConfigEntry> config, String name, String defaultValue) {
+        ConfigEntry entry = config.get(name);
+        return entry == null ? defaultValue : entry.value().strip();
     }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.gangway.cli.command.CommandException;
-import dev.gangway.testsupport.KnownIssue;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -118,17 +117,13 @@ class DeposedLeaderTest {
 
     /** The import gets the same answers as while that replica is down, when its progress must continue. */
     @Test
-    void checkFailsIfAnUnreachableReplicaHasBecomeTheLeader() throws Exception {
+    void unreachableReplicaThatHasBecomeTheLeaderCountsAsDown() throws Exception {
         second.setView(List.of(second), 100L, 200L);
         second.close();
         try (Endpoint source = openSource();
                 OutOfSyncReplicas replicas = new OutOfSyncReplicas(source)) {
             shrinkIsr();
-            Throwable failure = checkEpochs(source, replicas, 0, 20);
-            KnownIssue.expectFailure(
-                    "unreachable Kafka leader",
-                    "failure",
-                    () -> assertThat(failure).as("failure").isNotNull());
+            assertThat(checkEpochs(source, replicas, 0, 20)).isNull();
         }
     }
 

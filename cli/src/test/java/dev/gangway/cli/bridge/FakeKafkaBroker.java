@@ -13,19 +13,20 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeClusterResponseData;
 import org.apache.kafka.common.message.DescribeClusterResponseData.DescribeClusterBroker;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
-import org.apache.kafka.common.message.FindCoordinatorRequestData;
-import org.apache.kafka.common.message.FindCoordinatorResponseData;
-import org.apache.kafka.common.message.FindCoordinatorResponseData.Coordinator;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
@@ -34,10 +35,6 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
-import org.apache.kafka.common.message.OffsetCommitRequestData;
-import org.apache.kafka.common.message.OffsetFetchRequestData;
-import org.apache.kafka.common.message.OffsetFetchResponseData;
-import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
@@ -50,7 +47,6 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.MemoryRecords;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
-import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.utils.Utils;
@@ -66,9 +62,7 @@ public final class FakeKafkaBroker implements AutoCloseable {
             ApiKeys.METADATA,
             ApiKeys.LIST_OFFSETS,
             ApiKeys.OFFSET_FOR_LEADER_EPOCH,
-            ApiKeys.FIND_COORDINATOR,
-            ApiKeys.OFFSET_FETCH,
-            ApiKeys.OFFSET_COMMIT,
+            ApiKeys.DESCRIBE_CONFIGS,
             ApiKeys.FETCH);
 
     /** The first broker of {@code isr} is the leader. {@code epochEnds} has the end offset of each leader epoch so far. */
@@ -94,9 +88,7 @@ public final class FakeKafkaBroker implements AutoCloseable {
 
     private volatile boolean ignoresNewConnections;
 
-    private volatile Errors groupError = Errors.NONE;
-
-    private volatile LongConsumer commitListener = offset -> {};
+    private volatile Consumer<ApiMessage> responseEditor = response -> {};
 
     private volatile long handshakeDelayMs;
 
@@ -150,14 +142,9 @@ public final class FakeKafkaBroker implements AutoCloseable {
         ignoresNewConnections = true;
     }
 
-    /** The result of every offset fetch and commit. A fetch returns no offsets. */
-    void setGroupError(Errors error) {
-        groupError = error;
-    }
-
-    /** {@code listener} gets the offset of each commit. The connection answers no request until it returns. */
-    void setCommitListener(LongConsumer listener) {
-        commitListener = listener;
+    /** {@code editor} may change each response before it is sent. */
+    void setResponseEditor(Consumer<ApiMessage> editor) {
+        responseEditor = editor;
     }
 
     /** Delays the first response of each new connection. */
@@ -189,10 +176,12 @@ public final class FakeKafkaBroker implements AutoCloseable {
                                 header.apiKey(), header.apiVersion(), new ByteBufferAccessor(frame))
                         .request
                         .data();
+                ApiMessage message = createResponse(header.apiKey(), request);
+                responseEditor.accept(message);
                 ByteBuffer response = RequestUtils.serialize(
                         header.toResponseHeader().data(),
                         header.toResponseHeader().headerVersion(),
-                        createResponse(header.apiKey(), request),
+                        message,
                         header.apiVersion());
                 output.writeInt(response.remaining());
                 output.write(Utils.toArray(response));
@@ -207,9 +196,7 @@ public final class FakeKafkaBroker implements AutoCloseable {
             case METADATA -> describeTopic();
             case LIST_OFFSETS -> listOffsets((ListOffsetsRequestData) request);
             case OFFSET_FOR_LEADER_EPOCH -> findEpochEnd((OffsetForLeaderEpochRequestData) request);
-            case FIND_COORDINATOR -> findCoordinator((FindCoordinatorRequestData) request);
-            case OFFSET_FETCH -> fetchGroupOffsets((OffsetFetchRequestData) request);
-            case OFFSET_COMMIT -> commitGroupOffset((OffsetCommitRequestData) request);
+            case DESCRIBE_CONFIGS -> describeConfig();
             default ->
                 new FetchResponseData()
                         .setResponses(List.of(new FetchableTopicResponse()
@@ -220,26 +207,20 @@ public final class FakeKafkaBroker implements AutoCloseable {
         };
     }
 
-    private ApiMessage findCoordinator(FindCoordinatorRequestData request) {
-        return new FindCoordinatorResponseData()
-                .setCoordinators(List.of(new Coordinator()
-                        .setKey(request.coordinatorKeys().get(0))
-                        .setNodeId(id)
-                        .setHost(host)
-                        .setPort(id)));
-    }
-
-    private ApiMessage fetchGroupOffsets(OffsetFetchRequestData request) {
-        return new OffsetFetchResponseData()
-                .setGroups(List.of(new OffsetFetchResponseGroup()
-                        .setGroupId(request.groups().get(0).groupId())
-                        .setErrorCode(groupError.code())));
-    }
-
-    private ApiMessage commitGroupOffset(OffsetCommitRequestData request) {
-        Errors error = groupError;
-        commitListener.accept(request.topics().get(0).partitions().get(0).committedOffset());
-        return OffsetCommitRequest.getErrorResponse(request, error);
+    private static ApiMessage describeConfig() {
+        DescribeConfigsResult result = new DescribeConfigsResult()
+                .setResourceType(ConfigResource.Type.TOPIC.id())
+                .setResourceName(TOPIC);
+        for (String entry :
+                List.of("cleanup.policy=delete", "message.timestamp.type=CreateTime", "retention.ms=1000")) {
+            String[] parts = entry.split("=", 2);
+            result.configs()
+                    .add(new DescribeConfigsResourceResult()
+                            .setName(parts[0])
+                            .setValue(parts[1])
+                            .setConfigSource((byte) 1));
+        }
+        return new DescribeConfigsResponseData().setResults(List.of(result));
     }
 
     private static ApiMessage describeVersions() {

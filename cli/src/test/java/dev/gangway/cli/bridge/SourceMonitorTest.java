@@ -4,7 +4,6 @@ import static dev.gangway.cli.bridge.SourceMonitor.getMonotonicTimeMs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.cli.bridge.SourceMonitor.Probe;
-import dev.gangway.testsupport.KnownIssue;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -131,10 +130,7 @@ class SourceMonitorTest {
         while (monitor.getLatestProbe() == null && second.getConnectionCount() <= maxConnectionCount) {
             Thread.sleep(2);
         }
-        KnownIssue.expectFailure(
-                "import-slow-handshake",
-                "not to be null",
-                () -> assertThat(monitor.getLatestProbe()).isNotNull());
+        assertThat(monitor.getLatestProbe()).isNotNull();
     }
 
     private void restartAfterElection() {
