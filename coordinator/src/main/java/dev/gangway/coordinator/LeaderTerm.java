@@ -83,7 +83,7 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
         leaderSupervisor = new ShardLeaderSupervisor(clock, store, membership);
         new ReplicaPlanner(clock, store, membership, config.replicaRebuildDelayMs()).start();
         new ReplicaMover(store, membership).start(clock);
-        positions = new PositionRecorder(store);
+        positions = new PositionRecorder(store, membership.getWitnesses());
         positions.start(clock, membership);
         kafkaRequests = new KafkaRequestHandler(clock, store, membership, loop.getRandom(), config.topicLimit());
         adminService = new LeaderAdminService(
@@ -97,14 +97,19 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
                 config.topicLimit(),
                 kafkaRequests::recordTopicDeletion);
         publishedVersion = store.getCommitted().getTopologyVersion();
+        List<Change> originChanges = ClusterOrigin.planChanges(
+                store.getProposed(), coordinators.log().getIdentity());
         if (membership.getWitnesses().findRollback() != null) {
+            if (!originChanges.isEmpty()) {
+                // The evidence is of the former cluster id. The next term takes the new one.
+                store.proposeChanges(List.of(new Change.RecordRollback(null)));
+            }
             return;
         }
         store.proposeChanges(List.of(
                 new Change.BeginTerm(loop.getRandom().nextLong()),
                 new Change.RecordLeader(config.nodeId(), clock.getWallClockMs())));
-        store.proposeChanges(ClusterOrigin.planChanges(
-                store.getProposed(), coordinators.log().getIdentity(), loop.getRandom()));
+        store.proposeChanges(originChanges);
         MetadataRepair.repairMetadata(store);
         executor.reconcileExecutions();
     }

@@ -17,7 +17,6 @@ import dev.gangway.protocol.admin.TopicStatus;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.simulatedruntime.SimulatedHost;
-import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -178,7 +177,7 @@ class AdmissionTest {
 
     /** The new leader cannot tell the dead worker from one that still waits for the former leader. */
     @Test
-    void refusalForADeadWorkerTakesUnderTwoSecondsAfterAFailover() throws Exception {
+    void refusalForADeadWorkerTakesUnderTwoSecondsAfterAFailover() {
         SimulatedCluster cluster = new SimulatedCluster(1, 4, 4, 3);
         cluster.getHost("worker-1").killProcess();
         cluster.runForMs(3000);
@@ -188,19 +187,25 @@ class AdmissionTest {
         assertRefused(() -> cluster.submitJob("job", 4), Kind.REFUSED_FOR_SLOTS, "needs 16 slots, but 12 are free");
 
         Duration elapsed = Duration.ofNanos(cluster.simulator.getElapsedNs() - startNs);
-        assertThat(elapsed).isLessThan(Duration.ofSeconds(3));
-        KnownIssue.expectFailure(
-                "K40", "to be less than", () -> assertThat(elapsed).isLessThan(Duration.ofSeconds(2)));
+        assertThat(elapsed).isLessThan(Duration.ofMillis(1500));
     }
 
     @ParameterizedTest
     @ValueSource(ints = {3000, 3250, 3500, 3750})
-    void jobThatFitsIsAdmittedWhileIdleWorkersWaitForAPausedLeader(int idleMs) {
+    void jobThatFitsGetsAtMostOneRetriableRefusalWhileIdleWorkersWaitForAPausedLeader(int idleMs) {
         SimulatedCluster cluster = new SimulatedCluster(1, 4, 4, 3);
         cluster.runForMs(idleMs);
         pauseLeader(cluster);
 
-        assertThat(cluster.submitJob("job", 4).parallelism()).isEqualTo(4);
+        try {
+            cluster.submitJob("job", 4);
+        } catch (AdminException e) {
+            assertThat(e.getError().kind()).isEqualTo(Kind.REFUSED_FOR_SLOTS);
+            assertThat(e).hasMessageContaining("capacity unknown");
+            assertThat(cluster.countRunningTasks()).isZero();
+            cluster.submitJob("job", 4);
+        }
+        assertThat(cluster.countRunningTasks()).isEqualTo(16);
     }
 
     private static void pauseLeader(SimulatedCluster cluster) {

@@ -190,6 +190,7 @@ class ColdCopyTest {
         RecoveryFixture restored = new RecoveryFixture(original.simulator, 3, "restored-");
         restored.history.addRecords(copy.history);
         restored.cluster.getConsensus().restoreBackup(backup);
+        restored.assignClusterId(copy.getStatus().clusterId(), List.of());
         restored.cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
         restored.cluster.getWorkers().forEach(SimulatedHost::restartProcess);
         for (int index = 0; index < 3; index++) {
@@ -216,6 +217,7 @@ class ColdCopyTest {
         copy.awaitReplication();
         copy.produceRecords(TOPIC, 1);
         copy.awaitJobProgress();
+        String clusterId = copy.getStatus().clusterId();
         original.simulator.getHosts().forEach(SimulatedHost::killProcess);
 
         original.history.addRecords(copy.history);
@@ -224,6 +226,7 @@ class ColdCopyTest {
                 .forEach(index -> original.getLogNode(index)
                         .getDisk()
                         .restoreSnapshot(copy.getLogNode(index).getDisk().takeSnapshot()));
+        original.assignClusterId(clusterId, List.of());
         original.cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
         original.cluster.getWorkers().forEach(SimulatedHost::restartProcess);
         original.cluster.getLogNodes().subList(0, 2).forEach(SimulatedHost::restartProcess);

@@ -26,7 +26,6 @@ import dev.gangway.simulation.check.VisibilityCheck;
 import dev.gangway.simulation.client.History;
 import dev.gangway.simulation.cluster.ConsensusGroup;
 import dev.gangway.simulation.cluster.SimulatedCluster;
-import dev.gangway.testsupport.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -39,9 +38,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** All coordinators restart from metadata that is older than the log. */
 class MetadataRollbackTest {
     private static final String NEW_TOPIC = "newer";
+    private static final String OWN_HISTORY = "the coordinators' own";
 
     private final RecoveryFixture fixture = new RecoveryFixture(4);
     private final SimulatedCluster cluster = fixture.cluster;
+    private boolean usesRestoreCommand;
 
     @ParameterizedTest(name = "logLosesPower={0}")
     @ValueSource(booleans = {false, true})
@@ -202,8 +203,8 @@ class MetadataRollbackTest {
         awaitRollback();
         assertThat(String.join(
                         "\n",
-                        fixture.callAdmin((service, id) ->
-                                        service.acceptDataLoss(new AdminRequest.AcceptDataLoss(id, List.of("log-3"))))
+                        fixture.callAdmin((service, id) -> service.acceptDataLoss(
+                                        new AdminRequest.AcceptDataLoss(id, List.of("log-3"), null)))
                                 .losses()))
                 .contains("only log nodes log-3 have recorded: newer topics with all their records");
         fixture.createTopic("last");
@@ -356,8 +357,8 @@ class MetadataRollbackTest {
         List<String> topicNames = fixture.listTopicNames();
 
         restoreCoordinators(abandoned);
-        awaitRollback();
-        fixture.acceptDataLoss();
+        awaitFork();
+        fixture.keepHistory("log-0");
 
         assertThat(fixture.listTopicNames()).containsExactlyInAnyOrderElementsOf(topicNames);
         fixture.awaitReplication();
@@ -368,7 +369,7 @@ class MetadataRollbackTest {
     }
 
     @Test
-    void isolatedLeaderGivesNoFinalRefusalDuringARollback() throws Exception {
+    void isolatedLeaderGivesNoFinalRefusalDuringARollback() {
         ConsensusGroup.Backup backup = cluster.getConsensus().takeBackup();
         fixture.createTopic(NEW_TOPIC);
         fixture.produceRecords(NEW_TOPIC, 2);
@@ -386,10 +387,7 @@ class MetadataRollbackTest {
                         ((AdminException) failure).getError().kind());
         fixture.runForSeconds(5);
 
-        KnownIssue.expectFailure(
-                "refusal-during-rollback",
-                "but was: CONFLICT",
-                () -> assertThat(answer).isCompletedWithValue(AdminError.Kind.NOT_LEADER));
+        assertThat(answer).isCompletedWithValue(AdminError.Kind.NOT_LEADER);
     }
 
     @Test
@@ -418,8 +416,8 @@ class MetadataRollbackTest {
         fixture.runForSeconds(4);
 
         for (List<String> missingNodes : List.of(List.<String>of(), List.of("log-0", "log-1"))) {
-            assertThat(fixture.readRefusal(
-                            (service, id) -> service.acceptDataLoss(new AdminRequest.AcceptDataLoss(id, missingNodes))))
+            assertThat(fixture.readRefusal((service, id) ->
+                            service.acceptDataLoss(new AdminRequest.AcceptDataLoss(id, missingNodes, null))))
                     .contains("--missing-nodes log-0,log-1,log-2", "newer topics with all their records");
         }
 
@@ -556,8 +554,8 @@ class MetadataRollbackTest {
         fixture.runForSeconds(3);
         restoreCoordinators(backup);
         awaitRollback();
-        fixture.callAdmin(
-                (service, id) -> service.acceptDataLoss(new AdminRequest.AcceptDataLoss(id, List.of(missingNodeId))));
+        fixture.callAdmin((service, id) ->
+                service.acceptDataLoss(new AdminRequest.AcceptDataLoss(id, List.of(missingNodeId), null)));
 
         fixture.runForSeconds(3);
         fixture.produceRecords(TOPIC, 1);
@@ -739,37 +737,60 @@ class MetadataRollbackTest {
     void logNodeOfAnAbandonedHistoryReplacesNoCurrentTopic(
             boolean isInColdCopy, boolean startsFirst, boolean deletesTopics, boolean sharesTerm) {
         SimulatedHost abandonedNode = forkHistory(isInColdCopy, deletesTopics, sharesTerm);
-        fixture.produceRecords(NEW_TOPIC, 1);
+        fixture.submitJob(JOB);
+        List.of(NEW_TOPIC, TOPIC).forEach(topic -> fixture.produceRecords(topic, 1));
         List<String> expectedNames = fixture.listTopicNames();
 
         if (startsFirst) {
             triggerRollback(abandonedNode);
-            assertThat(fixture.acceptDataLoss().losses()).noneMatch(loss -> loss.contains("topic " + NEW_TOPIC));
         } else {
             abandonedNode.restartProcess();
         }
+        assertThat(awaitFork()).contains("log nodes [log-0, log-1, log-2, log-3]", "log nodes [log-4]");
+        assertThat(fixture.keepHistory(OWN_HISTORY).losses()).anyMatch(loss -> loss.contains("[log-4] are refused"));
 
-        for (int index = 0; index < 3; index++) {
-            fixture.runForSeconds(8);
-            assertThat(fixture.getStatus().waitingFor()).isNull();
-            assertThat(fixture.getStatus().warnings())
-                    .anyMatch(warning -> warning.contains("node log-4") && warning.contains("cold copy"));
-            cluster.getConsensus().forceElection();
-        }
-        abandonedNode.killProcess();
-        abandonedNode.getDisk().eraseFiles();
-        abandonedNode.restartProcess();
-        fixture.runForSeconds(8);
-        assertThat(fixture.awaitReplication().nodes())
-                .anyMatch(node -> node.id().equals("log-4") && node.alive());
+        assertRefusedUntilEmpty(abandonedNode);
         assertThat(fixture.listTopicNames()).isEqualTo(expectedNames);
+        fixture.produceRecords(TOPIC, 1);
+        fixture.awaitJobProgress();
+        fixture.verifyRecords();
+        new OutputCheck(RecoveryFixture.createSpec(JOB, List.of()), fixture.history).checkRecount();
+    }
+
+    @ParameterizedTest(name = "isInColdCopy={0}, sharesTerm={1}")
+    @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+    void restoreCommandRefusesALogNodeOfTheAbandonedHistoryWithoutAWait(boolean isInColdCopy, boolean sharesTerm) {
+        fixture.produceRecords(TOPIC, 1);
+        usesRestoreCommand = true;
+        SimulatedHost abandonedNode = restoreColdCopy(isInColdCopy, sharesTerm, () -> deleteTopic(TOPIC));
+
+        abandonedNode.restartProcess();
+
+        assertRefusedUntilEmpty(abandonedNode);
+        assertThat(fixture.listTopicNames()).containsExactly(TOPIC);
         fixture.verifyRecords();
     }
 
-    @ParameterizedTest(name = "backupHasNewTopic={0}")
-    @CsvSource({"true", "false"})
-    void metadataRestoreAdoptsNothingFromARefusedLogNode(boolean backupHasNewTopic) {
-        SimulatedHost abandonedNode = restoreColdCopy(false, false, () -> {});
+    @Test
+    void restoreCommandEndsTheWaitForAFork() {
+        fixture.produceRecords(TOPIC, 1);
+        SimulatedHost abandonedNode = restoreColdCopy(true, false, () -> deleteTopic(TOPIC));
+        abandonedNode.restartProcess();
+        awaitFork();
+
+        fixture.simulator.getHosts().forEach(SimulatedHost::killProcess);
+        fixture.assignClusterId("restored", cluster.getLogNodes().subList(0, 4));
+        fixture.simulator.getHosts().forEach(SimulatedHost::restartProcess);
+
+        assertRefusedUntilEmpty(abandonedNode);
+        fixture.verifyRecords();
+    }
+
+    @ParameterizedTest(name = "backupHasNewTopic={0}, isInColdCopy={1}")
+    @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+    void metadataRestoreAdoptsNothingFromAnAbandonedLogNode(boolean backupHasNewTopic, boolean isInColdCopy) {
+        fixture.produceRecords(TOPIC, 1);
+        SimulatedHost abandonedNode = restoreColdCopy(isInColdCopy, false, () -> {});
         ConsensusGroup.Backup backup = cluster.getConsensus().takeBackup();
         fixture.createTopic(NEW_TOPIC);
         fixture.produceRecords(NEW_TOPIC, 1);
@@ -778,45 +799,15 @@ class MetadataRollbackTest {
         }
         fixture.createTopic("after-backup");
         List<String> expectedNames = fixture.listTopicNames();
-        abandonedNode.restartProcess();
         fixture.runForSeconds(3);
 
         restoreCoordinators(backup);
-        awaitRollback();
-        fixture.runForSeconds(6);
-        fixture.acceptDataLoss();
-        fixture.runForSeconds(8);
+        abandonedNode.restartProcess();
+        awaitFork();
+        fixture.keepHistory("log-0");
 
+        assertRefusedUntilEmpty(abandonedNode);
         assertThat(fixture.listTopicNames()).isEqualTo(expectedNames);
-        assertThat(fixture.awaitReplication().warnings())
-                .filteredOn(warning -> warning.contains("cold copy"))
-                .singleElement()
-                .asString()
-                .contains("node log-4");
-        fixture.verifyRecords();
-    }
-
-    @Test
-    void consentNeverCausesTheRefusalOfAShardMajority() {
-        fixture.produceRecords(TOPIC, 1);
-        SimulatedHost abandonedNode = restoreColdCopy(true, false, () -> {});
-        ConsensusGroup.Backup backup = cluster.getConsensus().takeBackup();
-        fixture.createTopic(NEW_TOPIC);
-        fixture.runForSeconds(3);
-
-        restoreCoordinators(backup);
-        abandonedNode.restartProcess();
-        awaitRollback();
-        fixture.runForSeconds(6);
-        fixture.acceptDataLoss();
-        fixture.runForSeconds(8);
-
-        assertThat(fixture.getStatus().nodes())
-                .filteredOn(node -> node.id().matches("log-[0-3]"))
-                .hasSize(4)
-                .allMatch(NodeStatus::alive);
-        // The restored nodes lack the shards of the adopted topics.
-        fixture.acceptDataLoss();
         fixture.verifyRecords();
     }
 
@@ -827,26 +818,105 @@ class MetadataRollbackTest {
         triggerRollback(abandonedNode);
         abandonedNode.killProcess();
         cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
-        fixture.callAdmin(
-                (service, id) -> service.acceptDataLoss(new AdminRequest.AcceptDataLoss(id, List.of("log-4"))));
+        fixture.keepHistory(OWN_HISTORY);
 
         abandonedNode.restartProcess();
-        fixture.runForSeconds(8);
 
-        assertThat(fixture.awaitReplication().warnings())
-                .anyMatch(warning -> warning.contains("node log-4") && warning.contains("cold copy"));
+        assertRefusedUntilEmpty(abandonedNode);
         fixture.verifyRecords();
     }
 
     @Test
-    void knownLogNodeOfAnAbandonedHistoryDeletesNoTopicOfTheColdCopy() throws Exception {
+    void knownLogNodeOfAnAbandonedHistoryDeletesNoTopicOfTheColdCopy() {
+        fixture.produceRecords(TOPIC, 1);
         restoreColdCopy(true, false, () -> deleteTopic(TOPIC)).restartProcess();
-        awaitRollback();
-        fixture.acceptDataLoss();
+        awaitFork();
+        assertThat(fixture.readRefusal(
+                        (service, id) -> service.acceptDataLoss(new AdminRequest.AcceptDataLoss(id, null, "0"))))
+                .contains("no history has id=0");
 
-        List<String> topicNames = fixture.listTopicNames();
-        KnownIssue.expectFailure(
-                "abandoned-log-node", TOPIC, () -> assertThat(topicNames).contains(TOPIC));
+        fixture.keepHistory(OWN_HISTORY);
+
+        assertThat(fixture.listTopicNames()).contains(TOPIC);
+        fixture.verifyRecords();
+    }
+
+    /** The snapshots of the coordinators and of one log node were restored by mistake, and that node has served since. */
+    @Test
+    void operatorKeepsTheHistoryThatTheCoordinatorsHaveLeft() {
+        fixture.submitJob(JOB);
+        fixture.produceRecords(TOPIC, 1);
+        fixture.simulator.getHosts().forEach(SimulatedHost::killProcess);
+        List<SimulatedDisk.Snapshot> oldDisks = takeLogSnapshots();
+        ConsensusGroup.Backup oldMetadata = cluster.getConsensus().takeBackup();
+        fixture.simulator.getHosts().forEach(SimulatedHost::restartProcess);
+        fixture.createTopic(NEW_TOPIC);
+        List.of(NEW_TOPIC, TOPIC).forEach(topic -> fixture.produceRecords(topic, 2));
+        fixture.awaitJobProgress();
+        cluster.getLogNodes().forEach(SimulatedHost::killProcess);
+        List<SimulatedDisk.Snapshot> newDisks = takeLogSnapshots();
+        restoreCoordinators(oldMetadata);
+        restartLogNodes(oldDisks);
+        fixture.awaitReplication();
+        fixture.createTopic("abandoned");
+        fixture.runForSeconds(2);
+
+        restartLogNodes(newDisks.subList(0, 3));
+        awaitFork();
+        fixture.keepHistory("log-0");
+        cluster.forgetTopology();
+
+        assertRefusedUntilEmpty(fixture.getLogNode(3));
+        assertThat(fixture.listTopicNames()).contains(NEW_TOPIC).doesNotContain("abandoned");
+        fixture.produceRecords(TOPIC, 1);
+        fixture.awaitJobProgress();
+        fixture.verifyRecords();
+        new OutputCheck(RecoveryFixture.createSpec(JOB, List.of()), fixture.history).checkRecount();
+    }
+
+    private List<SimulatedDisk.Snapshot> takeLogSnapshots() {
+        return cluster.getLogNodes().stream()
+                .map(host -> host.getDisk().takeSnapshot())
+                .toList();
+    }
+
+    private void restartLogNodes(List<SimulatedDisk.Snapshot> disks) {
+        cluster.getLogNodes().subList(0, disks.size()).forEach(SimulatedHost::killProcess);
+        for (int index = 0; index < disks.size(); index++) {
+            fixture.getLogNode(index).getDisk().restoreSnapshot(disks.get(index));
+            fixture.getLogNode(index).restartProcess();
+        }
+    }
+
+    /** Returns the status of a fork, once a consent that names no history has been refused. */
+    private String awaitFork() {
+        awaitRollback();
+        fixture.runForSeconds(4);
+        assertThat(fixture.readRefusal((service, id) -> service.acceptDataLoss(new AdminRequest.AcceptDataLoss(id))))
+                .contains("has forked", "--keep-history");
+        return awaitRollback();
+    }
+
+    /** The running node stops nothing and keeps its files, through several terms. */
+    private void assertRefusedUntilEmpty(SimulatedHost abandonedNode) {
+        List<String> files = abandonedNode.getDisk().listFiles();
+        for (int index = 0; index < 3; index++) {
+            fixture.runForSeconds(8);
+            assertThat(fixture.getStatus().waitingFor()).isNull();
+            assertThat(fixture.getStatus().warnings())
+                    .filteredOn(warning -> warning.contains("is refused"))
+                    .singleElement()
+                    .asString()
+                    .contains("node " + abandonedNode.getName(), "abandoned history");
+            cluster.getConsensus().forceElection();
+        }
+        assertThat(abandonedNode.getDisk().listFiles()).containsAll(files);
+        abandonedNode.killProcess();
+        abandonedNode.getDisk().eraseFiles();
+        abandonedNode.restartProcess();
+        fixture.runForSeconds(8);
+        assertThat(fixture.awaitReplication().nodes())
+                .anyMatch(node -> node.id().equals(abandonedNode.getName()) && node.alive());
     }
 
     @Test
@@ -861,9 +931,8 @@ class MetadataRollbackTest {
         fixture.produceRecords(TOPIC, 1);
 
         restoreCoordinators(backups.get(0));
-        awaitRollback();
-        fixture.runForSeconds(3);
-        fixture.acceptDataLoss();
+        awaitFork();
+        fixture.keepHistory("log-0");
 
         assertThat(fixture.awaitReplication().waitingFor()).isNull();
         assertThat(fixture.listTopicNames()).containsExactly(TOPIC);
@@ -965,11 +1034,16 @@ class MetadataRollbackTest {
         // The fixture reads the topology of each host's last process, even of a killed one.
         abandonedNode.restartProcess();
         cluster.getLogNodes().forEach(SimulatedHost::killProcess);
-        restoreCoordinators(coldCopy);
+        cluster.getConsensus().restoreBackup(coldCopy);
+        List<SimulatedHost> restoredNodes = cluster.getLogNodes().subList(0, disks.size());
         for (int index = 0; index < disks.size(); index++) {
-            fixture.getLogNode(index).getDisk().restoreSnapshot(disks.get(index));
-            fixture.getLogNode(index).restartProcess();
+            restoredNodes.get(index).getDisk().restoreSnapshot(disks.get(index));
         }
+        if (usesRestoreCommand) {
+            fixture.assignClusterId("restored", restoredNodes);
+        }
+        cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
+        restoredNodes.forEach(SimulatedHost::restartProcess);
         fixture.awaitReplication();
         cluster.forgetTopology();
         return abandonedNode;

@@ -15,7 +15,6 @@ import dev.gangway.simulatedruntime.SimulatedDisk;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulation.client.History;
 import dev.gangway.simulation.cluster.ConsensusGroup;
-import dev.gangway.testsupport.KnownIssue;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +23,8 @@ import java.util.Optional;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The newest rows are gone from every replica of an output shard. The job's input and state are intact. */
 class OutputLossTest {
@@ -153,8 +154,9 @@ class OutputLossTest {
         return fixture.readSplicedTopics().listRecords(OUTPUT).size();
     }
 
-    @Test
-    void backupOfAnAbandonedHistoryMovesNoConsumerGroupPastUnreadRecords() throws Exception {
+    @ParameterizedTest(name = "usesRestoreCommand={0}")
+    @ValueSource(booleans = {false, true})
+    void backupOfAnAbandonedHistoryMovesNoConsumerGroupPastUnreadRecords(boolean usesRestoreCommand) {
         int topicId = fixture.cluster.getTopic(TOPIC).id();
         long forkOffset = fixture.findEndOffset(TOPIC, 0);
         List<SimulatedHost> logNodes = fixture.cluster.getLogNodes();
@@ -171,6 +173,9 @@ class OutputLossTest {
         for (int index = 0; index < disks.size(); index++) {
             logNodes.get(index).getDisk().restoreSnapshot(disks.get(index));
         }
+        if (usesRestoreCommand) {
+            fixture.assignClusterId("restored", logNodes);
+        }
         fixture.cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
         logNodes.forEach(SimulatedHost::restartProcess);
         fixture.awaitReplication();
@@ -179,16 +184,26 @@ class OutputLossTest {
 
         fixture.cluster.getConsensus().restoreBackup(abandoned);
         fixture.cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
-        fixture.waitUntil(status -> status.waitingFor() != null);
-        fixture.acceptDataLoss();
+        if (usesRestoreCommand) {
+            fixture.waitUntil(status -> status.warnings().stream()
+                            .filter(warning ->
+                                    warning.startsWith("node log-") && warning.contains("clusterId=restored"))
+                            .count()
+                    == logNodes.size());
+            // The operator has no other backup.
+            fixture.cluster.getConsensus().restoreBackup(abandoned);
+            fixture.assignClusterId("restored", List.of());
+            fixture.cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
+        }
+        fixture.runForSeconds(8);
+        assertThat(fixture.getStatus().waitingFor()).contains("has forked");
+        assertThat(fixture.keepHistory("log-0").losses()).anyMatch(loss -> loss.contains("all consumer offsets"));
         fixture.awaitReplication();
 
-        List<ConsumerOffset> offsets = fetchOffsets().offsets();
-        KnownIssue.expectFailure(
-                "abandoned-offsets",
-                "to be less than or equal to",
-                () -> assertThat(offsets)
-                        .allSatisfy(offset -> assertThat(offset.offset()).isLessThanOrEqualTo(forkOffset)));
+        assertThat(fetchOffsets().offsets())
+                .singleElement()
+                .satisfies(offset -> assertThat(offset.offset()).isLessThanOrEqualTo(forkOffset));
+        fixture.verifyRecords();
     }
 
     private void commitOffsets(List<ConsumerOffset> offsets) {

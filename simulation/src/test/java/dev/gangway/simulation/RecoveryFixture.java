@@ -35,6 +35,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** A small cluster, and the steps from which the tests of lost and foreign data are built. */
@@ -238,6 +240,22 @@ final class RecoveryFixture {
 
     DataLossReport acceptDataLoss() {
         return callAdmin((service, requestId) -> service.acceptDataLoss(new AdminRequest.AcceptDataLoss(requestId)));
+    }
+
+    /** Keeps the history in whose description the status has {@code text}. */
+    DataLossReport keepHistory(String text) {
+        String wait = waitUntil(status -> status.waitingFor() != null).waitingFor();
+        Matcher matcher =
+                Pattern.compile("history (\\p{XDigit}{16}) \\([^)]*" + text).matcher(wait);
+        assertThat(matcher.find()).as(wait).isTrue();
+        return callAdmin(
+                (service, id) -> service.acceptDataLoss(new AdminRequest.AcceptDataLoss(id, null, matcher.group(1))));
+    }
+
+    /** Runs {@code cluster restore} for the coordinators and {@code logNodes}, which must be stopped. */
+    void assignClusterId(String clusterId, List<SimulatedHost> logNodes) {
+        cluster.getConsensus().assignClusterId(clusterId);
+        logNodes.forEach(host -> cluster.assignClusterId(host, clusterId));
     }
 
     /** Returns when every record is acknowledged and in {@link #history}. */

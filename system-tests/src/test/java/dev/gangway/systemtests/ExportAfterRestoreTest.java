@@ -261,6 +261,7 @@ class ExportAfterRestoreTest {
         CLUSTER.stopCluster();
         TestCluster.deleteDirectory(dataDirectory);
         TestCluster.copyDirectory(directory.resolve("cold-copy"), dataDirectory);
+        CLUSTER.runSuccessfully("cluster restore");
         CLUSTER.startCluster("");
     }
 

@@ -148,6 +148,7 @@ public final class Worker implements CoordinatorSession.Listener {
                 "Discarding all state, because the cluster was restored to before topologyVersion={}", topologyVersion);
         List.copyOf(attemptsByJobId.values()).forEach(assigned -> abortAttempt(assigned, false));
         dataLoops.forEach(dataLoop -> dataLoop.executeTask(DataLoop::resetTopologyVersion));
+        clusterId = null;
         topologyVersion = -1;
         position = MetadataPosition.INITIAL;
         incarnation = loop.getRandom().nextLong();

@@ -79,7 +79,7 @@ final class SourceReader implements AutoCloseable {
         Set<TopicPartition> unreadPartitions = new HashSet<>();
         for (TopicPartition partition : partitions) {
             SourcePosition stored = findPosition.apply(partition.partition());
-            boolean sameTopic = stored != null && stored.matchesTopicId(topic.topicId());
+            boolean sameTopic = stored != null && isSameTopic(stored);
             if (stored != null && !sameTopic) {
                 Sessions.reportLoss(
                         options,
@@ -108,6 +108,14 @@ final class SourceReader implements AutoCloseable {
         }
         readFingerprints(unreadPartitions);
         assignPartitions(partitions);
+    }
+
+    /** The high half of a Gangway topic's id is its cluster's, which a restore changes. Fingerprints then verify the position. */
+    private boolean isSameTopic(SourcePosition stored) {
+        return stored.matchesTopicId(topic.topicId())
+                || (usesFingerprints
+                        && stored.topicId().getLeastSignificantBits()
+                                == topic.topicId().getLeastSignificantBits());
     }
 
     /** Reads the record before each position of {@code --from latest}, or of a release that stored no fingerprints. */

@@ -1,20 +1,15 @@
 package dev.gangway.cli.cluster;
 
 import static dev.gangway.cli.command.Help.EXAMPLE;
-import static java.util.Objects.requireNonNull;
 
-import dev.gangway.cli.command.CommandException;
 import dev.gangway.cli.command.DataLossOption;
 import dev.gangway.cli.command.DataLossText;
 import dev.gangway.cli.command.Output;
-import dev.gangway.cli.node.NodeConfig;
-import dev.gangway.cli.node.NodeConfigFile;
 import dev.gangway.coordinator.consensus.MetadataBackup;
 import dev.gangway.protocol.admin.AdminClient;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.CoordinatorStatus;
 import dev.gangway.protocol.admin.DataLossReport;
-import dev.gangway.protocol.admin.NodeStatus.NodeRole;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -29,6 +24,7 @@ import picocli.CommandLine.Parameters;
 /** The {@code cluster} commands. */
 @Command(
         name = "cluster",
+        subcommands = RestoreCommand.class,
         description = "Start, inspect and stop a cluster on this host.",
         footer = EXAMPLE + "cluster start --dir /tmp/gangway")
 public final class ClusterCommand {
@@ -90,8 +86,9 @@ public final class ClusterCommand {
 
     @Command(
             name = "force-recovery",
-            description = "End a wait for missing data that `cluster status` names: for coordinators, for newer"
-                    + " metadata, or for the replicas of a shard. Prints what is lost, and the affected jobs.",
+            description =
+                    "End a wait for missing data that `cluster status` names: for coordinators, for newer"
+                            + " metadata, for the choice of a history, or for the replicas of a shard. Prints what is lost, and the affected jobs.",
             footer = EXAMPLE + "cluster force-recovery --connect host-1:7000,host-2:7000 --accept-data-loss")
     void forceRecovery(
             @Mixin ClusterTarget target,
@@ -104,13 +101,19 @@ public final class ClusterCommand {
                                     "Log nodes that will not return. Topics, jobs and settings that only they have recorded are lost.")
                     @Nullable
                     List<String> missingNodes,
+            @Option(
+                            names = "--keep-history",
+                            paramLabel = "ID",
+                            description = "After a fork, the history that continues. `cluster status` names them.")
+                    @Nullable
+                    String keptHistoryId,
             @Mixin Output output)
             throws IOException {
         AdminClient client = target.createClient();
         List<CoordinatorStatus> coordinators = client.getCoordinatorStatuses();
         if (coordinators.stream().anyMatch(CoordinatorStatus::leader)) {
-            DataLossReport report =
-                    client.acceptDataLoss(new AdminRequest.AcceptDataLoss(AdminClient.createRequestId(), missingNodes));
+            DataLossReport report = client.acceptDataLoss(
+                    new AdminRequest.AcceptDataLoss(AdminClient.createRequestId(), missingNodes, keptHistoryId));
             output.printResult(report, () -> DataLossText.formatReport(report));
         } else {
             client.forceRecovery();
@@ -152,48 +155,6 @@ public final class ClusterCommand {
         MetadataBackup.saveBackup(backup, file);
         output.printResult(
                 Map.of("file", file.toString(), "bytes", backup.length), () -> "Saved the metadata to " + file + ".");
-    }
-
-    /** The coordinators into whose data directories a backup is restored. */
-    static final class RestoreTarget {
-        @Option(names = "--dir", paramLabel = "DIR", description = "Every coordinator of this local cluster.")
-        private @Nullable Path root;
-
-        @Option(names = "--config", paramLabel = "FILE", description = "The coordinator with this node file.")
-        private @Nullable Path configFile;
-
-        List<Path> listDataDirectories() throws IOException {
-            if (root != null && configFile == null) {
-                return LocalCluster.openCluster(root).listCoordinatorDirectories();
-            }
-            if (root != null || configFile == null) {
-                throw CommandException.createUsageError("give exactly one of --dir and --config");
-            }
-            NodeConfig config = NodeConfigFile.readConfig(configFile);
-            if (config.role() != NodeRole.COORDINATOR) {
-                throw CommandException.createUsageError("--config=" + configFile + " is not a coordinator's file");
-            }
-            return List.of(configFile
-                    .toAbsolutePath()
-                    .resolveSibling(requireNonNull(config.dataDir()))
-                    .normalize());
-        }
-    }
-
-    @Command(
-            name = "restore",
-            description = "Write a metadata backup into the empty data directories of stopped coordinators.",
-            footer = EXAMPLE + "cluster restore --config /etc/gangway/node.yaml metadata.backup")
-    void restoreBackup(
-            @Mixin RestoreTarget target,
-            @Parameters(paramLabel = "BACKUP", description = "A file from `cluster backup`.") Path file,
-            @Mixin Output output)
-            throws IOException {
-        List<Path> directories = target.listDataDirectories();
-        MetadataBackup.restoreBackup(file, directories);
-        output.printResult(
-                Map.of("data_dirs", directories.stream().map(Path::toString).toList()),
-                () -> "Restored the metadata. Start the coordinators; `cluster status` says if the log is newer.");
     }
 
     @Command(

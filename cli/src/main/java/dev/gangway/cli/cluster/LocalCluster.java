@@ -134,11 +134,15 @@ public final class LocalCluster {
         return directory.getDataDirectory(nodeId);
     }
 
-    List<Path> listCoordinatorDirectories() {
+    List<Path> listDataDirectories(NodeStatus.NodeRole role) {
         return nodes.stream()
-                .filter(node -> node.role() == NodeStatus.NodeRole.COORDINATOR)
+                .filter(node -> node.role() == role)
                 .map(node -> getDataDirectory(node.id()))
                 .toList();
+    }
+
+    boolean hasRunningNode() {
+        return !processes.findProcesses().isEmpty();
     }
 
     /**

@@ -13,7 +13,6 @@ import dev.gangway.coordinator.metadata.LogNodeRecord;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.NodeMode;
-import dev.gangway.coordinator.metadata.Rollback;
 import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.metadata.WorkerRecord;
 import dev.gangway.coordinator.placement.WorkerSlots;
@@ -68,7 +67,6 @@ final class ClusterStatusReader {
         Metadata metadata = store.getCommitted();
         List<ShardStatus> shards =
                 metadata.getShards().stream().map(this::describeShard).toList();
-        Rollback rollback = metadata.getLossRecords().getRollback();
         return new ClusterStatus(
                 Objects.toString(metadata.getClusterId(), ""),
                 coordinators.localId(),
@@ -85,7 +83,9 @@ final class ClusterStatusReader {
                 (int) shards.stream().filter(shard -> !shard.available()).count(),
                 describeNodes(),
                 shards,
-                rollback == null ? null : rollback.describeWait(),
+                metadata.getLossRecords().getRollback() == null
+                        ? null
+                        : membership.getWitnesses().describeWait(),
                 listWarnings(metadata),
                 metadata.getLossRecords().getLastReport(),
                 metadata.getIncidents().incidents().stream()

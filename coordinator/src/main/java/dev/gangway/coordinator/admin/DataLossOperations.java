@@ -8,9 +8,11 @@ import dev.gangway.coordinator.metadata.Rollback;
 import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.protocol.admin.AdminError.Kind;
 import dev.gangway.protocol.admin.AdminException;
+import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.DataLossReport;
 import dev.gangway.protocol.cluster.ShardInfo;
 import java.util.List;
+import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +30,7 @@ final class DataLossOperations {
         witnesses = membership.getWitnesses();
     }
 
-    void acceptDataLoss(Transaction transaction, List<String> missingNodeIds) {
+    void acceptDataLoss(Transaction transaction, AdminRequest.AcceptDataLoss request) {
         if (witnesses.isCollecting()) {
             throw new AdminException(Kind.UNAVAILABLE, "log nodes are still registering with a new active coordinator");
         }
@@ -37,8 +39,16 @@ final class DataLossOperations {
             recordReport(
                     transaction,
                     new RollbackRecovery(transaction)
-                            .acceptRollback(rollback, witnesses, missingNodeIds, clock.getWallClockMs()));
+                            .acceptRollback(
+                                    rollback,
+                                    witnesses,
+                                    Objects.requireNonNullElse(request.missingNodes(), List.of()),
+                                    request.keepHistory(),
+                                    clock.getWallClockMs()));
             return;
+        }
+        if (request.keepHistory() != null) {
+            throw new AdminException(Kind.CONFLICT, "the cluster has one history, so --keep-history does not apply");
         }
         ShardLossRecovery recovery = new ShardLossRecovery(transaction, membership);
         recovery.acceptKnownLosses();
@@ -65,14 +75,6 @@ final class DataLossOperations {
         ShardLossRecovery recovery = new ShardLossRecovery(transaction, membership);
         recovery.acceptAbandonedReplicas(nodeId);
         recordReport(transaction, recovery.recoverJobs(clock.getWallClockMs()));
-    }
-
-    /** Refuses a command other than the consent while the metadata is known to be old. */
-    void requireCurrentMetadata() {
-        Rollback rollback = witnesses.findRollback();
-        if (rollback != null) {
-            throw new AdminException(Kind.CONFLICT, rollback.describeWait());
-        }
     }
 
     /** Refuses a command that allocates ids, until the log has confirmed that they are unused. */

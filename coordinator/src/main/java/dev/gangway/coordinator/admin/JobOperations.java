@@ -38,12 +38,20 @@ import dev.gangway.protocol.job.OutputRetention;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Validates the commands that change a job, and adds them to a transaction. A refusal is an {@link AdminException}. */
 final class JobOperations {
+    /** With the client's start and the commit, a refusal takes under 2 s. */
+    private static final long CAPACITY_TIMEOUT_MS = 1_400;
+
+    /** By request id, when a submission first had to wait for workers. */
+    private final Map<String, Long> capacityWaitStartsMs = new HashMap<>();
+
     private final LeaderClock clock;
     private final Membership membership;
     private final Scheduler scheduler;
@@ -91,12 +99,12 @@ final class JobOperations {
                 // A refusal must not wait for log nodes.
                 listOutputTopics(spec)
                         .forEach(name -> TopicOperations.requireUnusedOutputName(transaction, jobId, name));
-                requireFreeSlots(metadata, spec, SlotAllocator.countFullSlots(spec), "");
+                requireSlotsInTime(metadata, spec, request);
             }
             throw e;
         }
         TopicOperations.applyOutputRetentions(transaction, spec);
-        requireFreeSlots(metadata, spec, SlotAllocator.countFullSlots(spec), "");
+        requireSlotsInTime(metadata, spec, request);
         if (spec.source().startFromMs() == JobSpec.Source.LATEST) {
             requireLogTime("start_from=latest");
         }
@@ -413,6 +421,23 @@ final class JobOperations {
                 throw refuseForSlots(metadata, spec, "another " + missingSlots, Math.max(0, unusedSlots));
             }
         }
+    }
+
+    /** A new leader cannot tell a dead worker from one that still waits for the former leader, so it may refuse a job that fits. */
+    private void requireSlotsInTime(Metadata metadata, JobSpec spec, RequestRecord request) {
+        int neededSlots = SlotAllocator.countFullSlots(spec);
+        int freeSlots = pool.countFreeSlots(metadata);
+        if (!membership.isIncomplete()) {
+            capacityWaitStartsMs.clear();
+        } else if (neededSlots > freeSlots
+                && clock.getTimeMs() - capacityWaitStartsMs.computeIfAbsent(request.id(), id -> clock.getTimeMs())
+                        >= CAPACITY_TIMEOUT_MS) {
+            throw new AdminException(
+                    Kind.REFUSED_FOR_SLOTS,
+                    "capacity unknown: job " + spec.name() + " needs " + neededSlots + " slots, but " + freeSlots
+                            + " are free while workers are still registering with a new active coordinator; submit it again");
+        }
+        requireFreeSlots(metadata, spec, neededSlots, "");
     }
 
     private void requireFreeSlots(Metadata metadata, JobSpec spec, int neededSlots, String qualifier) {

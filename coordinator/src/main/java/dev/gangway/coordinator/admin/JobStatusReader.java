@@ -9,7 +9,6 @@ import dev.gangway.coordinator.membership.LogWitnesses;
 import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.MetadataStore;
-import dev.gangway.coordinator.metadata.Rollback;
 import dev.gangway.coordinator.metadata.TaskGroup;
 import dev.gangway.coordinator.placement.SlotAllocator;
 import dev.gangway.coordinator.scheduling.CopyLags;
@@ -121,14 +120,14 @@ final class JobStatusReader {
     private JobStatus.Copy describeCopy(Job job) {
         Execution execution = executor.findExecution(job);
         TaskGroup group = job.findActiveGroup();
-        Rollback rollback = job.needsSlots() ? witnesses.findRollback() : null;
+        String rollback = job.needsSlots() ? witnesses.describeWait() : null;
         boolean failing = rollback != null || (execution != null && execution.findError() != null);
         boolean started = execution != null && !failing && execution.getDriver().isStarted();
         return new JobStatus.Copy(
                 job.findCopyIndex(),
                 failing && group != null ? JobState.RECOVERING : job.state(),
                 rollback != null
-                        ? rollback.describeWait()
+                        ? rollback
                         : execution == null ? describeStoppedJob(job) : describeExecution(job, execution),
                 !failing && CopyLags.isCurrent(job, store.getCommitted().findOtherCopy(job)),
                 Watermarks.toReported(job.findEmittedWatermark()),

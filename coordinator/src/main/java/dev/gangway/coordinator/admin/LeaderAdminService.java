@@ -31,7 +31,6 @@ import dev.gangway.protocol.admin.UpdatePlan;
 import dev.gangway.protocol.cluster.TopicKind;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -318,8 +317,7 @@ public final class LeaderAdminService implements AdminService {
         return requests.executeRequest(
                 AdminEndpoint.ACCEPT_DATA_LOSS,
                 request,
-                transaction -> dataLossOperations.acceptDataLoss(
-                        transaction, Objects.requireNonNullElse(request.missingNodes(), List.of())),
+                transaction -> dataLossOperations.acceptDataLoss(transaction, request),
                 () -> Optional.ofNullable(store.getCommitted().getLossRecords().getLastReport()));
     }
 

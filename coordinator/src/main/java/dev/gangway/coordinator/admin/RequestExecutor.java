@@ -64,6 +64,9 @@ final class RequestExecutor {
     /** Proposes the decision unless the request is a retry, and polls {@code result} from its commit on. */
     <T> CompletableFuture<T> executeRequest(
             AdminEndpoint command, AdminRequest request, Consumer<Transaction> decision, Supplier<Optional<T>> result) {
+        if (command != AdminEndpoint.ACCEPT_DATA_LOSS && hasRollback()) {
+            return refuseForRollback();
+        }
         RequestRecord record = acceptRequest(command, request);
         if (!RequestDigests.checkRetry(store.getProposed(), record)) {
             // No limit may refuse the successors of a loss.
@@ -80,7 +83,9 @@ final class RequestExecutor {
 
     /** Returns the result of {@code query} once the proposed state, which it reads, is committed. */
     <T> CompletableFuture<T> executeQuery(Supplier<T> query) {
-        dataLossOperations.requireCurrentMetadata();
+        if (hasRollback()) {
+            return refuseForRollback();
+        }
         requireCapacity();
         T answer;
         try {
@@ -91,10 +96,19 @@ final class RequestExecutor {
         return deferAnswer(result -> result.complete(answer));
     }
 
-    /** Throws {@code refusal} at once if it is retriable, or if a commit would append to metadata that is rolled back. */
+    private boolean hasRollback() {
+        return membership.getWitnesses().findRollback() != null;
+    }
+
+    private <T> CompletableFuture<T> refuseForRollback() {
+        requireCapacity();
+        return deferRefusal(new AdminException(
+                Kind.CONFLICT, requireNonNull(membership.getWitnesses().describeWait())));
+    }
+
+    /** Throws {@code refusal} at once if it is retriable. */
     private <T> CompletableFuture<T> deferRefusal(AdminException refusal) {
-        if (refusal.getError().kind() == Kind.UNAVAILABLE
-                || store.getProposed().getLossRecords().getRollback() != null) {
+        if (refusal.getError().kind() == Kind.UNAVAILABLE) {
             throw refusal;
         }
         return deferAnswer(result -> result.completeExceptionally(refusal));
@@ -120,6 +134,9 @@ final class RequestExecutor {
             AdminRequest request,
             Consumer<Transaction> decision,
             Supplier<CompletableFuture<T>> secondStep) {
+        if (hasRollback()) {
+            return refuseForRollback();
+        }
         if (!RequestDigests.checkRetry(store.getProposed(), acceptRequest(command, request))) {
             try {
                 store.proposeChanges(buildTrial(decision).getChanges());
@@ -135,6 +152,9 @@ final class RequestExecutor {
             AdminRequest.SubmitJob request,
             BiConsumer<Transaction, RequestRecord> admission,
             Supplier<Optional<T>> submittedJob) {
+        if (hasRollback()) {
+            return refuseForRollback();
+        }
         RequestRecord record = acceptRequest(AdminEndpoint.SUBMIT_JOB, request);
         Consumer<Transaction> decision = transaction -> admission.accept(transaction, record);
         CompletableFuture<T> result = awaitRequest(record, submittedJob);
@@ -184,9 +204,6 @@ final class RequestExecutor {
 
     private RequestRecord acceptRequest(AdminEndpoint command, AdminRequest request) {
         RequestRecord record = RequestDigests.createRecord(command, request);
-        if (command != AdminEndpoint.ACCEPT_DATA_LOSS) {
-            dataLossOperations.requireCurrentMetadata();
-        }
         requireCapacity();
         return record;
     }

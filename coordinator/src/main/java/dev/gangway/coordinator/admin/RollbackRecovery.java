@@ -1,7 +1,9 @@
 package dev.gangway.coordinator.admin;
 
+import dev.gangway.coordinator.membership.History;
 import dev.gangway.coordinator.membership.LogWitnesses;
 import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.ClusterOrigin;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobBackup;
 import dev.gangway.coordinator.metadata.JobDefinition;
@@ -30,22 +32,25 @@ import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.job.JobSpec;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Builds the command with which coordinators continue from metadata that is older than the log.
+ * Builds the command with which coordinators continue from metadata that is older than the log, or from one {@link History}
+ * of a fork. Then the cluster takes a new id, which refuses the directories and backups of the others. Unless the
+ * coordinators' own history is kept:
  *
  * <ol>
- *   <li>Take nodes, jobs, topics, shards, replicas and deletions from the newest copy that a log node has stored. The metadata
- *       need not be its ancestor: after the restore of a cold copy, two histories have given other meanings to the same ids.
+ *   <li>Take nodes, jobs, topics, shards, replicas and deletions from the history's newest copy. The metadata
+ *       need not be its ancestor: two histories give other meanings to the same ids.
  *   <li>Skip every id, attempt and leader epoch that the lost metadata may have used.
  *   <li>Restart the jobs from their commits, without the workers' newer state.
  * </ol>
@@ -67,31 +72,76 @@ final class RollbackRecovery {
         metadata = transaction.getMetadata();
     }
 
-    DataLossReport acceptRollback(Rollback rollback, LogWitnesses witnesses, List<String> missingNodeIds, long timeMs) {
-        Collection<MetadataCopy> copies = witnesses.getSummaries();
+    /** @param historyId null if the operator has chosen no history */
+    DataLossReport acceptRollback(
+            Rollback rollback,
+            LogWitnesses witnesses,
+            List<String> missingNodeIds,
+            @Nullable String historyId,
+            long timeMs) {
+        Optional<History> chosen = historyId == null
+                ? witnesses.findCompleteHistory()
+                : witnesses.listHistories().stream()
+                        .filter(history -> history.getId().equals(historyId))
+                        .findFirst();
+        History kept = chosen.orElseThrow(() -> new AdminException(
+                AdminError.Kind.CONFLICT,
+                (historyId == null ? "" : "no history has id=" + historyId + "; ") + witnesses.describeWait()));
+        if (historyId == null) {
+            acceptedTerms.addAll(metadata.getLossRecords().getHistory().listTerms());
+            // An absent node may be further in one of these terms.
+            Stream.concat(
+                            Stream.of(rollback.recordedPosition()),
+                            witnesses.listSummaries().stream().map(MetadataCopy::position))
+                    .filter(position -> !metadata.getLossRecords().getHistory().recordsPosition(position))
+                    .forEach(position -> acceptedTerms.add(
+                            new MetadataPosition(position.termNumber(), position.termId(), Long.MAX_VALUE)));
+            continueFromLog(rollback, kept, witnesses, missingNodeIds);
+            return new DataLossReport(timeMs, losses, affectedJobs);
+        }
+        for (History other : witnesses.listHistories()) {
+            List<String> nodeIds = new ArrayList<>(witnesses.listNodeIds(other));
+            nodeIds.removeAll(witnesses.listNodeIds(kept));
+            if (!other.getId().equals(historyId)) {
+                losses.add("history " + other.getId() + " since the fork. Its log nodes " + nodeIds
+                        + " are refused until they start with empty directories");
+            }
+        }
+        losses.add("the use of earlier metadata backups, since the cluster takes a new id");
+        if (kept.copy() == null) {
+            transaction.addChange(new Change.RecordRollback(null));
+        } else {
+            continueFromLog(rollback, kept, witnesses, missingNodeIds);
+        }
+        UUID clusterId =
+                UUID.nameUUIDFromBytes((metadata.getClusterId() + historyId + timeMs).getBytes(StandardCharsets.UTF_8));
+        ClusterOrigin.planClusterId(
+                        metadata,
+                        clusterId.toString(),
+                        metadata.getLossRecords().getOrigin().groupIdentity())
+                .forEach(transaction::addChange);
+        return new DataLossReport(timeMs, losses, affectedJobs);
+    }
+
+    private void continueFromLog(Rollback rollback, History kept, LogWitnesses witnesses, List<String> missingNodeIds) {
         losses.add("the metadata after " + rollback.metadataPosition()
                 + ": consumer offsets, and changes of input topics' schemas");
-        acceptedTerms.addAll(metadata.getLossRecords().getHistory().listTerms());
-        if (!witnesses.hasAbandonedHistory(rollback.nodeId())) {
-            acceptedTerms.add(rollback.recordedPosition());
+        if (!witnesses.containsServedMetadata(kept)) {
+            transaction.addChange(new Change.ResetOffsets());
+            losses.add("all consumer offsets, which count the records of another history. They are set to 0");
         }
+        acceptedTerms.addAll(kept.terms().listTerms());
         long recordedVersion = rollback.recordedTopologyVersion();
         long recordedTermNumber = rollback.recordedPosition().termNumber();
-        for (MetadataCopy copy : copies) {
-            acceptedTerms.add(copy.position());
+        for (MetadataCopy copy : witnesses.listSummaries()) {
             recordedVersion = Math.max(recordedVersion, copy.topology().version());
             recordedTermNumber = Math.max(recordedTermNumber, copy.position().termNumber());
         }
         // Each id, attempt or leader epoch that was allocated has also raised the topology version.
         int skippedIdCount = Math.toIntExact(Math.max(0, recordedVersion - metadata.getTopologyVersion()) + MARGIN);
-        findNewestCopy(
-                        copies.stream()
-                                .filter(copy -> !copy.topology().nodes().isEmpty())
-                                .toList(),
-                        witnesses)
-                .filter(copy -> isOutsideHistory(copy, witnesses))
-                .map(summary -> witnesses.findNewerCopy(summary.position().termId()))
-                .ifPresent(copy -> adoptCopy(copy, witnesses));
+        if (kept.copy() != null) {
+            adoptCopy(kept.copy(), witnesses);
+        }
         acceptMissingNodes(rollback, witnesses, missingNodeIds);
         long termNumber = Math.max(
                 recordedTermNumber, metadata.getLossRecords().getPosition().termNumber());
@@ -99,7 +149,6 @@ final class RollbackRecovery {
         List.copyOf(metadata.getJobs()).stream()
                 .filter(job -> !job.state().hasEnded())
                 .forEach(this::restartJob);
-        return new DataLossReport(timeMs, losses, affectedJobs);
     }
 
     private void adoptCopy(MetadataCopy copy, LogWitnesses witnesses) {
@@ -109,7 +158,6 @@ final class RollbackRecovery {
             List.copyOf(metadata.getWorkers())
                     .forEach(worker -> transaction.addChange(new Change.DeleteNode(worker.id())));
         }
-        acceptedTerms.addAll(backup.terms());
         adoptJobs(backup.jobs());
         deleteFormerTopics(copy.topology(), witnesses);
         adoptTopology(copy.topology());
@@ -117,28 +165,6 @@ final class RollbackRecovery {
         adoptNodes(backup.nodes());
         backup.shardPositions().forEach(this::adoptShardPosition);
         backup.offsetFloors().forEach(this::adoptOffsetFloor);
-    }
-
-    /**
-     * Restored coordinators also raise the topology version for an empty or stale node that registers first. So the term is
-     * that in which a shard has served last, and only copies of one term are compared by position.
-     */
-    private Optional<MetadataCopy> findNewestCopy(List<MetadataCopy> copies, LogWitnesses witnesses) {
-        Comparator<MetadataCopy> byPosition = Comparator.comparing(MetadataCopy::position, MetadataPosition.ORDER);
-        return copies.stream()
-                .max(Comparator.comparingLong(MetadataCopy::servedVersion)
-                        .thenComparing(copy -> isOutsideHistory(copy, witnesses))
-                        .thenComparingLong(copy -> copy.topology().version())
-                        .thenComparing(byPosition))
-                .flatMap(served -> copies.stream()
-                        .filter(copy ->
-                                copy.position().termId() == served.position().termId())
-                        .max(byPosition));
-    }
-
-    private boolean isOutsideHistory(MetadataCopy copy, LogWitnesses witnesses) {
-        return !metadata.getLossRecords().getHistory().recordsPosition(copy.position())
-                && witnesses.findNewerCopy(copy.position().termId()) != null;
     }
 
     /** Any log node may be the only one with the newest copy, so a majority does not suffice. */
@@ -380,7 +406,6 @@ final class RollbackRecovery {
     }
 
     private void restartJob(Job job) {
-
         JobTransitions.restartWithoutState(transaction, job, CAUSE);
         affectedJobs.add(new AffectedJob(
                 job.spec().name(),

@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.consensus;
 
+import dev.gangway.runtime.Address;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -53,7 +54,7 @@ record LogSelection(
         Map<String, Map<String, List<StoredLog.Summary>>> logsByClusterId = new TreeMap<>();
         for (ReplicaStatus replica : replicas) {
             for (StoredLog.Summary log : replica.storedLogs()) {
-                ClusterIdentity identity = identitiesByGroup.get(log.groupId());
+                ClusterIdentity identity = findIdentity(log, identitiesByGroup);
                 logsByClusterId
                         .computeIfAbsent(
                                 identity == null ? log.groupId().toString() : identity.id(), id -> new TreeMap<>())
@@ -68,10 +69,16 @@ record LogSelection(
                     .max(Comparator.comparing(LogSelection::findNewestPosition))
                     .orElseThrow();
             if (!findNewestPosition(newest).equals(RaftPosition.EMPTY)) {
-                clusters.add(new LogSelection(config, identitiesByGroup.get(newest.groupId()), logs));
+                clusters.add(new LogSelection(config, findIdentity(newest, identitiesByGroup), logs));
             }
         }
         return clusters;
+    }
+
+    /** A restore changes the identity of only some logs of a group. */
+    private static @Nullable ClusterIdentity findIdentity(
+            StoredLog.Summary log, Map<UUID, ClusterIdentity> identitiesByGroup) {
+        return log.cluster() != null ? log.cluster() : identitiesByGroup.get(log.groupId());
     }
 
     /** Returns why the logs must not be continued with only {@code consents}, or null. */
@@ -99,8 +106,7 @@ record LogSelection(
     String findRetainedClusterId() {
         return stored == null
                         || Collections.disjoint(
-                                stored.coordinators().values(),
-                                config.replicas().values())
+                                getStoredAddresses().values(), config.replicas().values())
                 ? null
                 : stored.id();
     }
@@ -138,7 +144,7 @@ record LogSelection(
     }
 
     private boolean hasConfiguredAddresses() {
-        return stored != null && stored.coordinators().equals(config.replicas());
+        return stored != null && getStoredAddresses().equals(config.replicas());
     }
 
     private boolean hasWitnessMajority() {
@@ -153,6 +159,10 @@ record LogSelection(
     }
 
     private Set<String> listStoredNodeIds() {
-        return (stored == null ? config.replicas() : stored.coordinators()).keySet();
+        return getStoredAddresses().keySet();
+    }
+
+    private Map<String, Address> getStoredAddresses() {
+        return stored == null || stored.coordinators().isEmpty() ? config.replicas() : stored.coordinators();
     }
 }

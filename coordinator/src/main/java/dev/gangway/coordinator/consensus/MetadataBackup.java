@@ -73,4 +73,11 @@ public final class MetadataBackup {
             }
         }
     }
+
+    /** Writes {@code clusterId} into a stopped coordinator's directory. Returns false if that has no metadata. */
+    public static boolean assignClusterId(Path dataDirectory, String clusterId) throws IOException {
+        try (ReplicaDirectory directory = new ReplicaDirectory(dataDirectory)) {
+            return directory.assignClusterId(clusterId);
+        }
+    }
 }

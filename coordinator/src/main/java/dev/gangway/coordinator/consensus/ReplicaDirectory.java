@@ -10,6 +10,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -74,6 +75,10 @@ final class ReplicaDirectory implements AutoCloseable {
 
     /** Returns the stored logs, after deleting those that an intact one supersedes. No incarnation may be running. */
     List<StoredLog> readStoredLogs() throws IOException {
+        return List.copyOf(readLogsByDirectory().values());
+    }
+
+    private Map<Path, StoredLog> readLogsByDirectory() throws IOException {
         Map<Path, StoredLog> logs = new TreeMap<>();
         for (Path directory : listDirectory(incarnationsDirectory)) {
             Optional<Path> groupDirectory =
@@ -97,7 +102,7 @@ final class ReplicaDirectory implements AutoCloseable {
                 logs.put(directory, log);
             }
         }
-        return List.copyOf(logs.values());
+        return logs;
     }
 
     private static boolean supersedesLog(StoredLog newer, StoredLog older) {
@@ -142,6 +147,25 @@ final class ReplicaDirectory implements AutoCloseable {
         ChecksummedFile.writePayload(
                 snapshotDirectory.resolve(SimpleStateMachineStorage.getSnapshotFileName(1, 0)), snapshot);
         FileSync.syncTree(incarnationsDirectory);
+    }
+
+    /**
+     * Gives {@code clusterId} to the logs of the newest log's cluster, and returns whether there is one. The newest is changed last, so
+     * the call can be repeated after a crash.
+     */
+    boolean assignClusterId(String clusterId) throws IOException {
+        Map<Path, StoredLog> logs = readLogsByDirectory();
+        List<Map.Entry<Path, StoredLog>> entries = logs.entrySet().stream()
+                .sorted(Map.Entry.comparingByValue(Comparator.comparing(StoredLog::lastPosition)))
+                .toList();
+        for (Map.Entry<Path, StoredLog> entry : entries) {
+            ClusterIdentity owner = entry.getValue().cluster();
+            ClusterIdentity newest = entries.get(entries.size() - 1).getValue().cluster();
+            if (owner == null || newest == null || owner.id().equals(newest.id())) {
+                writeCluster(entry.getKey(), new ClusterIdentity(clusterId, Map.of()));
+            }
+        }
+        return !entries.isEmpty();
     }
 
     Path getIncarnationDirectory(String incarnationId) {

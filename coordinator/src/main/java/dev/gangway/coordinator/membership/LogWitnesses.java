@@ -9,21 +9,22 @@ import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.Rollback;
 import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.protocol.cluster.MetadataCopy;
-import dev.gangway.protocol.cluster.MetadataPosition;
 import dev.gangway.protocol.cluster.ShardDeletions;
 import dev.gangway.protocol.cluster.ShardInfo;
-import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.protocol.control.NodeMessage;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,12 +35,11 @@ import org.slf4j.LoggerFactory;
  * <ol>
  *   <li>A copy that the metadata's history does not contain stops the term's timers, and is proposed as a {@link
  *       Rollback}.
- *   <li>The exception is a node with an {@linkplain #hasAbandonedHistory abandoned history}, which is refused.
- *   <li>A copy from before the oldest recorded term may be an old directory's or another history's. If the metadata
- *       would change its topics or delete its replicas, the other nodes decide.
  *   <li>A deposed leader is behind the log too, but cannot commit that proposal.
- *   <li>A term whose metadata has a rollback accepts no node. It only collects the copies, from which the operator's
- *       consent restores the topology.
+ *   <li>A term whose metadata has a rollback accepts no node. It only collects the copies, which show whether
+ *       the metadata is {@linkplain #findCompleteHistory only old}, or the history has forked.
+ *   <li>A copy from before the oldest recorded term may be an old directory's or another history's. If the metadata
+ *       would change its data, it counts as another history until other nodes can serve the metadata's. That ends the wait.
  * </ol>
  */
 public final class LogWitnesses {
@@ -50,44 +50,20 @@ public final class LogWitnesses {
 
     private final LeaderClock clock;
     private final MetadataStore store;
-    private final Map<String, LogSession> sessionsByNodeId;
     private final long termStartNs;
-    private final Map<String, MetadataCopy> summariesByNodeId = new TreeMap<>();
-    private final Map<Long, MetadataCopy> newerCopiesByTermId = new TreeMap<>();
     private final Map<String, NodeMessage.RegisterLogNode> registrationsByNodeId = new TreeMap<>();
 
-    /** The nodes whose copy the metadata contains, and whose directory has served a shard. */
-    private final Set<String> confirmingNodeIds = new TreeSet<>();
+    /** The newest copy of each term that the metadata does not contain. */
+    private final Map<Long, History> logHistoriesByTermId = new TreeMap<>();
 
-    /** The nodes whose copy is outside the history, and that are unknown, or lack the creation of a known topic. */
-    private final Map<String, MetadataPosition> divergentPositionsByNodeId = new TreeMap<>();
-
-    /** The nodes whose copy precedes the recorded terms and differs from the metadata, until they are admitted. */
+    /** The nodes whose copy precedes the recorded terms, and has data that the metadata would change. */
     private final Set<String> unverifiedNodeIds = new TreeSet<>();
 
-    /** The nodes that have presented a copy within the history with a topic id conflict, and were not refused. */
-    private final Set<String> conflictingNodeIds = new TreeSet<>();
-
-    /** The terms in the copies of each term, by its first position. A waiting node presents its copy repeatedly. */
-    private final Map<MetadataPosition, List<MetadataPosition>> decodedTerms = new HashMap<>();
-
     private boolean confirmed;
-    private boolean hasDeferredRegistration;
 
-    enum CheckResult {
-        /** The copy is contained in the metadata, or is evidence of a rollback. */
-        RECORDED,
-        /** The node must try again, when the other nodes have presented their copies. */
-        DEFERRED,
-        /** The copy precedes the recorded terms, and under half of the log nodes have confirmed the metadata. */
-        UNVERIFIED_HISTORY,
-        ABANDONED_HISTORY
-    }
-
-    LogWitnesses(LeaderClock clock, MetadataStore store, Map<String, LogSession> sessionsByNodeId) {
+    LogWitnesses(LeaderClock clock, MetadataStore store) {
         this.clock = clock;
         this.store = store;
-        this.sessionsByNodeId = sessionsByNodeId;
         termStartNs = clock.getNanoTime();
         if (findRollback() != null) {
             clock.stop();
@@ -122,22 +98,9 @@ public final class LogWitnesses {
                                         shard, Objects.requireNonNullElse(next.findShard(shard.id()), shard))));
     }
 
-    /** Whether running log nodes may not yet have presented their copies. A deferred node needs a second period. */
+    /** Whether running log nodes may not yet have presented their copies. */
     public boolean isCollecting() {
-        return clock.getNanoTime() - termStartNs < (hasDeferredRegistration ? 2 : 1) * COLLECTION_PERIOD_NS;
-    }
-
-    /**
-     * Whether the node's copy diverges from metadata that a majority of every shard's replicas confirms, as after the
-     * restore of a cold copy. Versions and term numbers cannot order two such histories. A replica that is newer than
-     * restored metadata counts as confirming if its copy and the node's have forked.
-     */
-    public boolean hasAbandonedHistory(String nodeId) {
-        Collection<ShardInfo> shards = store.getCommitted().getShards();
-        MetadataPosition position = divergentPositionsByNodeId.get(nodeId);
-        return position != null
-                && !shards.isEmpty()
-                && shards.stream().allMatch(shard -> hasMajorityAgainst(shard, position));
+        return clock.getNanoTime() - termStartNs < COLLECTION_PERIOD_NS;
     }
 
     /** A node with an empty directory registers without a copy. */
@@ -154,109 +117,136 @@ public final class LogWitnesses {
                 .anyMatch(registration -> registration.storedShardIds().contains(shardId));
     }
 
-    /** The {@linkplain MetadataCopy#createSummary summary} of each node's copy, except those of an abandoned history. */
-    public Collection<MetadataCopy> getSummaries() {
-        return summariesByNodeId.entrySet().stream()
-                .filter(entry -> !hasAbandonedHistory(entry.getKey()))
-                .map(Map.Entry::getValue)
+    /** The {@linkplain MetadataCopy#createSummary summary} of each node's copy. */
+    public List<MetadataCopy> listSummaries() {
+        return registrationsByNodeId.values().stream()
+                .flatMap(registration -> Stream.ofNullable(registration.metadata()))
                 .toList();
     }
 
-    /** The newest complete copy from the term with {@code termId}; null if the metadata's history contains it. */
-    public @Nullable MetadataCopy findNewerCopy(long termId) {
-        return newerCopiesByTermId.get(termId);
+    /** The coordinators' history, and then those of the log nodes that no other copy continues. */
+    public List<History> listHistories() {
+        List<History> histories = new ArrayList<>(List.of(getOwnHistory()));
+        logHistoriesByTermId.values().stream()
+                .filter(history -> logHistoriesByTermId.values().stream()
+                        .noneMatch(other -> !other.getId().equals(history.getId())
+                                && other.terms().recordsPosition(history.terms().position())))
+                .forEach(histories::add);
+        return histories;
     }
 
-    /** {@code registration} is that of a node of this cluster. */
-    CheckResult checkRegistration(NodeMessage.RegisterLogNode registration) {
+    /**
+     * Returns the history that contains every state under which a shard has served, so that no record is given up. The other
+     * histories have only what restored coordinators have sent to an empty or stale node. Returns nothing after a fork, and also
+     * while the coordinators have the replicas to serve their own history, as after the restore of a cold copy.
+     */
+    public Optional<History> findCompleteHistory() {
+        if (!logHistoriesByTermId.isEmpty() && canServeOwnHistory()) {
+            return Optional.empty();
+        }
+        return listHistories().stream()
+                .filter(this::containsServedMetadata)
+                .filter(history ->
+                        listSummaries().stream().allMatch(copy -> history.containsPosition(copy.servedPosition())))
+                .max(Comparator.comparingLong(history ->
+                        history.copy() == null ? -1 : history.copy().topology().version()));
+    }
+
+    /** Whether the metadata's consumer offsets count the records of {@code history}. */
+    public boolean containsServedMetadata(History history) {
+        return history.copy() == null
+                || history.containsPosition(
+                        store.getCommitted().getLossRecords().getServedPosition());
+    }
+
+    /** The registered nodes whose directory has a state of {@code history}. */
+    public List<String> listNodeIds(History history) {
+        return registrationsByNodeId.values().stream()
+                .filter(node -> node.metadata() != null
+                        && history.containsPosition(node.metadata().position()))
+                .map(NodeMessage.RegisterLogNode::nodeId)
+                .toList();
+    }
+
+    /** What the cluster waits for; null without a rollback. */
+    public @Nullable String describeWait() {
+        Rollback rollback = findRollback();
+        if (rollback == null) {
+            return null;
+        }
+        String histories = listHistories().stream().map(this::describeHistory).collect(Collectors.joining(", "));
+        return findCompleteHistory().isPresent()
+                ? rollback.describeWait()
+                        + ". After the restore of a cold copy, add `--keep-history ID` to choose among " + histories
+                : "the cluster's history has forked, as after the restore of a snapshot: " + histories
+                        + ". Start every log node, and run `cluster force-recovery --accept-data-loss --keep-history ID`";
+    }
+
+    private String describeHistory(History history) {
+        return "history " + history.getId() + " (" + (history.copy() == null ? "the coordinators' own; " : "")
+                + history.terms().position() + "; log nodes " + listNodeIds(history) + ")";
+    }
+
+    private History getOwnHistory() {
+        return new History(store.getCommitted().getLossRecords().getHistory(), null);
+    }
+
+    /** {@code registration} is that of a node of this cluster. Returns why the node is refused, or null. */
+    @Nullable
+    String checkRegistration(NodeMessage.RegisterLogNode registration) {
         String nodeId = registration.nodeId();
         MetadataCopy copy = registration.metadata();
         if (copy == null) {
             registrationsByNodeId.put(nodeId, registration.createSummary());
-            return CheckResult.RECORDED;
+            return null;
         }
         Metadata metadata = store.getCommitted();
         MetadataHistory history = metadata.getLossRecords().getHistory();
-        confirmingNodeIds.remove(nodeId);
-        divergentPositionsByNodeId.remove(nodeId);
-        unverifiedNodeIds.remove(nodeId);
         boolean inHistory = history.containsPosition(copy.position());
-        if (inHistory && !history.recordsPosition(copy.position()) && changesStoredData(metadata, nodeId, copy)) {
-            unverifiedNodeIds.add(nodeId);
-            if (2 * unverifiedNodeIds.size() > metadata.getLogNodes().size()) {
-                inHistory = false;
-            } else if (findRollback() == null) {
-                if (2 * countConfirmingNodes(metadata) < metadata.getLogNodes().size()) {
-                    return CheckResult.UNVERIFIED_HISTORY;
-                }
-                unverifiedNodeIds.remove(nodeId);
-            }
-        }
-        // A consent accepts whole terms, even those of a history that it does not adopt.
-        if (inHistory && findRollback() == null && hasTopicIdConflict(metadata, copy)) {
-            CheckResult result = checkConflictingNode(metadata, nodeId);
-            if (result != CheckResult.RECORDED) {
-                return result;
-            }
-        }
-        if (!inHistory) {
-            decodedTerms.computeIfAbsent(
-                    getTermStart(copy.position()), termStart -> JobBackup.readTerms(copy.encodedJobs()));
-        }
-        boolean contained = inHistory
-                && copy.topology().version() <= metadata.getTopologyVersion()
+        boolean hasKnownIds = copy.topology().version() <= metadata.getTopologyVersion()
                 && registration.storedShardIds().stream().allMatch(shardId -> shardId < metadata.getNextShardId());
-        if (contained && copy.servedVersion() > 0 && !unverifiedNodeIds.contains(nodeId)) {
-            confirmingNodeIds.add(nodeId);
-        } else if (!inHistory
-                && (metadata.findLogNode(nodeId) == null
-                        || hasTopicIdConflict(metadata, copy)
-                        || lacksTopicCreation(metadata, copy))) {
-            divergentPositionsByNodeId.put(nodeId, copy.position());
-            if (findRollback() == null && !metadata.getShards().isEmpty()) {
-                if (hasAbandonedHistory(nodeId)) {
-                    return CheckResult.ABANDONED_HISTORY;
-                }
-                if (clock.getNanoTime() - termStartNs < COLLECTION_PERIOD_NS) {
-                    hasDeferredRegistration = true;
-                    return CheckResult.DEFERRED;
-                }
+        if (inHistory && !history.recordsPosition(copy.position()) && changesStoredData(metadata, nodeId, copy)) {
+            inHistory = hasKnownIds && canServeOwnHistory();
+            if (hasKnownIds) {
+                unverifiedNodeIds.add(nodeId);
             }
+            if (!inHistory && findRollback() == null && isCollecting()) {
+                return "its data directory precedes the metadata's recorded history, so the other log nodes must register first";
+            }
+        }
+        if (inHistory && hasTopicIdConflict(metadata, copy)) {
+            return "its data directory has other topics under the ids of this cluster's, so it is from an abandoned history. Move the directory away, and restart the node";
         }
         registrationsByNodeId.put(nodeId, registration.createSummary());
-        summariesByNodeId.put(nodeId, copy.createSummary());
-        if (!inHistory) {
-            newerCopiesByTermId.merge(
-                    copy.position().termId(),
-                    copy,
-                    (known, other) -> known.position().precedes(other.position()) ? other : known);
+        History known = logHistoriesByTermId.get(copy.position().termId());
+        if (!inHistory && (known == null || known.terms().position().precedes(copy.position()))) {
+            MetadataHistory terms = new MetadataHistory(JobBackup.readTerms(copy.encodedJobs()), copy.position());
+            logHistoriesByTermId.put(copy.position().termId(), new History(terms, copy));
         }
-        if (!contained && findRollback() == null) {
-            MetadataPosition position = metadata.getLossRecords().getPosition();
-            Rollback rollback = new Rollback(
-                    registration.nodeId(), copy.position(), copy.topology().version(), position);
+        Rollback recorded = findRollback();
+        if (recorded == null && !(inHistory && hasKnownIds)) {
+            Rollback rollback =
+                    new Rollback(nodeId, copy.position(), copy.topology().version(), history.position());
             clock.stop();
             store.proposeChanges(
                     List.of(new Change.RecordRollback(rollback)), () -> LOG.error("{}", rollback.describeWait()));
+        } else if (recorded != null && unverifiedNodeIds.contains(recorded.nodeId()) && canServeOwnHistory()) {
+            store.proposeChanges(List.of(new Change.RecordRollback(null)));
         }
-        return CheckResult.RECORDED;
+        return null;
     }
 
-    /** Refuses the node only if every shard has a confirming majority, and admits it if some shard cannot have one. */
-    private CheckResult checkConflictingNode(Metadata metadata, String nodeId) {
-        conflictingNodeIds.add(nodeId);
-        if (metadata.getShards().stream().anyMatch(this::requiresConflictingNode)) {
-            return CheckResult.RECORDED;
-        }
-        if (metadata.getShards().stream().allMatch(shard -> hasMajority(shard, id -> isConfirming(id, shard)))) {
-            conflictingNodeIds.remove(nodeId);
-            return CheckResult.ABANDONED_HISTORY;
-        }
-        return CheckResult.DEFERRED;
-    }
-
-    private boolean requiresConflictingNode(ShardInfo shard) {
-        return !hasMajority(shard, nodeId -> !conflictingNodeIds.contains(nodeId));
+    /** Whether the directories of the coordinators' history include a majority of some shard's replicas. */
+    private boolean canServeOwnHistory() {
+        List<String> nodeIds = listNodeIds(getOwnHistory());
+        Collection<ShardInfo> shards = store.getCommitted().getShards();
+        return shards.isEmpty()
+                ? !nodeIds.isEmpty()
+                : shards.stream()
+                        .anyMatch(shard -> nodeIds.stream()
+                                        .filter(shard.replicas()::contains)
+                                        .count()
+                                >= shard.countMajority());
     }
 
     private static boolean hasTopicIdConflict(Metadata metadata, MetadataCopy copy) {
@@ -264,22 +254,6 @@ public final class LogWitnesses {
             Topic known = metadata.findTopic(topic.id());
             return known != null && !known.info().name().equals(topic.name());
         });
-    }
-
-    /** Whether the metadata's newest topic was created outside the history of {@code copy}. */
-    private boolean lacksTopicCreation(Metadata metadata, MetadataCopy copy) {
-        MetadataPosition creation = metadata.getLossRecords().getTopicCreationPosition();
-        return creation != null && lacksPosition(copy.position(), creation);
-    }
-
-    /** Whether the decoded terms of the copy at {@code copyPosition} exclude {@code other}. False without terms. */
-    private boolean lacksPosition(MetadataPosition copyPosition, MetadataPosition other) {
-        List<MetadataPosition> terms = decodedTerms.getOrDefault(getTermStart(copyPosition), List.of());
-        return !terms.isEmpty() && !new MetadataHistory(terms, copyPosition).containsPosition(other);
-    }
-
-    private static MetadataPosition getTermStart(MetadataPosition position) {
-        return new MetadataPosition(position.termNumber(), position.termId(), 0);
     }
 
     /** Whether the metadata has deleted or altered a topic of {@code copy}, or has retired a replica of the node. */
@@ -291,43 +265,6 @@ public final class LogWitnesses {
                     Topic known = metadata.findTopic(topic.id());
                     return known == null || !known.info().equals(topic);
                 });
-    }
-
-    private long countConfirmingNodes(Metadata metadata) {
-        return metadata.getLogNodes().stream()
-                .filter(node -> confirmingNodeIds.contains(node.id())
-                        || metadata.getShards().stream().anyMatch(shard -> hasHealthyReplica(node.id(), shard.id())))
-                .count();
-    }
-
-    private boolean hasMajorityAgainst(ShardInfo shard, MetadataPosition position) {
-        return hasMajority(shard, nodeId -> isConfirming(nodeId, shard) || hasForkedFrom(nodeId, position));
-    }
-
-    private static boolean hasMajority(ShardInfo shard, Predicate<String> nodeFilter) {
-        return shard.replicas().stream().filter(nodeFilter).count() >= shard.countMajority();
-    }
-
-    private boolean isConfirming(String nodeId, ShardInfo shard) {
-        return confirmingNodeIds.contains(nodeId) || hasHealthyReplica(nodeId, shard.id());
-    }
-
-    /** Whether the node has served, is not divergent, and neither its copy nor that at {@code position} contains the other. */
-    private boolean hasForkedFrom(String nodeId, MetadataPosition position) {
-        MetadataCopy summary = summariesByNodeId.get(nodeId);
-        return summary != null
-                && summary.servedVersion() > 0
-                && !divergentPositionsByNodeId.containsKey(nodeId)
-                && lacksPosition(summary.position(), position)
-                && lacksPosition(position, summary.position());
-    }
-
-    /** Covers a directory that began to serve only after its registration. */
-    private boolean hasHealthyReplica(String nodeId, int shardId) {
-        LogSession session = sessionsByNodeId.get(nodeId);
-        ShardReport report = session == null ? null : session.findReport(shardId);
-        return report != null
-                && (report.state() == ShardReport.State.LEADING || report.state() == ShardReport.State.FOLLOWING);
     }
 
     private boolean hasRegisteredMajority(ShardInfo shard, ShardInfo next) {

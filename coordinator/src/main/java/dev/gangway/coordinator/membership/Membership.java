@@ -84,7 +84,7 @@ public final class Membership {
         workerProbes = new WorkerProbes(clock, lost -> declareLost(lost, "did not answer before an admission"));
         awaited = new AwaitedNodes(clock, store.getCommitted());
         isolation = new IsolationDetector(clock, listener::onIsolation);
-        witnesses = new LogWitnesses(clock, store, logNodes);
+        witnesses = new LogWitnesses(clock, store);
         validator = new RegistrationValidator(clock, store, witnesses);
         clock.schedulePeriodicTask(LeaderClock.TICK_MS, this::detectFailures);
         clock.schedulePeriodicTask(
@@ -201,7 +201,10 @@ public final class Membership {
             return;
         }
         if (registration instanceof NodeMessage.RegisterWorker worker
-                && !store.getProposed().getLossRecords().getHistory().containsPosition(worker.position())) {
+                && (!store.getProposed().getLossRecords().getHistory().containsPosition(worker.position())
+                        || (worker.clusterId() != null
+                                && !worker.clusterId()
+                                        .equals(store.getProposed().getClusterId())))) {
             connection.closeLater();
             // The commit proves that no later leader has sent that topology.
             store.proposeChanges(List.of(), () -> session.sendMessage(new CoordinatorMessage.DiscardHistory()));

@@ -91,6 +91,7 @@ final class NodeMessageValidator {
         LogTopology topology = copy.topology();
         return copy.firstPosition() != null
                 && copy.position() != null
+                && copy.servedPosition() != null
                 && copy.encodedJobs() != null
                 && topology != null
                 && topology.clusterId() != null

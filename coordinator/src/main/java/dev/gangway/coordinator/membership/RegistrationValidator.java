@@ -2,17 +2,15 @@ package dev.gangway.coordinator.membership;
 
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.metadata.LogNodeRecord;
+import dev.gangway.coordinator.metadata.LossRecords;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
-import dev.gangway.coordinator.metadata.Rollback;
 import dev.gangway.protocol.cluster.MetadataCopy;
 import dev.gangway.protocol.control.CoordinatorMessage.Refused;
 import dev.gangway.protocol.control.NodeMessage;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,7 +29,6 @@ final class RegistrationValidator {
     private final MetadataStore store;
     private final LogWitnesses witnesses;
     private final Map<String, Long> refusalTimesNs = new TreeMap<>();
-    private final Set<String> refusedRelatedNodeIds = new TreeSet<>();
 
     RegistrationValidator(LeaderClock clock, MetadataStore store, LogWitnesses witnesses) {
         this.clock = clock;
@@ -46,41 +43,14 @@ final class RegistrationValidator {
         String mismatch = registration instanceof NodeMessage.RegisterLogNode node
                 ? findLogNodeMismatch(node, metadata)
                 : findWorkerMismatch(((WorkerSession) session).getRegistration(), metadata);
-        MetadataCopy copy = registration instanceof NodeMessage.RegisterLogNode node ? node.metadata() : null;
+        if (mismatch == null && registration instanceof NodeMessage.RegisterLogNode node) {
+            mismatch = witnesses.checkRegistration(node);
+        }
         if (mismatch != null) {
-            if (copy != null
-                    && metadata.findLogNode(session.getNodeId()) != null
-                    && DirectoryLineage.isRelated(metadata, copy)) {
-                refusedRelatedNodeIds.add(session.getNodeId());
-                store.proposeChanges(DirectoryLineage.planReplacement(metadata, witnesses, refusedRelatedNodeIds));
-            }
             return recordRefusal(session, new Refused(mismatch, false));
         }
-        if (registration instanceof NodeMessage.RegisterLogNode node) {
-            LogWitnesses.CheckResult result = witnesses.checkRegistration(node);
-            if (result == LogWitnesses.CheckResult.DEFERRED) {
-                return new Refused(
-                        "its data directory diverges from the metadata, and other log nodes are still registering",
-                        false);
-            }
-            if (result == LogWitnesses.CheckResult.UNVERIFIED_HISTORY) {
-                return recordRefusal(
-                        session,
-                        new Refused(
-                                "its data directory precedes the metadata's recorded history, and has topics or replicas that the metadata has changed. Keep the directory, and start the other log nodes or restore another metadata backup",
-                                false));
-            }
-            if (result == LogWitnesses.CheckResult.ABANDONED_HISTORY) {
-                return recordRefusal(
-                        session,
-                        new Refused(
-                                "its data directory is from a history that the coordinators and a majority of every shard's replicas do not share, as after the restore of a cold copy. Move the directory away, and restart the node",
-                                false));
-            }
-        }
-        Rollback rollback = witnesses.findRollback();
-        if (rollback != null) {
-            return new Refused(rollback.describeWait(), false);
+        if (witnesses.findRollback() != null) {
+            return new Refused("the coordinators wait for the operator; see `cluster status`", false);
         }
         if (previous != null
                 && previous.isAlive()
@@ -97,9 +67,6 @@ final class RegistrationValidator {
                 && recorded.incarnation() != session.getIncarnation()) {
             return new Refused("another process has had this id, so the replicas must recover", true);
         }
-        if (copy != null) {
-            store.proposeChanges(DirectoryLineage.planAdmission(metadata, session.getNodeId(), copy));
-        }
         return null;
     }
 
@@ -110,7 +77,9 @@ final class RegistrationValidator {
     }
 
     private static @Nullable String findWorkerMismatch(NodeMessage.RegisterWorker worker, Metadata metadata) {
-        if (worker.clusterId() != null && !worker.clusterId().equals(metadata.getClusterId())) {
+        if (worker.clusterId() != null
+                && !worker.clusterId().equals(metadata.getClusterId())
+                && !metadata.getLossRecords().getOrigin().formerClusterIds().contains(worker.clusterId())) {
             return "it has worked for clusterId=" + worker.clusterId() + ", not " + metadata.getClusterId()
                     + "; restart it";
         }
@@ -123,12 +92,20 @@ final class RegistrationValidator {
             if (node.storedShardIds().stream().anyMatch(shardId -> shardId >= metadata.getNextShardId())) {
                 return "its data directory names no cluster, and has shards that this cluster never created";
             }
-        } else if (!DirectoryLineage.admitsDirectory(metadata, node.nodeId(), copy)) {
+        } else if (!copy.topology().clusterId().equals(metadata.getClusterId()) && !precedesClusterId(metadata, copy)) {
             return "its data directory has clusterId=" + copy.topology().clusterId() + ", not "
                     + metadata.getClusterId()
-                    + ". If this holds for every log node, it is the coordinators that run on the wrong data directories";
+                    + ", so it is of another cluster or an abandoned history. If this holds for every log node, the coordinators have the wrong"
+                    + " data directories or backup, or were restored on new addresses without `--cluster-id`";
         }
         return metadata.findWorker(node.nodeId()) != null ? "a worker has this id" : null;
+    }
+
+    /** Whether this cluster was in the state of {@code copy} before it took its id. */
+    private static boolean precedesClusterId(Metadata metadata, MetadataCopy copy) {
+        LossRecords records = metadata.getLossRecords();
+        return records.getOrigin().formerClusterIds().contains(copy.topology().clusterId())
+                && records.getHistory().recordsPosition(copy.position());
     }
 
     /** An empty directory may replace a lost one, but gives way if the directory that joined before it returns. */

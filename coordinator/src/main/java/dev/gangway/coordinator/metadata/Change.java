@@ -69,7 +69,7 @@ public sealed interface Change {
         }
     }
 
-    record RecordRollback(Rollback rollback) implements Change {
+    record RecordRollback(@Nullable Rollback rollback) implements Change {
         @Override
         public void applyTo(Metadata metadata) {
             metadata.getLossRecords().setRollback(rollback);
@@ -79,12 +79,28 @@ public sealed interface Change {
     /**
      * Continues the history at {@code termNumber}, and raises every id counter and leader epoch.
      *
-     * @param acceptedTerms those of the restored and of the lost metadata; empty in a command of a release before 0.5.0
+     * @param acceptedTerms the last accepted position of each; empty in a command of a release before 0.5.0
      */
     record EndRollback(long termNumber, int skippedIdCount, List<MetadataPosition> acceptedTerms) implements Change {
         @Override
         public void applyTo(Metadata metadata) {
             metadata.endRollback(termNumber, skippedIdCount, acceptedTerms);
+        }
+    }
+
+    /** A shard's leader has served under the current state. */
+    record RecordServing() implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.getLossRecords().recordServing();
+        }
+    }
+
+    /** Sets every consumer offset to 0, because it counts the records of an abandoned history. */
+    record ResetOffsets() implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.resetOffsets();
         }
     }
 

@@ -38,6 +38,15 @@ public record GroupOffsets(String name, long commitTimeMs, List<ConsumerOffset> 
                         .sum();
     }
 
+    GroupOffsets resetOffsets() {
+        return new GroupOffsets(
+                name,
+                commitTimeMs,
+                offsets.stream()
+                        .map(offset -> new ConsumerOffset(offset.topicId(), offset.partition(), 0, offset.metadata()))
+                        .toList());
+    }
+
     GroupOffsets removeTopic(int topicId) {
         return new GroupOffsets(
                 name,

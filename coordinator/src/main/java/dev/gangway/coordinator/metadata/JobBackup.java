@@ -8,14 +8,12 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The jobs, as log nodes store them. A changelog keeps only the state of a job's recent commits, so
  * a job cannot continue from its commit in an old backup of the metadata.
  *
- * @param formerClusterIds they relate the log node's directory to a backup from before a change of the cluster id
  * @param offsetFloors by the id of each shard that has one
  * @param nodes null in a copy that a release before 0.5.0 has stored
  * @param terms of the metadata's history, so that a restore can tell an old data directory from one of another history
@@ -23,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record JobBackup(
         List<Job> jobs,
-        List<String> formerClusterIds,
         Map<Integer, Long> offsetFloors,
         @Nullable Nodes nodes,
         List<MetadataPosition> terms,
@@ -42,7 +39,6 @@ public record JobBackup(
                 metadata.getCopiesAndFills().stream()
                         .map(job -> needsCheckpoints(job) ? job : job.withoutCheckpoints())
                         .toList(),
-                metadata.getLossRecords().getOrigin().formerClusterIds(),
                 offsetFloors,
                 new Nodes(List.copyOf(metadata.getWorkers()), logNodeModes),
                 metadata.getLossRecords().getHistory().listTerms(),
@@ -57,19 +53,10 @@ public record JobBackup(
                 || (job.state() == JobState.FINISHED && job.spec().source().mode() == JobSpec.Mode.BACKFILL);
     }
 
-    /** Empty if {@code encoded}, which may be from any cluster or release, cannot be read. */
-    public static List<String> readFormerClusterIds(ByteBuffer encoded) {
-        return readList(encoded, JobBackup::formerClusterIds);
-    }
-
     /** Empty if {@code encoded} has no terms or cannot be read. */
     public static List<MetadataPosition> readTerms(ByteBuffer encoded) {
-        return readList(encoded, JobBackup::terms);
-    }
-
-    private static <T> List<T> readList(ByteBuffer encoded, Function<JobBackup, List<T>> accessor) {
         try {
-            return accessor.apply(decodeBackup(encoded));
+            return decodeBackup(encoded).terms();
         } catch (IllegalStateException e) {
             return List.of();
         }

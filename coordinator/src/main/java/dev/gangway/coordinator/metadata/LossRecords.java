@@ -17,7 +17,7 @@ public final class LossRecords {
     private ShardDeletions deletions = ShardDeletions.NONE;
     private @Nullable Rollback rollback;
     private @Nullable DataLossReport lastReport;
-    private @Nullable MetadataPosition topicCreationPosition;
+    private MetadataPosition servedPosition = MetadataPosition.INITIAL;
 
     /** The stored form. */
     record Stored(
@@ -27,7 +27,7 @@ public final class LossRecords {
             List<RecordedPosition> shardPositions,
             @Nullable Rollback rollback,
             @Nullable DataLossReport lastReport,
-            @Nullable MetadataPosition topicCreationPosition) {}
+            MetadataPosition servedPosition) {}
 
     void restoreFrom(Stored stored) {
         origin = stored.origin();
@@ -36,12 +36,11 @@ public final class LossRecords {
         stored.shardPositions().forEach(this::putShardPosition);
         rollback = stored.rollback();
         lastReport = stored.lastReport();
-        topicCreationPosition = stored.topicCreationPosition();
+        servedPosition = stored.servedPosition();
     }
 
     Stored toStored() {
-        return new Stored(
-                origin, history, deletions, listShardPositions(), rollback, lastReport, topicCreationPosition);
+        return new Stored(origin, history, deletions, listShardPositions(), rollback, lastReport, servedPosition);
     }
 
     public ClusterOrigin getOrigin() {
@@ -77,13 +76,13 @@ public final class LossRecords {
         return lastReport;
     }
 
-    /** The position of the command that created the newest topic. Null if no release since 0.5.0 has created one. */
-    public @Nullable MetadataPosition getTopicCreationPosition() {
-        return topicCreationPosition;
+    /** The last position at which a shard was known to serve under this metadata. */
+    public MetadataPosition getServedPosition() {
+        return servedPosition;
     }
 
-    void recordTopicCreation() {
-        topicCreationPosition = history.countCommand().position();
+    void recordServing() {
+        servedPosition = history.position();
     }
 
     void putShardPosition(RecordedPosition position) {

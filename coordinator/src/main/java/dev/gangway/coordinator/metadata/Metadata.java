@@ -408,6 +408,7 @@ public final class Metadata {
     void endRollback(long termNumber, int skippedIdCount, List<MetadataPosition> acceptedTerms) {
         lossRecords.setRollback(null);
         lossRecords.setHistory(lossRecords.getHistory().restartAt(termNumber, acceptedTerms));
+        lossRecords.recordServing();
         shards.replaceAll((id, shard) -> shard.withLeaderEpoch(shard.leaderEpoch() + skippedIdCount));
         topologyVersion += skippedIdCount;
         lastAttempt += skippedIdCount;
@@ -457,10 +458,7 @@ public final class Metadata {
 
     void putTopic(Topic topic) {
         topics.put(topic.info().id(), topic);
-        if (topic.info().id() > lastTopicId) {
-            lastTopicId = topic.info().id();
-            lossRecords.recordTopicCreation();
-        }
+        lastTopicId = Math.max(lastTopicId, topic.info().id());
         topologyVersion++;
     }
 
@@ -517,6 +515,10 @@ public final class Metadata {
                 consumerGroups.getOrDefault(update.name(), new GroupOffsets(update.name(), 0, List.of()));
         GroupOffsets merged = current.mergeOffsets(update);
         updateOffsetBytes(consumerGroups.put(update.name(), merged), merged);
+    }
+
+    void resetOffsets() {
+        consumerGroups.replaceAll((name, group) -> group.resetOffsets());
     }
 
     void deleteConsumerGroup(String name) {

@@ -22,7 +22,10 @@ public record MetadataHistory(List<MetadataPosition> termEnds, MetadataPosition 
 
     /** Whether {@code other} is in one of the recorded terms. */
     public boolean recordsPosition(MetadataPosition other) {
-        return appendPosition().anyMatch(end -> end.termId() == other.termId() && !end.precedes(other));
+        return appendPosition()
+                .anyMatch(end -> end.termId() == other.termId()
+                        && end.termNumber() == other.termNumber()
+                        && !end.precedes(other));
     }
 
     MetadataHistory beginTerm(long termId) {
@@ -45,13 +48,10 @@ public record MetadataHistory(List<MetadataPosition> termEnds, MetadataPosition 
         return appendPosition().toList();
     }
 
-    /** Returns a history that continues at {@code termNumber}, and contains the whole terms of {@code acceptedTerms}. It records all of them, even beyond {@link #MAX_TERM_COUNT}, since the log nodes may be in the oldest. */
+    /** Returns a history that continues at {@code termNumber}, and contains the terms of {@code acceptedTerms} up to those positions. It records all of them, even beyond {@link #MAX_TERM_COUNT}, since the log nodes may be in the oldest. */
     MetadataHistory restartAt(long termNumber, List<MetadataPosition> acceptedTerms) {
-        List<MetadataPosition> ends = acceptedTerms.stream()
-                .map(term -> new MetadataPosition(term.termNumber(), term.termId(), Long.MAX_VALUE))
-                .distinct()
-                .sorted(MetadataPosition.ORDER)
-                .toList();
+        List<MetadataPosition> ends =
+                acceptedTerms.stream().distinct().sorted(MetadataPosition.ORDER).toList();
         return new MetadataHistory(ends, new MetadataPosition(termNumber, position.termId(), 0));
     }
 

@@ -32,13 +32,6 @@ final class MetadataUpgrade {
         }
         if (version < 4 && type == Snapshot.class) {
             record.putArray("commandFragments");
-            convertOrigin(record.at("/lossRecords/origin"));
-        }
-        if (version < 4 && type == Command.class) {
-            record.path("changes").forEach(change -> convertOrigin(change.at("/PutOrigin/origin")));
-        }
-        if (version < 4 && type == JobBackup.class) {
-            record.putArray("formerClusterIds");
         }
         if (version < 5 && type == JobBackup.class) {
             record.putObject("offsetFloors");
@@ -50,8 +43,8 @@ final class MetadataUpgrade {
         if (version < 7) {
             record.findParents("skippedIdCount").forEach(change -> ((ObjectNode) change).putArray("acceptedTerms"));
         }
-        if (version < 8 && record.get("lossRecords") instanceof ObjectNode lossRecords) {
-            lossRecords.putNull("topicCreationPosition");
+        if (version < 9) {
+            convertHistory(record);
         }
         if (version < 3) {
             for (JsonNode source : record.findParents("failoverTimeoutMs")) {
@@ -123,9 +116,16 @@ final class MetadataUpgrade {
         }
     }
 
-    private static void convertOrigin(JsonNode stored) {
-        if (stored instanceof ObjectNode origin) {
-            origin.putObject("admittedDirectories");
+    /** A consent accepted whole terms, and nothing recorded when a shard had last served. */
+    private static void convertHistory(ObjectNode record) {
+        record.remove("formerClusterIds");
+        record.findParents("admittedDirectories")
+                .forEach(origin -> ((ObjectNode) origin).remove("admittedDirectories"));
+        record.findValues("acceptedTerms")
+                .forEach(terms -> terms.forEach(term -> ((ObjectNode) term).put("commandCount", Long.MAX_VALUE)));
+        if (record.get("lossRecords") instanceof ObjectNode lossRecords) {
+            lossRecords.remove("topicCreationPosition");
+            lossRecords.set("servedPosition", lossRecords.at("/history/position"));
         }
     }
 

@@ -2,6 +2,7 @@ package dev.gangway.coordinator.shard;
 
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.membership.LogSession;
+import dev.gangway.coordinator.membership.LogWitnesses;
 import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Metadata;
@@ -26,11 +27,15 @@ public final class PositionRecorder {
     private static final long INTERVAL_MS = 500;
 
     private final MetadataStore store;
+    private final LogWitnesses witnesses;
 
     /** By shard id, since the last command. A report counts also if its node has been lost since. */
     private final Map<Integer, LogPosition> reportedPositions = new HashMap<>();
 
-    public PositionRecorder(MetadataStore store) {
+    private boolean hasServingLeader;
+
+    public PositionRecorder(MetadataStore store, LogWitnesses witnesses) {
+        this.witnesses = witnesses;
         this.store = store;
     }
 
@@ -52,6 +57,8 @@ public final class PositionRecorder {
         for (ShardReport report : session.getHeartbeat().shards()) {
             ShardInfo shard = store.getProposed().findShard(report.shardId());
             if (shard != null && shard.replicas().contains(session.getNodeId())) {
+                // A stale node can lead running peers that have not registered, and that have newer metadata.
+                hasServingLeader |= report.state() == ShardReport.State.LEADING && witnesses.isConfirmed();
                 reportedPositions.merge(
                         shard.id(), report.recovery().committed(), BinaryOperator.maxBy(Comparator.naturalOrder()));
             }
@@ -74,6 +81,14 @@ public final class PositionRecorder {
             }
         }
         reportedPositions.clear();
-        return new ArrayList<>(advanced.isEmpty() ? List.of() : List.of(new Change.PutShardPositions(advanced)));
+        List<Change> changes = new ArrayList<>();
+        if (!advanced.isEmpty()) {
+            changes.add(new Change.PutShardPositions(advanced));
+            if (hasServingLeader) {
+                changes.add(new Change.RecordServing());
+            }
+        }
+        hasServingLeader = false;
+        return changes;
     }
 }

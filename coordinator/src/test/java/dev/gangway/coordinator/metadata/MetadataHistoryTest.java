@@ -18,7 +18,10 @@ class MetadataHistoryTest {
 
         MetadataHistory restarted = COLD_COPY.beginTerm(2).restartAt(1_000_000, lost.listTerms());
 
-        assertThat(restarted.containsPosition(lost.countCommand().position())).isTrue();
+        assertThat(restarted.containsPosition(lost.position())).isTrue();
+        assertThat(restarted.containsPosition(lost.countCommand().position())).isFalse();
+        assertThat(restarted.containsPosition(COLD_COPY.beginTerm(2).position()))
+                .isFalse();
         assertThat(restarted.containsPosition(FORK_POSITION)).isFalse();
     }
 

@@ -73,13 +73,13 @@ final class NodeMetadataStore {
             metadata = new NodeMetadata(Envelope.FORMAT_VERSION, topology.clusterId(), topology.version(), diskBytes);
         }
         if (copy == null || !position.precedes(copy.position())) {
-            long servedVersion = copy == null ? 0 : copy.servedVersion();
+            MetadataPosition servedPosition = copy == null ? MetadataPosition.INITIAL : copy.servedPosition();
             copy = new MetadataCopy(
                     copy == null ? position : copy.firstPosition(),
                     position,
                     topology,
                     assignment.encodedJobs(),
-                    hasServingShard ? topology.version() : servedVersion);
+                    hasServingShard ? position : servedPosition);
         }
         writeChangedFile();
     }

@@ -11,6 +11,8 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The file with the node's {@link MetadataCopy}. Layout: an {@link Envelope}, and the record as CBOR. */
@@ -42,6 +44,42 @@ public final class MetadataCopyFile {
         ObjectNode record = MAPPER.readValue(body, ObjectNode.class);
         MetadataCopy.addMissingFields(record);
         return MAPPER.treeToValue(record, MetadataCopy.class);
+    }
+
+    /**
+     * Writes {@code clusterId} into both files that name a stopped node's cluster. The result is false if the directory has
+     * neither. Blocks for the reads.
+     */
+    public static CompletableFuture<Boolean> assignClusterId(Disk disk, String clusterId) {
+        CompletableFuture<Boolean> result = CompletableFuture.completedFuture(false);
+        try {
+            // Its write raises the format version, and so comes first.
+            NodeMetadata old = NodeMetadata.readFrom(disk);
+            MetadataCopy copy = readCopy(disk);
+            if (old != null) {
+                var metadata =
+                        new NodeMetadata(Envelope.FORMAT_VERSION, clusterId, old.topologyVersion(), old.diskBytes());
+                result = startWrite(callback -> metadata.writeTo(disk, callback));
+            }
+            return copy == null
+                    ? result
+                    : result.thenCompose(unused ->
+                            startWrite(callback -> writeCopy(disk, copy.replaceClusterId(clusterId), callback)));
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private static CompletableFuture<Boolean> startWrite(Consumer<Disk.Callback> write) {
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        write.accept(error -> {
+            if (error == null) {
+                result.complete(true);
+            } else {
+                result.completeExceptionally(error);
+            }
+        });
+        return result;
     }
 
     public static void writeCopy(Disk disk, MetadataCopy copy, Disk.Callback callback) {

@@ -75,10 +75,16 @@ public sealed interface AdminRequest {
 
     record DeleteTopic(String requestId, String name) implements AdminRequest {}
 
-    /** {@code missingNodes} are the log nodes whose copies of the metadata the operator gives up. */
-    record AcceptDataLoss(String requestId, @Nullable List<String> missingNodes) implements AdminRequest {
+    /**
+     * @param missingNodes the log nodes whose copies of the metadata the operator gives up
+     * @param keepHistory the id of one of the histories that the status names
+     */
+    record AcceptDataLoss(
+            String requestId,
+            @Nullable List<String> missingNodes,
+            @Nullable String keepHistory) implements AdminRequest {
         public AcceptDataLoss(String requestId) {
-            this(requestId, null);
+            this(requestId, null, null);
         }
     }
 

@@ -11,18 +11,22 @@ import java.util.List;
  * @param position of the newest assignment
  * @param topology of the newest assignment. A directory of a release before 0.3.0 knows only its id and version
  * @param encodedJobs of the newest assignment; opaque outside the coordinators
- * @param servedVersion the topology version of the newest assignment that arrived while a shard of the node was serving, or 0
+ * @param servedPosition of the newest assignment that arrived while a shard of the node was serving, or the initial one
  */
 public record MetadataCopy(
         MetadataPosition firstPosition,
         MetadataPosition position,
         LogTopology topology,
         ByteBuffer encodedJobs,
-        long servedVersion) {
+        MetadataPosition servedPosition) {
     /** A copy that holds no more than {@code topology}. */
     public static MetadataCopy createWithoutPosition(LogTopology topology) {
         return new MetadataCopy(
-                MetadataPosition.INITIAL, MetadataPosition.INITIAL, topology, ByteBuffer.allocate(0), 0);
+                MetadataPosition.INITIAL,
+                MetadataPosition.INITIAL,
+                topology,
+                ByteBuffer.allocate(0),
+                MetadataPosition.INITIAL);
     }
 
     /** Omits the topics, shards, deletions and jobs, which may take tens of megabytes. */
@@ -32,12 +36,24 @@ public record MetadataCopy(
                 position,
                 new LogTopology(topology.clusterId(), topology.version(), topology.nodes(), List.of(), List.of()),
                 ByteBuffer.allocate(0),
-                servedVersion);
+                servedPosition);
+    }
+
+    public MetadataCopy replaceClusterId(String clusterId) {
+        LogTopology renamed = new LogTopology(
+                clusterId,
+                topology.version(),
+                topology.nodes(),
+                topology.topics(),
+                topology.shards(),
+                topology.deletions());
+        return new MetadataCopy(firstPosition, position, renamed, encodedJobs, servedPosition);
     }
 
     /** Upgrades a copy that a release before 0.6.0 has stored. */
     public static void addMissingFields(ObjectNode stored) {
-        stored.putIfAbsent("servedVersion", stored.at("/topology/version"));
+        stored.remove("servedVersion");
+        stored.putIfAbsent("servedPosition", stored.get("position"));
         stored.at("/topology/topics")
                 .forEach(topic -> ((ObjectNode) topic).putIfAbsent("rowTopics", stored.arrayNode()));
     }

@@ -38,7 +38,7 @@ public final class ConsensusGroup {
     private final Simulator simulator;
     private final RandomGenerator random;
     private final int majority;
-    private final String identity;
+    private String identity;
     private final Map<String, ConsensusReplica> replicas = new TreeMap<>();
     private final List<byte[]> committedCommands = new ArrayList<>();
     private final ArrayDeque<byte[]> proposals = new ArrayDeque<>();
@@ -55,8 +55,12 @@ public final class ConsensusGroup {
     public static final class Backup {
         private final List<byte[]> commands;
         private final Snapshot snapshot;
+        private final ConsensusGroup group;
+        private final String identity;
 
-        private Backup(List<byte[]> commands, Snapshot snapshot) {
+        private Backup(List<byte[]> commands, Snapshot snapshot, ConsensusGroup group) {
+            this.group = group;
+            identity = group.identity;
             this.commands = commands;
             this.snapshot = snapshot;
         }
@@ -94,7 +98,7 @@ public final class ConsensusGroup {
     }
 
     public Backup takeBackup() {
-        return new Backup(List.copyOf(committedCommands), snapshot);
+        return new Backup(List.copyOf(committedCommands), snapshot, this);
     }
 
     public long countCommittedBytes() {
@@ -110,6 +114,13 @@ public final class ConsensusGroup {
         committedCommands.clear();
         committedCommands.addAll(backup.commands);
         snapshot = backup.snapshot;
+        // On other addresses, the directories are a copy.
+        identity = backup.group.equals(this) ? backup.identity : identity;
+    }
+
+    /** As {@code cluster restore} does. No coordinator may be running. */
+    public void assignClusterId(String clusterId) {
+        identity = clusterId;
     }
 
     /** Commits a command that no leader has proposed. {@code factory} receives the committed commands. */

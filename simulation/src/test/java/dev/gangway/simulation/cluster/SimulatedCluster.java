@@ -6,6 +6,7 @@ import dev.gangway.log.LogNode;
 import dev.gangway.log.kafka.KafkaEndpoint;
 import dev.gangway.log.service.LogNodeConfig;
 import dev.gangway.log.service.PartitionService;
+import dev.gangway.log.storage.MetadataCopyFile;
 import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.ShardInfo;
@@ -21,6 +22,7 @@ import dev.gangway.simulation.scenario.Experiments;
 import dev.gangway.worker.Worker;
 import dev.gangway.worker.WorkerConfig;
 import dev.gangway.worker.task.TaskPolicy;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -75,7 +77,7 @@ public final class SimulatedCluster {
         this.shape = shape;
         loopMemoryBytes = shape.loopMemoryBytes();
         experiments = shape.experiments();
-        consensus = new ConsensusGroup(simulator, shape.coordinatorCount(), hostPrefix);
+        consensus = new ConsensusGroup(simulator, shape.coordinatorCount(), hostPrefix + "cluster");
         coordinators = addHosts("coordinator-", shape.coordinatorCount());
         logNodes = new ArrayList<>(addHosts("log-", shape.logNodeCount()));
         workers = addHosts("worker-", shape.workerCount());
@@ -122,6 +124,15 @@ public final class SimulatedCluster {
         coordinator.start();
         adminEndpoints.put(
                 nodeId, new Endpoint<>(simulator, process, environment.loop(), coordinator.getAdminService()));
+    }
+
+    /** Runs {@code cluster restore} on a log node's host, and leaves the node stopped. */
+    public void assignClusterId(SimulatedHost host, String clusterId) {
+        var result = MetadataCopyFile.assignClusterId(host.start().getDisk(), clusterId);
+        simulator.runUntil(result::isDone, Duration.ofSeconds(5));
+        result.join();
+        startLogNode(host, host.getName().substring(hostPrefix.length()));
+        host.killProcess();
     }
 
     /** Starts a log node of this cluster on any host. */
