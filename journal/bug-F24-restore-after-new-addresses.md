@@ -1,4 +1,4 @@
-# F24: a backup from before a change of the coordinators' addresses could not be restored
+# F24: a backup from before a change of the coordinators' addresses could not be restored (replaced)
 
 **Found by** a model tester. After a second restore on new addresses, every log node was refused.
 
@@ -12,3 +12,5 @@ A restore on the backup's own addresses [was fixed later](bug-restore-on-own-add
 **What remains.** Log nodes that last ran under 0.4.0 have no former ids. Take a new backup after the upgrade.
 
 **Test.** `ColdCopyTest.backupFromBeforeAChangeOfAddressesIsRestored`.
+
+[New cluster ids and the choice of a history](forked-histories.md) have replaced this fix.

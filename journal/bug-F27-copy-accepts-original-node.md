@@ -1,4 +1,4 @@
-# F27: one log node of the original stopped a cold copy
+# F27: one log node of the original stopped a cold copy (replaced)
 
 **Found by** a model tester. The copy took the node's newer position as proof of lost metadata, and waited for consent.
 
@@ -11,3 +11,5 @@
 **What remains.** Before the copy's own node has registered for the first time, the original's is admitted, since a restore on new addresses looks the same.
 
 **Tests.** `ColdCopyTest.copyRefusesADirectoryThatTheOriginalHasUsedSince` and `copyAdmitsTheDirectoryThatItWasCopiedWithAgain`.
+
+[New cluster ids and the choice of a history](forked-histories.md) have replaced this fix.

@@ -1,4 +1,4 @@
-# K2: a forward clock step that everyone shares, and that is then reversed
+# K2: a forward clock step that everyone shares, and that is then reversed (a documented limit)
 
 **Found by** reasoning. After the reversal, append times stand still until the clocks have caught up, and new records are `late` or `expired`.
 
@@ -8,5 +8,5 @@ After the reversal, new events belong to those windows. A committed row never ch
 
 Waiting longer before an adoption only moves the threshold, now 10 s, and delays every real suspension by as much. Refusing producers after the reversal would turn reported records into failed sends, and count none.
 
-No record is deleted, because retention does not count an adopted step. `ClockStepTest.sharedStepThatIsReversedLeavesNoAppendTimeInTheFuture` is the expected-failure test. `wrongClockOfAStartWithHalfOfTheNodesLeavesNoAppendTimeInTheFuture` is that of a start in which
+No record is deleted, because retention does not count an adopted step. `ClockStepTest.sharedStepThatIsReversedLeavesAppendTimesInTheFuture` is the test. `wrongClockOfAStartWithHalfOfTheNodesLeavesAppendTimesInTheFuture` is that of a start in which
 every running log node shares a wrong clock with the coordinator or a producer.

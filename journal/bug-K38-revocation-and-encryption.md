@@ -1,4 +1,4 @@
-# K38: a revoked certificate was accepted, and data is not encrypted at rest (open in part)
+# K38: a revoked certificate was accepted, and data is not encrypted at rest (encryption is left to the volume)
 
 **Found by** models that read the code.
 

@@ -1,4 +1,4 @@
-# One log node of an abandoned history replaces the current topics
+# One log node of an abandoned history replaces the current topics (fixed)
 
 **Found by** a model tester. A node that had joined after a cold copy started after that copy's restore. The coordinators waited, and the consent lost a topic of 1,000 records, which another topic then served.
 
@@ -26,3 +26,5 @@ that stale nodes have after a metadata restore, where the one newer node must wi
 
 **Tests.** In `MetadataRollbackTest`: `logNodeOfAnAbandonedHistoryReplacesNoCurrentTopic` and `missingLogNodeOfAnAbandonedHistoryIsRefusedWhenItReturns`.
 `knownLogNodeOfAnAbandonedHistoryDeletesNoTopicOfTheColdCopy` is an expected failure.
+
+The open case, and the rules above, were replaced by [new cluster ids and the choice of a history](forked-histories.md).

@@ -1,4 +1,4 @@
-# A backup of an abandoned history keeps its consumer offsets
+# A backup of an abandoned history keeps its consumer offsets (fixed)
 
 **Found by** a developer, and reproduced in the simulation: a cold copy, more records, an offset commit and a backup; then the restore of the cold copy, other records, and the restore of that backup.
 The group's offset is beyond records that it has never read.
@@ -9,3 +9,5 @@ The group's offset is beyond records that it has never read.
 Deleting the offsets would make a consumer with Kafka's default `auto.offset.reset=latest` skip more. Moving them to the partition's start would repeat all retained records. Neither was built.
 
 **Test.** `OutputLossTest.backupOfAnAbandonedHistoryMovesNoConsumerGroupPastUnreadRecords` is an expected failure.
+
+The open case, and the rules above, were replaced by [new cluster ids and the choice of a history](forked-histories.md).

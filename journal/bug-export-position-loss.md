@@ -1,4 +1,4 @@
-# export-position-loss: a restarted export ignored a lost position (fixed in part)
+# export-position-loss: a restarted export ignored a lost position (fixed)
 
 - **Found by** a model tester, with three Kafka brokers.
 - **Symptom:** the only replica of the position topic lost its disk. The export exited with 1, and a plain restart repeated 1,030 rows. With `--from latest` it skipped 9,113.
@@ -8,3 +8,5 @@
 - **Rejected without a trial:** reading the target's last records needs `Read` on it, and it may have other writers. Adding replicas needs `Alter` on Kafka's cluster. A group commit in step with each transaction would stop copying without a coordinator.
 - **Open:** the loss of a position that the group lacks. The two clusters share no transaction. A bound that is written before Kafka's commit would report a false loss after a plain kill.
 - **Tests:** `BridgeNodeLossTest.exportThatStartsAfterPositionLossRepeatsNoRecord` truncates a real broker's position topic. `exportReportsTheLossOfAPositionWithoutCheckpoint` is the expected failure.
+
+The rest was closed by [numbering the exported rows](export-sequences.md), which replaced `ExportCheckpoints`.

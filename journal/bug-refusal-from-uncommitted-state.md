@@ -7,7 +7,7 @@
 **Fix.** A final refusal of a Kafka request or an HTTP command follows the commit of an empty command. If the term ends first, the client gets a retriable error.
 So does the plan of an update.
 
-**Open: refusal-during-rollback.** A refused command must not append to metadata that is rolled back. Until the loss is accepted, refusals are therefore sent at once,
-also by a leader that has lost its majority. They change nothing. `MetadataRollbackTest.isolatedLeaderGivesNoFinalRefusalDuringARollback` is the expected failure.
+**refusal-during-rollback (fixed).** During a rollback, refusals were at first sent at once, on the assumption that nothing may be appended to rolled-back metadata. But an empty command only extends a term that the
+restored coordinators have begun themselves. So those refusals follow a commit too (`MetadataRollbackTest.isolatedLeaderGivesNoFinalRefusalDuringARollback`).
 
 **Tests.** `UncommittedStateTest`, `TopicCommandsTest.uncommittedDeletionCausesNoRefusalOfAKafkaRequest` and `uncommittedDeletionCausesNoRefusalOfACommand`.

@@ -1,4 +1,4 @@
-# A metadata restore adopted a refused log node's history
+# A metadata restore adopted a refused log node's history (replaced)
 
 **Found by** a model tester. A node that had joined after a restored cold copy was running, refused. The consent after a later metadata restore adopted its copy, and deleted a topic of 1,000 records.
 All three current log nodes were then refused, so a second topic was unreadable after a restart. That refusal was a regression of the second fix in `bug-abandoned-log-node.md`.
@@ -14,3 +14,5 @@ former topics under reused shard ids, as before the regression. From the code: s
 **What failed.** The first test read all topics after one consent. The adopted topics' shards are empty on the restored nodes, and need a second one.
 
 **Tests.** In `MetadataRollbackTest`: `metadataRestoreAdoptsNothingFromARefusedLogNode` and `consentNeverCausesTheRefusalOfAShardMajority`.
+
+[New cluster ids and the choice of a history](forked-histories.md) have replaced this fix.

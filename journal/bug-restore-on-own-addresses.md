@@ -1,4 +1,4 @@
-# A backup could not be restored on its own addresses once the cluster had had another id
+# A backup could not be restored on its own addresses once the cluster had had another id (replaced)
 
 **Found by** a model tester, who moved a cluster to other addresses and back, and restored a backup from before. Every log node was refused, and no command ended that.
 
@@ -12,3 +12,5 @@ the absent nodes count as never registered, as after a start on new addresses. T
 **Limit.** If most log nodes of the backup have been replaced under other ids since, restore it on new addresses.
 
 **Test.** `ColdCopyTest.backupIsRestoredOnItsOwnAddressesAfterTheClusterHasRunOnOthers`.
+
+[New cluster ids and the choice of a history](forked-histories.md) have replaced this fix.

@@ -1,4 +1,4 @@
-# A backup that no longer recorded its fork deleted topics without a consent
+# A backup that no longer recorded its fork deleted topics without a consent (replaced)
 
 **Found by** a developer, and reproduced in the simulation with 1,100 elections between a cold copy and a backup of the abandoned history.
 
@@ -14,3 +14,5 @@ A consent no longer truncates the accepted terms, which would drop those of the 
 
 **Tests.** `MetadataRollbackTest.backupThatNoLongerRecordsTheForkDeletesNothing` and `logDiskFromBeforeTheOldestRecordedTermCausesNoWaitIfItStartsFirst`.
 They replace the expected failure in `MetadataHistoryTest`, which demanded the rejected rule.
+
+[New cluster ids and the choice of a history](forked-histories.md) have replaced this fix.
