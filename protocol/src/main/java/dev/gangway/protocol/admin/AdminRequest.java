@@ -76,6 +76,8 @@ public sealed interface AdminRequest {
     record DeleteTopic(String requestId, String name) implements AdminRequest {}
 
     /**
+     * Ends a wait for lost data.
+     *
      * @param missingNodes the log nodes whose copies of the metadata the operator gives up
      * @param keepHistory the id of one of the histories that the status names
      */
