@@ -122,8 +122,8 @@ final class RestoreCommand implements Callable<Void> {
         try (NettyRuntime runtime = new NettyRuntime()) {
             EventLoop loop = runtime.createEnvironment("restore", 0).loop();
             Disk disk = runtime.openDisk(directory, loop);
-            return CompletableFuture.supplyAsync(() -> MetadataCopyFile.assignClusterId(disk, newId), loop::executeTask)
-                    .thenCompose(result -> result)
+            return CompletableFuture.completedFuture(disk)
+                    .thenComposeAsync(opened -> MetadataCopyFile.assignClusterId(opened, newId), loop::executeTask)
                     .get();
         } catch (ExecutionException error) {
             throw new IOException("cannot restore " + directory + ": " + error.getCause(), error);
