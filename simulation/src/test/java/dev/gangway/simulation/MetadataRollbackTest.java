@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -841,7 +842,7 @@ class MetadataRollbackTest {
         fixture.verifyRecords();
     }
 
-    /** The snapshots of the coordinators and of one log node were restored by mistake, and that node has served since. */
+    /** Snapshots of all nodes were restored by mistake, and three log nodes get their newer disks back. */
     @Test
     void operatorKeepsTheHistoryThatTheCoordinatorsHaveLeft() {
         fixture.submitJob(JOB);
@@ -858,7 +859,8 @@ class MetadataRollbackTest {
         restoreCoordinators(oldMetadata);
         restartLogNodes(oldDisks);
         fixture.awaitReplication();
-        fixture.createTopic("abandoned");
+        // The last of them have ids that the other history has never used.
+        IntStream.range(0, 8).forEach(index -> fixture.createTopic("abandoned-" + index));
         fixture.runForSeconds(2);
 
         restartLogNodes(newDisks.subList(0, 3));
@@ -867,7 +869,7 @@ class MetadataRollbackTest {
         cluster.forgetTopology();
 
         assertRefusedUntilEmpty(fixture.getLogNode(3));
-        assertThat(fixture.listTopicNames()).contains(NEW_TOPIC).doesNotContain("abandoned");
+        assertThat(fixture.listTopicNames()).contains(NEW_TOPIC).noneMatch(name -> name.startsWith("abandoned"));
         fixture.produceRecords(TOPIC, 1);
         fixture.awaitJobProgress();
         fixture.verifyRecords();

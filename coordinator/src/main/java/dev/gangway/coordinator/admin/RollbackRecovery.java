@@ -140,7 +140,7 @@ final class RollbackRecovery {
         // Each id, attempt or leader epoch that was allocated has also raised the topology version.
         int skippedIdCount = Math.toIntExact(Math.max(0, recordedVersion - metadata.getTopologyVersion()) + MARGIN);
         if (kept.copy() != null) {
-            adoptCopy(kept.copy(), witnesses);
+            adoptCopy(kept.copy(), kept, witnesses);
         }
         acceptMissingNodes(rollback, witnesses, missingNodeIds);
         long termNumber = Math.max(
@@ -151,7 +151,7 @@ final class RollbackRecovery {
                 .forEach(this::restartJob);
     }
 
-    private void adoptCopy(MetadataCopy copy, LogWitnesses witnesses) {
+    private void adoptCopy(MetadataCopy copy, History kept, LogWitnesses witnesses) {
         JobBackup backup = JobBackup.decodeBackup(copy.encodedJobs());
         if (backup.nodes() != null) {
             // Precedes the topology, in which a log node may have a former worker's id.
@@ -159,7 +159,7 @@ final class RollbackRecovery {
                     .forEach(worker -> transaction.addChange(new Change.DeleteNode(worker.id())));
         }
         adoptJobs(backup.jobs());
-        deleteFormerTopics(copy.topology(), witnesses);
+        deleteFormerTopics(copy.topology(), kept, witnesses);
         adoptTopology(copy.topology());
         adoptIncarnations(copy.topology(), witnesses);
         adoptNodes(backup.nodes());
@@ -209,9 +209,9 @@ final class RollbackRecovery {
 
     /**
      * Deletes the topics that {@code topology} lacks, with their offsets and recorded positions. One stays if a log node
-     * stores it under ids that {@code topology} has never used.
+     * of {@code kept} stores it under ids that {@code topology} has never used.
      */
-    private void deleteFormerTopics(LogTopology topology, LogWitnesses witnesses) {
+    private void deleteFormerTopics(LogTopology topology, History kept, LogWitnesses witnesses) {
         for (TopicInfo topic : metadata.getTopics().stream().map(Topic::info).toList()) {
             if (topology.topics().stream().anyMatch(other -> isSameTopic(topic, other))) {
                 continue;
@@ -221,7 +221,7 @@ final class RollbackRecovery {
                     topic.shardIds().stream().anyMatch(topology.deletions().shardIds()::containsId)
                             || topology.shards().stream()
                                     .anyMatch(shard -> topic.shardIds().contains(shard.id()));
-            if (reusedId || knownShards || topic.shardIds().stream().noneMatch(witnesses::storesShard)) {
+            if (reusedId || knownShards || topic.shardIds().stream().noneMatch(id -> witnesses.storesShard(kept, id))) {
                 transaction.addChange(new Change.DeleteTopic(topic.id()));
                 if ((reusedId || !knownShards) && topic.kind() != TopicKind.CHANGELOG) {
                     losses.add("topic " + topic.name() + " of the restored metadata, which the log nodes do not have");

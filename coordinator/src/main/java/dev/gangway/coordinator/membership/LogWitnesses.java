@@ -112,8 +112,9 @@ public final class LogWitnesses {
         return registrationsByNodeId.get(nodeId);
     }
 
-    public boolean storesShard(int shardId) {
-        return registrationsByNodeId.values().stream()
+    public boolean storesShard(History history, int shardId) {
+        return listNodeIds(history).stream()
+                .map(registrationsByNodeId::get)
                 .anyMatch(registration -> registration.storedShardIds().contains(shardId));
     }
 

@@ -7,6 +7,7 @@ import dev.gangway.testsupport.TestPorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,6 +67,25 @@ class ClusterIdentityTest {
 
         assertSameCluster();
         assertThat(cluster.getDataDirectory("coordinator-1").resolve("foreign")).isNotEmptyDirectory();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoredDirectoriesKeepTheirAssignedIdOnAnyAddresses(boolean hasNewAddresses) throws IOException {
+        writeCluster(3);
+        identity = "restored";
+        for (String nodeId : List.of("coordinator-1", "coordinator-2")) {
+            assertThat(MetadataBackup.assignClusterId(cluster.getDataDirectory(nodeId), identity))
+                    .isTrue();
+        }
+        for (String nodeId : hasNewAddresses ? cluster.getNodeIds() : List.<String>of()) {
+            cluster.assignAddress(nodeId, other.createConfig(nodeId).getAddress(nodeId));
+        }
+
+        cluster.startAll();
+
+        assertSameCluster();
+        assertThat(cluster.getDataDirectory("coordinator-0").resolve("foreign")).isNotEmptyDirectory();
     }
 
     /** The coordinators cannot tell this from one foreign directory among three. */

@@ -77,7 +77,8 @@ public final class SimulatedCluster {
         this.shape = shape;
         loopMemoryBytes = shape.loopMemoryBytes();
         experiments = shape.experiments();
-        consensus = new ConsensusGroup(simulator, shape.coordinatorCount(), hostPrefix + "cluster");
+        consensus =
+                new ConsensusGroup(simulator, shape.coordinatorCount(), hostPrefix + "cluster-" + simulator.getSeed());
         coordinators = addHosts("coordinator-", shape.coordinatorCount());
         logNodes = new ArrayList<>(addHosts("log-", shape.logNodeCount()));
         workers = addHosts("worker-", shape.workerCount());
