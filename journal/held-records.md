@@ -44,3 +44,16 @@ new sample in every epoch; see [operator-cpu.md](operator-cpu.md).
 A wrong guess: the first combiner had a fixed index of 128 KiB "that fits the L2 cache", and was the top item of the
 profile at 12%. The state tables evict it in every epoch, so its random probes went to memory. An index that is sized by
 the previous round and cleared just before use took a run from 2,014 to 1,907 ns (separate JVMs at the same time).
+
+## Sparse records
+
+A bucket takes at least 376 bytes, and [a sparse event had one in every stage](bug-sparse-backlog-memory.md). Beyond eight, a key group now creates a bucket only while its buckets' fixed
+costs are below the size of their records. Other records wait in a priority queue, at 32 bytes more than their size, until a pass reaches them. Dense input never gets there.
+The source also counts a record once for each stage that it is sent to.
+
+Charging the source for buckets was not built. All sources share a bucket if their times are equal, and none does if each partition has its own period. So a charge is either too low by the
+member count, or makes the main job's backlog epochs about four times smaller at 150 members.
+
+The failed backfill, 1.5M events at 10 per second into three stages on two workers of 512 MiB, finishes in 19 s and equals a recount (one run).
+
+Since 0.6.0, deduplication [sorts the records of each millisecond](large-steps.md), and `CanonicalCopies` compares none.

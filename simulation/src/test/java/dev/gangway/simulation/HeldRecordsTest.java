@@ -7,9 +7,12 @@ import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.log.ProgressHeader;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Set;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.SimpleRecord;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -28,6 +31,38 @@ class HeldRecordsTest {
     @CsvSource({"1,100", "1000,1000"})
     void lateRecordsOfOneHoldFit(int idCount, long ageMs) {
         assertLateRecordsFit(0, idCount, ageMs);
+    }
+
+    /** The exception rows exceed the memory limit, and the window stage shares their shuffle round. */
+    @Test
+    void lateRecordsOfOneHoldFitWithoutDeduplication() {
+        base.cluster.setMemoryLimit(1 << 20);
+        base.runForSeconds(3);
+        JobSpec spec = CountingFixture.createJob(
+                "job",
+                null,
+                JobSpec.Mode.BRIDGED,
+                JobSpec.Source.EARLIEST,
+                CountingFixture.createWindow("id", "counts"));
+        fixture.submitJob(new JobSpec("job", 2, 1, 4, spec.source(), null, spec.windows(), "job-exceptions"));
+        long startMs = fixture.getTimeMs();
+        sendLateRecords(0, 0, startMs);
+        for (int index = 0; index < 80; index++) {
+            byte[] value = "{\"id\":%d,\"time\":%d}"
+                    .formatted(1 + index % 8, startMs - 1_000)
+                    .getBytes(US_ASCII);
+            fixture.appendValue(index % 2, Collections.nCopies(100, value).toArray(byte[][]::new));
+            base.simulator.runFor(Duration.ofMillis(5));
+        }
+        base.runForSeconds(2);
+        sendLateRecords(0, 0, fixture.getTimeMs());
+        fixture.waitForJob("job", job -> job.state() == JobState.FAILED || job.committedWatermark() > startMs + 1_000);
+
+        assertThat(base.getJob("job").reason()).isEmpty();
+        assertThat(Set.copyOf(fixture.readRows("job-exceptions"))).hasSize(8_000);
+        assertThat(fixture.readRows("counts"))
+                .filteredOn(row -> row.endsWith(":1000}"))
+                .hasSize(8);
     }
 
     private void assertLateRecordsFit(long progressStepMs, int idCount, long ageMs) {
