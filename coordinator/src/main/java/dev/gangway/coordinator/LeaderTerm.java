@@ -171,6 +171,9 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
             } else if (message instanceof NodeMessage.NeedSchemas request) {
                 schemas.handleRequest(worker, request);
             } else {
+                if (message instanceof NodeMessage.WorkerHeartbeat heartbeat) {
+                    heartbeat.members().forEach(positions::handleProgress);
+                }
                 executor.handleWorkerMessage(worker, message);
             }
         } else if (message instanceof NodeMessage.LogHeartbeat) {

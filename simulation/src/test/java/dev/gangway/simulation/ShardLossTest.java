@@ -1,5 +1,6 @@
 package dev.gangway.simulation;
 
+import java.util.stream.Stream;
 import static dev.gangway.simulation.RecoveryFixture.JOB;
 import static dev.gangway.simulation.RecoveryFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -136,7 +137,7 @@ class ShardLossTest {
         return history;
     }
 
-    /** Without heartbeats the coordinators record no position of the shard, but the job still commits. */
+    /** Without the log nodes' heartbeats, only the job's workers and its commits show the shard's positions. */
     @Test
     void offsetsThatAJobHasCommittedAreRecordedPositionsToo() {
         fixture.submitJob(JOB);
@@ -156,7 +157,6 @@ class ShardLossTest {
         ClusterStatus status =
                 fixture.waitUntil(current -> current.shards().get(0).waitsFor().needsConsent());
 
-        assertThat(status.shards().get(0).detail()).contains("but job job has read up to offset=");
         assertThat(fixture.acceptDataLoss().successions()).hasSize(1);
         fixture.waitUntil(current -> current.shards().get(0).available());
     }
@@ -191,6 +191,46 @@ class ShardLossTest {
         fixture.produceRecords(TOPIC, 1, new History());
         fixture.awaitJobProgress();
         fixture.checkSuccessors(RecoveryFixture.createSpec(JOB, List.of()));
+    }
+
+    /** Two nodes are lost for good. With {@code losesRecords}, only the workers know of the records that the third lacks. */
+    @ParameterizedTest(name = "losesRecords={0}")
+    @ValueSource(booleans = {false, true})
+    void abandonmentEndsAJobOnlyIfItHasLostSomething(boolean losesRecords) {
+        fixture.submitJob(JOB);
+        fixture.produceRecords(TOPIC, 2);
+        fixture.runForSeconds(2);
+        List<SimulatedHost> lostNodes = cluster.getLogNodes().stream()
+                .sorted(Comparator.comparing(host -> !host.equals(fixture.simulator.getHost(
+                        cluster.getShard(cluster.getTopic(TOPIC), 0).leader()))))
+                .limit(2)
+                .toList();
+        if (losesRecords) {
+            SimulatedNetwork network = fixture.simulator.getNetwork();
+            for (SimulatedHost lost : lostNodes) {
+                Stream.concat(cluster.getCoordinators().stream(), cluster.getLogNodes().stream())
+                        .filter(peer -> !lostNodes.contains(peer))
+                        .forEach(peer -> network.cutOneWay(lost, peer));
+            }
+            appendEvents(fixture.simulator.getCurrentTimeMs() + 300, 1);
+            fixture.simulator.runFor(Duration.ofMillis(30));
+        }
+        lostNodes.forEach(SimulatedHost::killProcess);
+        for (String nodeId : List.of("log-3", "log-4")) {
+            cluster.startLogNode(fixture.simulator.addHost(nodeId), nodeId);
+        }
+        fixture.runForSeconds(5);
+
+        for (SimulatedHost lost : lostNodes) {
+            fixture.callAdmin((service, id) -> service.abandonReplicas(new AdminRequest.ChangeNode(id, lost.getName())));
+        }
+        fixture.awaitReplication();
+        History refill = new History();
+        fixture.produceRecords(TOPIC, 2, refill);
+        fixture.awaitJobProgress();
+
+        assertThat(fixture.getJob(JOB).successor() != null).isEqualTo(losesRecords);
+        assertEveryRecordIsProcessed(refill);
     }
 
     /** The damaged replica reports no end while it waits for the entry that only the lost node had. */

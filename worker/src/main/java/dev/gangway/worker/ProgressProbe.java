@@ -35,7 +35,7 @@ final class ProgressProbe {
                             member.shuffleStep(),
                             member.restoring(),
                             0,
-                            null))
+                            null, member.seenPositions()))
                     .toList();
         }
         List<NodeMessage.MemberProgress> answer = progress;

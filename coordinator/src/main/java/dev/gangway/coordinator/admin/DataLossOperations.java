@@ -65,7 +65,6 @@ final class DataLossOperations {
         for (ShardInfo shard : abandonedShards) {
             if (recovery.hasUnloadedReplica(shard)) {
                 transaction.addChange(new Change.PutShard(shard));
-                recovery.restartReaders(shard);
             }
         }
     }

@@ -116,15 +116,6 @@ final class ShardLossRecovery {
                                 && findReplicaEnd(shard, id).isEmpty());
     }
 
-    /** The shard may continue without a known loss, although a job's workers have read beyond its end. */
-    void restartReaders(ShardInfo shard) {
-        for (Job job : listReaders(shard)) {
-            if (!job.state().hasEnded()) {
-                JobTransitions.restartWithoutState(
-                        transaction, job, "a replica of input shard " + shard.id() + " was abandoned");
-            }
-        }
-    }
 
     /** Follows the accepted losses. */
     DataLossReport recoverJobs(long timeMs) {

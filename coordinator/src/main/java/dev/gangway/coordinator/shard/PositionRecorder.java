@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.shard;
 
+import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.membership.LogSession;
 import dev.gangway.coordinator.membership.LogWitnesses;
@@ -19,8 +20,8 @@ import java.util.Map;
 import java.util.function.BinaryOperator;
 
 /**
- * Records how far each shard has committed, so that replicas that have all lost data cannot elect a leader. It reads
- * heartbeats, and nothing waits for its command, which also samples the watermark of each running job.
+ * Records how far each shard has committed, so that replicas that have all lost data cannot elect a leader. It reads the
+ * heartbeats of log nodes and workers, and nothing waits for its command, which also samples the watermark of each running job.
  */
 public final class PositionRecorder {
     /** With a heartbeat interval and a Raft round, a position is recorded within one second. */
@@ -62,6 +63,17 @@ public final class PositionRecorder {
                 reportedPositions.merge(
                         shard.id(), report.recovery().committed(), BinaryOperator.maxBy(Comparator.naturalOrder()));
             }
+        }
+    }
+
+    /** An attempt that has ended may have read entries whose loss has been accepted since. */
+    public void handleProgress(NodeMessage.MemberProgress member) {
+        if (!member.seenPositions().isEmpty()
+                && store.getProposed().getCopiesAndFills().stream()
+                        .anyMatch(job -> job.attempt().number() == member.attempt())) {
+            member.seenPositions()
+                    .forEach(seen -> reportedPositions.merge(
+                            seen.shardId(), seen.position(), BinaryOperator.maxBy(Comparator.naturalOrder())));
         }
     }
 

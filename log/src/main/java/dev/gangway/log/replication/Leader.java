@@ -1,5 +1,6 @@
 package dev.gangway.log.replication;
 
+import dev.gangway.protocol.cluster.LogPosition;
 import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.storage.Entries;
 import dev.gangway.log.storage.EntryType;
@@ -464,5 +465,9 @@ public final class Leader {
     /** Before the election ends, what earlier leaders committed, so that a copying follower can seal its indexes. */
     long getCommitPosition() {
         return store.getCommitPosition();
+    }
+
+    public LogPosition findCommittedPosition() {
+        return replica.findCommittedPosition();
     }
 }

@@ -473,7 +473,7 @@ public final class Replica implements ShardLog.Listener {
     }
 
     /** It outlasts the store, so that the coordinators still record what was committed just before a disk error. */
-    private LogPosition findCommittedPosition() {
+    LogPosition findCommittedPosition() {
         if (store == null) {
             return unloadedCommittedPosition;
         }

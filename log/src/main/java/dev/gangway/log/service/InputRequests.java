@@ -68,7 +68,7 @@ final class InputRequests {
                     if (partitions == null) {
                         responder.sendReadFailure(request.shardId());
                     } else {
-                        sendInput(partitions, responder);
+                        sendInput(leader, partitions, responder);
                     }
                 });
         for (int positionIndex = 0; positionIndex < partitionCount; positionIndex++) {
@@ -84,14 +84,14 @@ final class InputRequests {
         }
     }
 
-    private static void sendInput(List<PartitionData> partitions, Responder responder) {
+    private static void sendInput(Leader leader, List<PartitionData> partitions, Responder responder) {
         List<LogResponse.InputPartition> descriptions = new ArrayList<>(partitions.size());
         List<ByteBuf> payloads = new ArrayList<>(partitions.size());
         for (PartitionData partition : partitions) {
             descriptions.add(partition.description);
             payloads.add(partition.batches);
         }
-        responder.sendResponse(new LogResponse.Input(responder.requestId(), descriptions), payloads);
+        responder.sendResponse(new LogResponse.Input(responder.requestId(), descriptions, leader.findCommittedPosition()), payloads);
     }
 
     /** A deposed leader may lack what the reader has seen, so only a confirmed one calls an offset invalid. */

@@ -1,5 +1,6 @@
 package dev.gangway.protocol.control;
 
+import dev.gangway.protocol.cluster.LogPosition;
 import static dev.gangway.protocol.wire.BinaryFormat.readBytes;
 import static dev.gangway.protocol.wire.BinaryFormat.readInts;
 import static dev.gangway.protocol.wire.BinaryFormat.readStrings;
@@ -107,6 +108,13 @@ final class ControlFormats {
 
     private static final BinaryFormat<MemberMetrics> METRICS = MessageCodec.createCborFormat(MemberMetrics.class);
 
+    private static final BinaryFormat<NodeMessage.ShardPosition> SHARD_POSITION = new BinaryFormat<>(
+            NodeMessage.ShardPosition.class,
+            (out, seen) -> out.writeInt(seen.shardId())
+                    .writeLong(seen.position().term())
+                    .writeLong(seen.position().position()),
+            in -> new NodeMessage.ShardPosition(in.readInt(), new LogPosition(in.readLong(), in.readLong())));
+
     private static final BinaryFormat<MemberProgress> PROGRESS = new BinaryFormat<>(
             MemberProgress.class,
             (out, progress) -> {
@@ -123,6 +131,7 @@ final class ControlFormats {
                 if (metrics != null) {
                     METRICS.writer().accept(out, metrics);
                 }
+                SHARD_POSITION.writeList(out, progress.seenPositions());
             },
             in -> new MemberProgress(
                     in.readLong(),
@@ -133,7 +142,7 @@ final class ControlFormats {
                     in.readInt(),
                     in.readBoolean(),
                     in.readLong(),
-                    in.readBoolean() ? METRICS.reader().apply(in) : null));
+                    in.readBoolean() ? METRICS.reader().apply(in) : null, SHARD_POSITION.readList(in)));
 
     static final BinaryFormat<WorkerHeartbeat> WORKER_HEARTBEAT = new BinaryFormat<>(
             WorkerHeartbeat.class,

@@ -1,5 +1,6 @@
 package dev.gangway.protocol.control;
 
+import dev.gangway.protocol.cluster.LogPosition;
 import dev.gangway.protocol.cluster.BarrierTrace;
 import dev.gangway.protocol.cluster.DiskForecast;
 import dev.gangway.protocol.cluster.EmitPosition;
@@ -124,6 +125,7 @@ public sealed interface NodeMessage {
      * @param restoring whether it is still reading state from the changelog
      * @param passMs the running time of its longest pass over its key groups since the previous report. A pass has a bounded size
      * @param metrics present about once a second
+     * @param seenPositions of the shards that have not advanced since the previous report
      */
     record MemberProgress(
             long attempt,
@@ -134,7 +136,11 @@ public sealed interface NodeMessage {
             int shuffleStep,
             boolean restoring,
             long passMs,
-            @Nullable MemberMetrics metrics) {}
+            @Nullable MemberMetrics metrics,
+            List<ShardPosition> seenPositions) {}
+
+    /** The shard has committed its log up to {@code position}. */
+    record ShardPosition(int shardId, LogPosition position) {}
 
     /**
      * Sent every {@link CoordinatorSession#HEARTBEAT_INTERVAL_MS}, and at once when a state or a fence changes.

@@ -1,5 +1,7 @@
 package dev.gangway.protocol.log;
 
+import io.netty.buffer.ByteBuf;
+import dev.gangway.protocol.cluster.LogPosition;
 import dev.gangway.protocol.log.LogRequest.Append;
 import dev.gangway.protocol.log.LogRequest.FetchChangelog;
 import dev.gangway.protocol.log.LogRequest.FetchInput;
@@ -117,13 +119,19 @@ final class LogFormats {
 
     static final BinaryFormat<Appended> APPENDED = new BinaryFormat<>(
             Appended.class,
-            (out, appended) -> REFUSAL.writeList(out.writeLong(appended.requestId()), appended.refusals()),
-            in -> new Appended(in.readLong(), REFUSAL.readList(in)));
+            (out, appended) -> REFUSAL.writeList(writeHeader(out, appended), appended.refusals()),
+            in -> {
+                LogPosition committed = new LogPosition(in.readLong(), in.readLong());
+                return new Appended(in.readLong(), REFUSAL.readList(in), committed);
+            });
 
     static final BinaryFormat<Input> INPUT = new BinaryFormat<>(
             Input.class,
-            (out, input) -> INPUT_PARTITION.writeList(out.writeLong(input.requestId()), input.partitions()),
-            in -> new Input(in.readLong(), INPUT_PARTITION.readList(in)));
+            (out, input) -> INPUT_PARTITION.writeList(writeHeader(out, input), input.partitions()),
+            in -> {
+                LogPosition committed = new LogPosition(in.readLong(), in.readLong());
+                return new Input(in.readLong(), INPUT_PARTITION.readList(in), committed);
+            });
 
     static final BinaryFormat<Changelog> CHANGELOG = new BinaryFormat<>(
             Changelog.class,
@@ -131,4 +139,10 @@ final class LogFormats {
             in -> new Changelog(in.readLong(), in.readBoolean()));
 
     private LogFormats() {}
+
+    private static ByteBuf writeHeader(ByteBuf out, LogResponse response) {
+        return out.writeLong(response.committed().term())
+                .writeLong(response.committed().position())
+                .writeLong(response.requestId());
+    }
 }

@@ -1,5 +1,6 @@
 package dev.gangway.protocol.log;
 
+import dev.gangway.protocol.cluster.LogPosition;
 import dev.gangway.protocol.wire.MessageCodec;
 import java.util.List;
 
@@ -11,6 +12,11 @@ public sealed interface LogResponse {
             List.of(Failure.class, Offsets.class));
 
     long requestId();
+
+    /** A prefix of the shard's log that is committed, and contains the entries that the response depends on. */
+    default LogPosition committed() {
+        return LogPosition.NONE;
+    }
 
     record Failure(long requestId, Code code, String detail) implements LogResponse {}
 
@@ -24,13 +30,21 @@ public sealed interface LogResponse {
     }
 
     /** Every range of the request is durable, unless it is among {@code refusals}. */
-    record Appended(long requestId, List<Refusal> refusals) implements LogResponse {}
+    record Appended(long requestId, List<Refusal> refusals, LogPosition committed) implements LogResponse {
+        public Appended(long requestId, List<Refusal> refusals) {
+            this(requestId, refusals, LogPosition.NONE);
+        }
+    }
 
     /** The request's range at {@code rangeIndex} does not continue at its partition's durable {@code position}. */
     record Refusal(int rangeIndex, OutputPosition position) {}
 
     /** The payload holds the record batches of each element of {@code partitions}, in the order of the request. */
-    record Input(long requestId, List<InputPartition> partitions) implements LogResponse {}
+    record Input(long requestId, List<InputPartition> partitions, LogPosition committed) implements LogResponse {
+        public Input(long requestId, List<InputPartition> partitions) {
+            this(requestId, partitions, LogPosition.NONE);
+        }
+    }
 
     /**
      * One partition's part of {@link Input}.

@@ -39,6 +39,7 @@ public final class OutputAppender {
     private final MemoryAccount loopMemory;
     private final Runnable progressListener;
     private final Consumer<String> dataLossListener;
+    private final SeenPositions seenPositions = new SeenPositions();
     private final Map<Integer, ShardAppender> shardsById = new TreeMap<>();
     /** Sealed and not durable. */
     private long pendingBytes;
@@ -174,6 +175,10 @@ public final class OutputAppender {
         return acceptedPartCount;
     }
 
+    public SeenPositions getSeenPositions() {
+        return seenPositions;
+    }
+
     public void close() {
         log.cancelRequests(this);
         if (changelogTimer != null) {
@@ -262,6 +267,7 @@ public final class OutputAppender {
                         window.recordAnswer(byteCount, loop.getNanoTime() - sendTimeNs);
                         // Fenced ranges never become durable; the coordinator ends the attempt.
                         if (response instanceof LogResponse.Appended appended) {
+                            seenPositions.recordResponse(shardId, response);
                             handleAnswer(sent, appended.refusals());
                         } else if (response instanceof LogResponse.Failure failure
                                 && failure.code() == LogResponse.Code.OUT_OF_RANGE) {

@@ -1,5 +1,6 @@
 package dev.gangway.worker.task;
 
+import dev.gangway.worker.log.SeenPositions;
 import dev.gangway.operators.event.EventRouter;
 import dev.gangway.operators.source.PartitionCursor;
 import dev.gangway.operators.source.PartitionReader;
@@ -62,6 +63,7 @@ final class SourceTask {
     /** The responses whose next batch has a schema id that the operator does not know. */
     private final List<PendingInput> blockedInputs = new ArrayList<>();
 
+    private final SeenPositions seenPositions = new SeenPositions();
     private final SourcePacer pacer;
     private final int decodeSliceBytes;
     private final BarrierPacer barriers;
@@ -255,6 +257,10 @@ final class SourceTask {
 
     long getMaxLatenessMs() {
         return router.getMaxLatenessMs();
+    }
+
+    SeenPositions getSeenPositions() {
+        return seenPositions;
     }
 
     SourceOperator getOperator() {
@@ -479,6 +485,7 @@ final class SourceTask {
                     context.failPermanently("the log no longer has input of topic="
                             + deployment.spec().source().topic() + " that the job needs: " + failure.detail());
                 } else {
+                    seenPositions.recordResponse(shardId, response);
                     context.getServices().loop().runInline(() -> callback.onResponse(response, payload));
                 }
             });
