@@ -1,5 +1,8 @@
 package dev.gangway.systemtests;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Files;
+import java.io.IOException;
 import static dev.gangway.systemtests.support.TestJob.INPUT;
 import static dev.gangway.systemtests.support.TestJob.UNIQUE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,7 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A stock consumer keeps running while the only log node returns with an old directory. */
+/** The only log node returns with an old directory. A stock consumer keeps running, and the job gets a successor. */
 class AcceptedLossTest {
     private static final int EVENT_COUNT = 200;
 
@@ -37,12 +40,10 @@ class AcceptedLossTest {
                 .submitJob();
         ShardBackup backup = new ShardBackup(cluster, directory.resolve("shards"));
         List<String> locations = new ArrayList<>();
+        int overlapCount;
         try (KafkaConsumer<byte[], byte[]> consumer =
                 cluster.getClients().createConsumer(Map.of("auto.offset.reset", "none"))) {
-            List<TopicPartition> partitions = Stream.of(INPUT, UNIQUE)
-                    .flatMap(topic -> consumer.partitionsFor(job.getTopic(topic)).stream())
-                    .map(info -> new TopicPartition(info.topic(), info.partition()))
-                    .toList();
+            List<TopicPartition> partitions = listPartitions(job, consumer);
             consumer.assign(partitions);
             consumer.seekToBeginning(partitions);
             sendAndConsumeEvents(job, EVENT_COUNT, consumer, locations);
@@ -51,12 +52,45 @@ class AcceptedLossTest {
             job.waitForCommit();
             backup.restoreShards();
             consumer.poll(Duration.ofSeconds(1));
+            checkReport(job);
+            job.switchToSuccessor();
+            consumer.assign(listPartitions(job, consumer));
+            consumer.seekToBeginning(consumer.assignment().stream()
+                    .filter(partition -> partition.topic().equals(job.getTopic(UNIQUE)))
+                    .toList());
+            // The successor starts before the loss, so it may write rows of the old topic again.
+            job.waitForCommit();
+            overlapCount = job.readTopic(UNIQUE).size();
+            consumeRecords(overlapCount, consumer, locations);
 
             sendAndConsumeEvents(job, 2 * EVENT_COUNT, consumer, locations);
         }
 
-        assertThat(locations).hasSize(8 * EVENT_COUNT).doesNotHaveDuplicates();
-        assertThat(job.readTopic(UNIQUE)).hasSize(3 * EVENT_COUNT);
+        assertThat(locations).hasSize(8 * EVENT_COUNT + overlapCount).doesNotHaveDuplicates();
+        assertThat(job.readTopic(UNIQUE)).hasSize(2 * EVENT_COUNT + overlapCount);
+
+        assertThat(cluster.runSuccessfully("job update --dry-run", job.writeFile())).contains("No changes");
+        Path statusFile = Files.writeString(directory.resolve("status.json"), job.getStatus().toString());
+        assertThat(cluster.runSuccessfully("verify --mode=recount", job.writeFile(), "--job-status=" + statusFile))
+                .contains("EXACT");
+    }
+
+    private static void checkReport(TestJob job) throws IOException {
+        JsonNode succession = cluster.queryJson("cluster status").at("/last_data_loss/successions/0");
+        assertThat(succession.path("topics").path(job.getTopic(UNIQUE)).asText())
+                .isEqualTo(job.getTopic(UNIQUE) + ".successor-1");
+        assertThat(succession.path("overlap_from_ms").asLong())
+                .isLessThan(succession.path("overlap_until_ms").asLong());
+        assertThat(job.getStatus().path("successor")).isEqualTo(succession);
+        assertThat(cluster.runSuccessfully("job status", "lossy.successor-1"))
+                .contains("Job lossy.successor-1 replaces lossy", "may be in both");
+    }
+
+    private static List<TopicPartition> listPartitions(TestJob job, KafkaConsumer<byte[], byte[]> consumer) {
+        return Stream.of(INPUT, UNIQUE)
+                .flatMap(topic -> consumer.partitionsFor(job.getTopic(topic)).stream())
+                .map(info -> new TopicPartition(info.topic(), info.partition()))
+                .toList();
     }
 
     /** Each event is one input record and one unique row. */
@@ -69,6 +103,11 @@ class AcceptedLossTest {
                 producer.sendEvent(new Event(id, id, System.currentTimeMillis()));
             }
         }
+        consumeRecords(2 * eventCount, consumer, locations);
+    }
+
+    private static void consumeRecords(int count, KafkaConsumer<byte[], byte[]> consumer, List<String> locations) {
+        int expectedCount = locations.size() + count;
         Waiting.waitUntil(
                 () -> {
                     consumer.poll(Duration.ofMillis(100))

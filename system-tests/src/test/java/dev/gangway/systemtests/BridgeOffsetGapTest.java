@@ -36,6 +36,7 @@ class BridgeOffsetGapTest {
     private static final String SOURCE = "payments";
     private static final String RUNNING_TARGET = "running-export";
     private static final String RESTARTED_TARGET = "restarted-export";
+    private static final String SUCCESSOR_TARGET = "successor-export";
     private static final int EVENT_COUNT = 100;
 
     private final Map<String, Command> bridgesByTarget = new HashMap<>();
@@ -50,8 +51,8 @@ class BridgeOffsetGapTest {
             kafka.createTopic(SOURCE, 2);
             kafkaConfig = broker.writeClientConfig("secret");
             TestJob writer = submitJob(CLUSTER.createJob("writer", 2).setField("/source/mode", "bridged"));
-            TestJob reader = submitJob(defineJobWithoutDeduplication("reader", writer.getTopic(UNIQUE)));
-            TestJob counter = submitJob(defineJobWithoutDeduplication("counter", writer.getTopic(INPUT))
+            submitJob(defineJobWithoutDeduplication("reader", writer.getTopic(UNIQUE)));
+            submitJob(defineJobWithoutDeduplication("counter", writer.getTopic(INPUT))
                     .setField("/source/mode", "bridged"));
             restartBridge("import", SOURCE, writer.getTopic(INPUT));
             restartBridge("export", writer.getTopic(UNIQUE), RUNNING_TARGET);
@@ -62,18 +63,24 @@ class BridgeOffsetGapTest {
             backup.saveShards();
             sendAndExportEvents(kafka);
             backup.restoreShards();
-            // Its stored position is in the gap, above the end of each partition.
-            restartBridge("export", writer.getTopic(UNIQUE), RESTARTED_TARGET);
-            sendAndExportEvents(kafka);
+            jobs.forEach(TestJob::switchToSuccessor);
+            // The position of the old topic's export is in the gap, above the end of each partition.
+            restartBridge("export", "writer-" + UNIQUE, RESTARTED_TARGET);
+            restartBridge("export", writer.getTopic(UNIQUE), SUCCESSOR_TARGET);
+            sendEvents(kafka);
             restartBridge("import", SOURCE, writer.getTopic(INPUT));
-            sendAndExportEvents(kafka);
+            sendEvents(kafka);
 
             assertThat(writer.readTopic(INPUT)).anyMatch(record -> record.offset() > Integer.MAX_VALUE);
             assertSentValues(writer.readTopic(INPUT));
-            assertThat(writer.readTopic(UNIQUE)).hasSize(3 * EVENT_COUNT);
-            assertCountsOfRemainingEvents(writer);
-            assertCountsOfRemainingEvents(reader);
-            assertCountsOfRemainingEvents(counter);
+            // A reader's windows of one hour make the successors start with the first event.
+            assertSentValues(writer.readTopic(UNIQUE));
+            assertExportedValues(kafka, SUCCESSOR_TARGET);
+            for (String target : List.of(RUNNING_TARGET, RESTARTED_TARGET)) {
+                bridgesByTarget.get(target).requireRunning();
+                assertThat(kafka.readTopics(List.of(target), "read_committed")).hasSize(2 * EVENT_COUNT);
+            }
+            jobs.forEach(BridgeOffsetGapTest::assertCountsOfAllEvents);
         } finally {
             for (Command bridge : bridgesByTarget.values()) {
                 System.err.print(bridge.readStderr());
@@ -107,6 +114,12 @@ class BridgeOffsetGapTest {
     }
 
     private void sendAndExportEvents(KafkaClients kafka) throws InterruptedException {
+        sendEvents(kafka);
+        assertExportedValues(kafka, RUNNING_TARGET);
+        assertExportedValues(kafka, RESTARTED_TARGET);
+    }
+
+    private void sendEvents(KafkaClients kafka) throws InterruptedException {
         try (EventProducer producer = new EventProducer(kafka, SOURCE)) {
             for (int index = 0; index < EVENT_COUNT; index++) {
                 Event event = new Event(sentValues.size(), 1, System.currentTimeMillis());
@@ -118,11 +131,12 @@ class BridgeOffsetGapTest {
         for (TestJob job : jobs) {
             job.waitForCommit(endMs);
         }
-        for (String target : List.of(RUNNING_TARGET, RESTARTED_TARGET)) {
-            assertSentValues(Waiting.waitUntil(
-                    () -> kafka.readTopics(List.of(target), "read_committed"),
-                    records -> records.size() >= sentValues.size()));
-        }
+    }
+
+    private void assertExportedValues(KafkaClients kafka, String target) {
+        assertSentValues(Waiting.waitUntil(
+                () -> kafka.readTopics(List.of(target), "read_committed"),
+                records -> records.size() >= sentValues.size()));
     }
 
     private void assertSentValues(List<LogRecord> records) {
@@ -133,12 +147,12 @@ class BridgeOffsetGapTest {
                 .containsExactlyInAnyOrderElementsOf(sentValues);
     }
 
-    /** The restored state lacks the lost events, so it must not gain them as late ones. */
-    private static void assertCountsOfRemainingEvents(TestJob job) {
+    /** The import has copied the lost events again, and each successor counts them once. */
+    private static void assertCountsOfAllEvents(TestJob job) {
         assertThat(job.readCountRows(CARD_COUNTS).stream()
                         .mapToLong(CountRow::largeWindowCount)
                         .max())
                 .as(job.getName())
-                .hasValue(3 * EVENT_COUNT);
+                .hasValue(4 * EVENT_COUNT);
     }
 }

@@ -173,45 +173,6 @@ class ExportAfterRestoreTest {
         }
     }
 
-    /** The row is exported after the job's last commit, so no disk of the cluster knows of it after the loss. */
-    @Test
-    void repeatsNoUncommittedRowAfterLossOfInputAndOutput(@TempDir Path directory) throws Exception {
-        try (KafkaBroker broker = new KafkaBroker(directory, TestPorts.getBasePort() + 990)) {
-            Path kafkaConfig = broker.writeClientConfig("secret");
-            TestJob job = CLUSTER.createJob("uncommitted", 1)
-                    .setField("/source/mode", "bridged")
-                    .submitJob();
-            sourceTopic = job.getTopic(TestJob.UNIQUE);
-            long timeMs = System.currentTimeMillis() - 10_000;
-            Event[] events = IntStream.range(0, 5)
-                    .mapToObj(index -> new Event(index, 1, timeMs + 2_000L * index))
-                    .toArray(Event[]::new);
-            ShardBackup backup = new ShardBackup(CLUSTER, directory.resolve("shards"));
-            backup.saveShards();
-            try (Command export = startExport("", kafkaConfig)) {
-                job.sendEvents(events[0], events[1]);
-                job.waitForCommit(timeMs + 1);
-                waitForRecords(broker, export, 1);
-                CLUSTER.killNode("coordinator-0");
-                job.sendEvents(events[2]);
-                waitForRecords(broker, export, 2);
-                CLUSTER.killNode("worker-0");
-                CLUSTER.startNode("coordinator-0");
-                backup.restoreShards();
-                CLUSTER.startNode("worker-0");
-
-                job.sendEvents(events);
-                assertLossReport(export);
-            }
-            try (Command export = startExport(" --accept-data-loss", kafkaConfig)) {
-                assertThat(waitForRecords(broker, export, 4))
-                        .extracting(LogRecord::value)
-                        .containsExactlyInAnyOrderElementsOf(Arrays.stream(events, 0, 4)
-                                .map(Event::encodeAvro)
-                                .toList());
-            }
-        }
-    }
 
     /** Leaves the position of an export that was killed after it had written the record with {@code recordIndex}. */
     private void revertPosition(KafkaBroker broker, int recordIndex) throws Exception {

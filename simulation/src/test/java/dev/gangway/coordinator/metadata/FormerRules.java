@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.metadata;
 
+import java.util.Map;
 import dev.gangway.coordinator.scheduling.JobSwitches;
 import dev.gangway.protocol.job.DecodingRules;
 import dev.gangway.simulation.cluster.ConsensusGroup;
@@ -39,6 +40,16 @@ public final class FormerRules {
             transaction.addChange(new Change.DefineJob(job.id(), change.apply(job.definition()), 0));
             JobSwitches.fenceJob(transaction, job, null, "upgrading");
             return MetadataCodec.encodeValue(new Command(1, metadata.getLastCommandId(), transaction.getChanges()));
+        });
+    }
+
+    /** Commits what remains of a loss of input after which release 0.5.0 has continued the job. */
+    public static void addFormerLoss(ConsensusGroup consensus, String jobName, long watermark) {
+        consensus.injectCommand(commands -> {
+            Metadata metadata = replayCommands(commands);
+            long jobId = Objects.requireNonNull(metadata.findJob(jobName)).id();
+            return MetadataCodec.encodeValue(new Command(
+                    1, metadata.getLastCommandId(), List.of(new Change.RewindInput(jobId, Map.of(), watermark))));
         });
     }
 

@@ -1,0 +1,133 @@
+package dev.gangway.simulation;
+
+import java.util.stream.IntStream;
+import dev.gangway.simulation.check.OutputCheck;
+import static dev.gangway.simulation.RecoveryFixture.JOB;
+import static dev.gangway.simulation.RecoveryFixture.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.coordinator.metadata.FormerRules;
+import dev.gangway.protocol.admin.AdminRequest;
+import dev.gangway.protocol.admin.DataLossReport;
+import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.admin.Succession;
+import dev.gangway.protocol.cluster.RecoveryReport.Wait;
+import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.simulatedruntime.SimulatedHost;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Which jobs get a successor, and its names and slots. */
+class SuccessorTest {
+    private static final JobSpec SPEC = RecoveryFixture.createSpec(JOB, List.of());
+
+    private final RecoveryFixture fixture = new RecoveryFixture(3, 1, 4);
+
+    @Test
+    void namesAvoidExistingOnesAndDoNotGrow() {
+        String topic = "u".repeat(249);
+        fixture.createTopic(topic + ".successor-1");
+        fixture.submitJob(SPEC.replaceNames(JOB, name -> name.equals("job-unique") ? topic : name));
+
+        Succession first = loseInput().successions().get(0);
+        Succession second = loseInput().successions().get(0);
+
+        assertThat(first.topics()).containsEntry(topic, topic + ".successor-2");
+        assertThat(second.successor()).isEqualTo("job.successor-2");
+        assertThat(second.topics())
+                .containsEntry(topic + ".successor-2", topic + ".successor-3")
+                .containsEntry("job-exceptions.successor-1", "job-exceptions.successor-2");
+        assertThat(fixture.readRefusal((service, id) -> service.resumeJob(new AdminRequest.ChangeJob(id, JOB))))
+                .contains("job job.successor-1 continues");
+    }
+
+    /** Each job needs all slots of one of the two workers. */
+    @Test
+    void successorKeepsThePositionInTheSlotOrder() {
+        fixture.createTopic("other");
+        JobSpec spec = new JobSpec(JOB, 2, 2, 4, SPEC.source(), SPEC.deduplicate(), List.of(), SPEC.exceptionsTopic());
+        fixture.submitJob(spec);
+        List<String> directories = List.of("shards/" + fixture.cluster.getTopic(TOPIC).shardIds().get(0));
+        fixture.submitJob(spec.replaceNames("later", name -> name.equals(TOPIC) ? "other" : "later-" + name));
+        loseShards(directories);
+
+        fixture.cluster.getWorkers().forEach(SimulatedHost::killProcess);
+        fixture.runForSeconds(5);
+        fixture.cluster.getWorkers().get(0).restartProcess();
+        fixture.awaitJobProgress();
+
+        assertThat(fixture.getCurrentJob(JOB).name()).isEqualTo("job.successor-1");
+        assertThat(fixture.getJob("later").state()).isEqualTo(JobState.WAITING_FOR_SLOTS);
+    }
+
+    /** The second segment is missing on every replica. */
+    @ParameterizedTest
+    @CsvSource({"INPUT, false, false", "INPUT, true, true", "OUTPUT, false, true"})
+    void lossOfAnOldSegmentEndsTheJobsThatNeedIt(TopicKind kind, boolean suspends, boolean hasSuccessor) {
+        fixture.submitJob(SPEC);
+        if (suspends) {
+            fixture.callAdmin((service, id) -> service.suspendJob(new AdminRequest.ChangeJob(id, JOB)));
+        }
+        fixture.produceRecords(TOPIC, 12);
+        fixture.runForSeconds(1);
+        String directory = fixture.listShardDirectories(kind).get(0) + "/";
+        for (SimulatedHost host : fixture.cluster.getLogNodes()) {
+            host.killProcess();
+            String path = host.getDisk().listFiles().stream()
+                    .filter(file -> file.startsWith(directory) && file.endsWith("/log"))
+                    .sorted()
+.skip(1)
+                    .findFirst()
+                    .orElseThrow();
+            host.getDisk().deletePath(path.replaceFirst("/log$", ""));
+            host.restartProcess();
+        }
+        fixture.waitUntil(status -> status.shards().stream().anyMatch(shard -> shard.waitsFor() == Wait.SEALED_SEGMENTS));
+
+        assertThat(fixture.acceptDataLoss().successions()).hasSize(hasSuccessor ? 1 : 0);
+
+        fixture.waitUntil(status -> status.shards().stream().allMatch(shard -> shard.waitsFor() == Wait.NONE));
+        String name = fixture.getCurrentJob(JOB).name();
+        fixture.callAdmin((service, id) -> service.resumeJob(new AdminRequest.ChangeJob(id, name)));
+        fixture.awaitJobProgress();
+        if (kind == TopicKind.OUTPUT) {
+            long rowCount = IntStream.range(0, SPEC.maxParallelism())
+                    .mapToLong(partition -> fixture.findEndOffset("job-unique", partition))
+                    .sum();
+            assertThat(new CountingFixture(fixture).readRows("job-unique.successor-1")).hasSize((int) rowCount);
+        } else {
+            assertThat(fixture.getJob(name).coverage().isEmpty()).isNotEqualTo(hasSuccessor);
+        }
+    }
+
+    /** The job reads back about 70 s. */
+    @ParameterizedTest
+    @CsvSource({"1000, true", "100000, false"})
+    void storedJobEndsOnlyIfItsRowsMayDependOnAFormerLoss(long lossAgeMs, boolean hasSuccessor) {
+        fixture.submitJob(SPEC);
+        fixture.produceRecords(TOPIC, 2);
+
+        FormerRules.addFormerLoss(fixture.cluster.getConsensus(), JOB, fixture.simulator.getCurrentTimeMs() - lossAgeMs);
+        fixture.produceRecords(TOPIC, 4);
+        fixture.awaitJobProgress();
+
+        assertThat(fixture.getJob(JOB).successor() != null).isEqualTo(hasSuccessor);
+        new OutputCheck(SPEC, fixture.readSplicedTopics()).checkRecount();
+    }
+
+    private DataLossReport loseInput() {
+        return loseShards(List.of("shards/" + fixture.cluster.getTopic(TOPIC).shardIds().get(0)));
+    }
+
+    private DataLossReport loseShards(List<String> directories) {
+        fixture.awaitJobProgress();
+        Runnable restore = fixture.saveDirectories(directories);
+        fixture.runForSeconds(2);
+        restore.run();
+        fixture.runForSeconds(5);
+        return fixture.acceptDataLoss();
+    }
+}
