@@ -1,7 +1,5 @@
 package dev.gangway.simulation;
 
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.api.parallel.Execution;
 import static dev.gangway.simulation.RecoveryFixture.JOB;
 import static dev.gangway.simulation.RecoveryFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,9 +13,13 @@ import dev.gangway.simulation.check.OutputCheck;
 import dev.gangway.simulation.client.History;
 import dev.gangway.simulation.client.ModelProducer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -52,9 +54,10 @@ class RandomLossTest {
     private static void loseShards(RecoveryFixture fixture, Random random) {
         ModelProducer producer = fixture.startProducer(TOPIC, new History());
         fixture.simulator.runFor(Duration.ofMillis(500 + random.nextInt(6_000)));
-        int kindMask = 1 + random.nextInt(7);
-        List<String> directories = List.of(TopicKind.values()).stream()
-                .filter(kind -> (kindMask >> kind.ordinal() & 1) != 0)
+        List<TopicKind> kinds = new ArrayList<>(List.of(TopicKind.values()));
+        Collections.shuffle(kinds, random);
+        List<String> directories = kinds.stream()
+                .limit(1 + random.nextInt(kinds.size()))
                 .flatMap(kind -> {
                     List<String> all = fixture.listShardDirectories(kind);
                     return all.stream().skip(random.nextInt(all.size()));
@@ -73,7 +76,8 @@ class RandomLossTest {
         }
         restore.run();
         fixture.runForSeconds(5);
-        if (fixture.getStatus().shards().stream().anyMatch(shard -> shard.waitsFor().needsConsent())) {
+        if (fixture.getStatus().shards().stream()
+                .anyMatch(shard -> shard.waitsFor().needsConsent())) {
             fixture.acceptDataLoss();
         }
         if (random.nextBoolean()) {

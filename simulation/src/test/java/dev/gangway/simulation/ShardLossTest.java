@@ -1,6 +1,5 @@
 package dev.gangway.simulation;
 
-import java.util.stream.Stream;
 import static dev.gangway.simulation.RecoveryFixture.JOB;
 import static dev.gangway.simulation.RecoveryFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,6 +30,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -148,6 +148,7 @@ class ShardLossTest {
         List<SimulatedDisk.Snapshot> oldDisks = takeSnapshots();
         fixture.produceRecords(TOPIC, 2, new History());
         cluster.getLogNodes().forEach(SimulatedHost::cutPower);
+        cluster.getWorkers().forEach(SimulatedHost::restartProcess);
         network.healAllLinks();
         for (int index = 0; index < 3; index++) {
             fixture.getLogNode(index).getDisk().restoreSnapshot(oldDisks.get(index));
@@ -157,6 +158,8 @@ class ShardLossTest {
         ClusterStatus status =
                 fixture.waitUntil(current -> current.shards().get(0).waitsFor().needsConsent());
 
+        assertThat(status.shards().get(0).detail())
+                .containsAnyOf("but job job has read", "but the coordinators recorded");
         assertThat(fixture.acceptDataLoss().successions()).hasSize(1);
         fixture.waitUntil(current -> current.shards().get(0).available());
     }
@@ -222,7 +225,8 @@ class ShardLossTest {
         fixture.runForSeconds(5);
 
         for (SimulatedHost lost : lostNodes) {
-            fixture.callAdmin((service, id) -> service.abandonReplicas(new AdminRequest.ChangeNode(id, lost.getName())));
+            fixture.callAdmin(
+                    (service, id) -> service.abandonReplicas(new AdminRequest.ChangeNode(id, lost.getName())));
         }
         fixture.awaitReplication();
         History refill = new History();

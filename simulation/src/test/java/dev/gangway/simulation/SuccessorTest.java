@@ -1,7 +1,5 @@
 package dev.gangway.simulation;
 
-import java.util.stream.IntStream;
-import dev.gangway.simulation.check.OutputCheck;
 import static dev.gangway.simulation.RecoveryFixture.JOB;
 import static dev.gangway.simulation.RecoveryFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,7 +13,9 @@ import dev.gangway.protocol.cluster.RecoveryReport.Wait;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.simulatedruntime.SimulatedHost;
+import dev.gangway.simulation.check.OutputCheck;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -50,7 +50,8 @@ class SuccessorTest {
         fixture.createTopic("other");
         JobSpec spec = new JobSpec(JOB, 2, 2, 4, SPEC.source(), SPEC.deduplicate(), List.of(), SPEC.exceptionsTopic());
         fixture.submitJob(spec);
-        List<String> directories = List.of("shards/" + fixture.cluster.getTopic(TOPIC).shardIds().get(0));
+        List<String> directories =
+                List.of("shards/" + fixture.cluster.getTopic(TOPIC).shardIds().get(0));
         fixture.submitJob(spec.replaceNames("later", name -> name.equals(TOPIC) ? "other" : "later-" + name));
         loseShards(directories);
 
@@ -79,13 +80,14 @@ class SuccessorTest {
             String path = host.getDisk().listFiles().stream()
                     .filter(file -> file.startsWith(directory) && file.endsWith("/log"))
                     .sorted()
-.skip(1)
+                    .skip(1)
                     .findFirst()
                     .orElseThrow();
             host.getDisk().deletePath(path.replaceFirst("/log$", ""));
             host.restartProcess();
         }
-        fixture.waitUntil(status -> status.shards().stream().anyMatch(shard -> shard.waitsFor() == Wait.SEALED_SEGMENTS));
+        fixture.waitUntil(
+                status -> status.shards().stream().anyMatch(shard -> shard.waitsFor() == Wait.SEALED_SEGMENTS));
 
         assertThat(fixture.acceptDataLoss().successions()).hasSize(hasSuccessor ? 1 : 0);
 
@@ -97,7 +99,8 @@ class SuccessorTest {
             long rowCount = IntStream.range(0, SPEC.maxParallelism())
                     .mapToLong(partition -> fixture.findEndOffset("job-unique", partition))
                     .sum();
-            assertThat(new CountingFixture(fixture).readRows("job-unique.successor-1")).hasSize((int) rowCount);
+            assertThat(new CountingFixture(fixture).readRows("job-unique.successor-1"))
+                    .hasSize((int) rowCount);
         } else {
             assertThat(fixture.getJob(name).coverage().isEmpty()).isNotEqualTo(hasSuccessor);
         }
@@ -110,7 +113,8 @@ class SuccessorTest {
         fixture.submitJob(SPEC);
         fixture.produceRecords(TOPIC, 2);
 
-        FormerRules.addFormerLoss(fixture.cluster.getConsensus(), JOB, fixture.simulator.getCurrentTimeMs() - lossAgeMs);
+        FormerRules.addFormerLoss(
+                fixture.cluster.getConsensus(), JOB, fixture.simulator.getCurrentTimeMs() - lossAgeMs);
         fixture.produceRecords(TOPIC, 4);
         fixture.awaitJobProgress();
 
@@ -119,7 +123,8 @@ class SuccessorTest {
     }
 
     private DataLossReport loseInput() {
-        return loseShards(List.of("shards/" + fixture.cluster.getTopic(TOPIC).shardIds().get(0)));
+        return loseShards(
+                List.of("shards/" + fixture.cluster.getTopic(TOPIC).shardIds().get(0)));
     }
 
     private DataLossReport loseShards(List<String> directories) {

@@ -1,18 +1,18 @@
 package dev.gangway.systemtests;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import java.nio.file.Files;
-import java.io.IOException;
 import static dev.gangway.systemtests.support.TestJob.INPUT;
 import static dev.gangway.systemtests.support.TestJob.UNIQUE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.gangway.systemtests.support.Event;
 import dev.gangway.systemtests.support.EventProducer;
 import dev.gangway.systemtests.support.ShardBackup;
 import dev.gangway.systemtests.support.TestCluster;
 import dev.gangway.systemtests.support.TestJob;
 import dev.gangway.systemtests.support.Waiting;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -69,8 +69,10 @@ class AcceptedLossTest {
         assertThat(locations).hasSize(8 * EVENT_COUNT + overlapCount).doesNotHaveDuplicates();
         assertThat(job.readTopic(UNIQUE)).hasSize(2 * EVENT_COUNT + overlapCount);
 
-        assertThat(cluster.runSuccessfully("job update --dry-run", job.writeFile())).contains("No changes");
-        Path statusFile = Files.writeString(directory.resolve("status.json"), job.getStatus().toString());
+        assertThat(cluster.runSuccessfully("job update --dry-run", job.writeFile()))
+                .contains("No changes");
+        Path statusFile = Files.writeString(
+                directory.resolve("status.json"), job.getStatus().toString());
         assertThat(cluster.runSuccessfully("verify --mode=recount", job.writeFile(), "--job-status=" + statusFile))
                 .contains("EXACT");
     }

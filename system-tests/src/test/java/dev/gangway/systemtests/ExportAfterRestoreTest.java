@@ -6,7 +6,6 @@ import dev.gangway.systemtests.support.Command;
 import dev.gangway.systemtests.support.Event;
 import dev.gangway.systemtests.support.EventProducer;
 import dev.gangway.systemtests.support.KafkaBroker;
-import dev.gangway.systemtests.support.ShardBackup;
 import dev.gangway.systemtests.support.TestCluster;
 import dev.gangway.systemtests.support.TestJob;
 import dev.gangway.systemtests.support.Waiting;
@@ -172,7 +171,6 @@ class ExportAfterRestoreTest {
             assertExportRun(" --accept-data-loss", broker, kafkaConfig);
         }
     }
-
 
     /** Leaves the position of an export that was killed after it had written the record with {@code recordIndex}. */
     private void revertPosition(KafkaBroker broker, int recordIndex) throws Exception {

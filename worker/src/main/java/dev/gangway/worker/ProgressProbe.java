@@ -35,7 +35,8 @@ final class ProgressProbe {
                             member.shuffleStep(),
                             member.restoring(),
                             0,
-                            null, member.seenPositions()))
+                            null,
+                            member.seenPositions()))
                     .toList();
         }
         List<NodeMessage.MemberProgress> answer = progress;

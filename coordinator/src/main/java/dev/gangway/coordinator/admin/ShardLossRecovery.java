@@ -116,7 +116,6 @@ final class ShardLossRecovery {
                                 && findReplicaEnd(shard, id).isEmpty());
     }
 
-
     /** Follows the accepted losses. */
     DataLossReport recoverJobs(long timeMs) {
         for (long jobId : jobIdsWithLostState) {

@@ -56,7 +56,8 @@ final class StallDetector {
         this.driver = driver;
         health = new ShardHealth(membership);
         progressByMember = IntStream.range(0, driver.getGroup().members().size())
-                .mapToObj(index -> new MemberProgress(0, index, Long.MIN_VALUE, 0, List.of(), 0, false, 0, null, List.of()))
+                .mapToObj(index ->
+                        new MemberProgress(0, index, Long.MIN_VALUE, 0, List.of(), 0, false, 0, null, List.of()))
                 .toArray(MemberProgress[]::new);
         receiveTimesMs = new long[progressByMember.length];
         timerStartMs = clock.getTimeMs();

@@ -1,6 +1,5 @@
 package dev.gangway.coordinator.shard;
 
-import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.membership.LogSession;
 import dev.gangway.coordinator.membership.LogWitnesses;
@@ -12,6 +11,7 @@ import dev.gangway.protocol.cluster.LogPosition;
 import dev.gangway.protocol.cluster.RecordedPosition;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.ShardReport;
+import dev.gangway.protocol.control.NodeMessage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -12,14 +12,20 @@ class LossUpgradeTest {
     @Test
     void checkpointLosesItsPrefixesAndEndsAtTheLoss() throws Exception {
         byte[] state = ByteBuffer.allocate(36)
-                .put((byte) 0).putLong(5).putLong(7_000)
-                .put((byte) -1).putLong(5).putInt(2).put(new byte[] {6, 0})
+                .put((byte) 0)
+                .putLong(5)
+                .putLong(7_000)
+                .put((byte) -1)
+                .putLong(5)
+                .putInt(2)
+                .put(new byte[] {6, 0})
                 .put(new byte[] {6, (byte) 0xd0, 0x0f, 42})
                 .array();
         ObjectNode record = new ObjectMapper().createObjectNode();
         ObjectNode job = record.putArray("jobs").addObject().put("firstCopyId", 3);
         job.putObject("history");
-        ObjectNode checkpoint = job.withArray("/progress/committed/checkpoints").addObject().put("state", state);
+        ObjectNode checkpoint =
+                job.withArray("/progress/committed/checkpoints").addObject().put("state", state);
 
         LossUpgrade.convertLosses(record);
 

@@ -1,10 +1,10 @@
 package dev.gangway.log.replication;
 
-import dev.gangway.protocol.cluster.LogPosition;
 import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.storage.Entries;
 import dev.gangway.log.storage.EntryType;
 import dev.gangway.log.storage.ShardLog;
+import dev.gangway.protocol.cluster.LogPosition;
 import dev.gangway.protocol.cluster.RecoveryReport;
 import dev.gangway.protocol.cluster.ReplicaProgress;
 import dev.gangway.protocol.cluster.ShardInfo;

@@ -47,7 +47,8 @@ record AppendRequest(Shard shard, LogRequest.Append request, ByteBuf payload, Re
     private void answerAfterCommit(Leader leader, List<LogResponse.Refusal> refusals) {
         Leader.CommitCallback answer = committed -> {
             if (committed) {
-                responder.sendResponse(new LogResponse.Appended(responder.requestId(), refusals, leader.findCommittedPosition()));
+                responder.sendResponse(
+                        new LogResponse.Appended(responder.requestId(), refusals, leader.findCommittedPosition()));
             } else {
                 responder.sendNotLeader(request.shardId());
             }

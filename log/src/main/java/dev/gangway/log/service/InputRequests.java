@@ -91,7 +91,8 @@ final class InputRequests {
             descriptions.add(partition.description);
             payloads.add(partition.batches);
         }
-        responder.sendResponse(new LogResponse.Input(responder.requestId(), descriptions, leader.findCommittedPosition()), payloads);
+        responder.sendResponse(
+                new LogResponse.Input(responder.requestId(), descriptions, leader.findCommittedPosition()), payloads);
     }
 
     /** A deposed leader may lack what the reader has seen, so only a confirmed one calls an offset invalid. */

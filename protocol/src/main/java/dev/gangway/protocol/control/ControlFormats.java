@@ -1,6 +1,5 @@
 package dev.gangway.protocol.control;
 
-import dev.gangway.protocol.cluster.LogPosition;
 import static dev.gangway.protocol.wire.BinaryFormat.readBytes;
 import static dev.gangway.protocol.wire.BinaryFormat.readInts;
 import static dev.gangway.protocol.wire.BinaryFormat.readStrings;
@@ -10,6 +9,7 @@ import static dev.gangway.protocol.wire.BinaryFormat.writeStrings;
 
 import dev.gangway.protocol.cluster.BarrierTrace;
 import dev.gangway.protocol.cluster.EmitPosition;
+import dev.gangway.protocol.cluster.LogPosition;
 import dev.gangway.protocol.cluster.MemberMetrics;
 import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
@@ -142,7 +142,8 @@ final class ControlFormats {
                     in.readInt(),
                     in.readBoolean(),
                     in.readLong(),
-                    in.readBoolean() ? METRICS.reader().apply(in) : null, SHARD_POSITION.readList(in)));
+                    in.readBoolean() ? METRICS.reader().apply(in) : null,
+                    SHARD_POSITION.readList(in)));
 
     static final BinaryFormat<WorkerHeartbeat> WORKER_HEARTBEAT = new BinaryFormat<>(
             WorkerHeartbeat.class,

@@ -1,10 +1,10 @@
 package dev.gangway.protocol.control;
 
-import dev.gangway.protocol.cluster.LogPosition;
 import dev.gangway.protocol.cluster.BarrierTrace;
 import dev.gangway.protocol.cluster.DiskForecast;
 import dev.gangway.protocol.cluster.EmitPosition;
 import dev.gangway.protocol.cluster.InputEnd;
+import dev.gangway.protocol.cluster.LogPosition;
 import dev.gangway.protocol.cluster.MemberMetrics;
 import dev.gangway.protocol.cluster.MetadataCopy;
 import dev.gangway.protocol.cluster.MetadataPosition;

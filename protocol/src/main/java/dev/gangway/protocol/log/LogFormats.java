@@ -1,6 +1,5 @@
 package dev.gangway.protocol.log;
 
-import io.netty.buffer.ByteBuf;
 import dev.gangway.protocol.cluster.LogPosition;
 import dev.gangway.protocol.log.LogRequest.Append;
 import dev.gangway.protocol.log.LogRequest.FetchChangelog;
@@ -11,6 +10,7 @@ import dev.gangway.protocol.log.LogResponse.Changelog;
 import dev.gangway.protocol.log.LogResponse.Input;
 import dev.gangway.protocol.log.LogResponse.InputPartition;
 import dev.gangway.protocol.wire.BinaryFormat;
+import io.netty.buffer.ByteBuf;
 
 /** The formats of the frequent requests and responses. A change needs a new {@link #VERSION}. */
 final class LogFormats {
@@ -126,9 +126,7 @@ final class LogFormats {
             });
 
     static final BinaryFormat<Input> INPUT = new BinaryFormat<>(
-            Input.class,
-            (out, input) -> INPUT_PARTITION.writeList(writeHeader(out, input), input.partitions()),
-            in -> {
+            Input.class, (out, input) -> INPUT_PARTITION.writeList(writeHeader(out, input), input.partitions()), in -> {
                 LogPosition committed = new LogPosition(in.readLong(), in.readLong());
                 return new Input(in.readLong(), INPUT_PARTITION.readList(in), committed);
             });

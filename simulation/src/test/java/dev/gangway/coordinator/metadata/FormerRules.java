@@ -1,10 +1,10 @@
 package dev.gangway.coordinator.metadata;
 
-import java.util.Map;
 import dev.gangway.coordinator.scheduling.JobSwitches;
 import dev.gangway.protocol.job.DecodingRules;
 import dev.gangway.simulation.cluster.ConsensusGroup;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;

@@ -63,8 +63,10 @@ public final class TestJob {
         topicSuffix = ".successor-1";
         name += topicSuffix;
         definition.put("name", name);
-        definition.findParents("output")
-                .forEach(stage -> ((ObjectNode) stage).put("output", stage.get("output").asText() + topicSuffix));
+        definition
+                .findParents("output")
+                .forEach(stage ->
+                        ((ObjectNode) stage).put("output", stage.get("output").asText() + topicSuffix));
     }
 
     /** Sets the field at the JSON pointer {@code path} of the job file to the YAML text {@code value}. */

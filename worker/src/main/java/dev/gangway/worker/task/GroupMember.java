@@ -225,7 +225,10 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
                 shuffle.countCompleteHops(watermark),
                 stages.isRestoring(),
                 TimeUnit.NANOSECONDS.toMillis(stages.takeLongestPassNs()),
-                metrics, Stream.of(source.getSeenPositions(), appender.getSeenPositions()).flatMap(positions -> positions.takeUnchanged().stream()).toList());
+                metrics,
+                Stream.of(source.getSeenPositions(), appender.getSeenPositions())
+                        .flatMap(positions -> positions.takeUnchanged().stream())
+                        .toList());
     }
 
     @Override

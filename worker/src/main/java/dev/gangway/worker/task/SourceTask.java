@@ -1,6 +1,5 @@
 package dev.gangway.worker.task;
 
-import dev.gangway.worker.log.SeenPositions;
 import dev.gangway.operators.event.EventRouter;
 import dev.gangway.operators.source.PartitionCursor;
 import dev.gangway.operators.source.PartitionReader;
@@ -16,6 +15,7 @@ import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.protocol.registry.WriterSchema;
 import dev.gangway.worker.log.LogClient;
+import dev.gangway.worker.log.SeenPositions;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
