@@ -25,14 +25,14 @@ In the tester's case no record repeats, and the longest time without one is 3.5 
 That first assumed that generations are never reused, but a group that had been empty for 30 s began at 1 again. A model tester paused a consumer for that long; its last commit then replaced its
 successor's, and 2,252 records repeated. A group without members now begins at a random generation below 2^30 (`WireProtocolTest.groupThatWasEmptyDoesNotReuseAGeneration`). Storing the last one would not cover a deleted group.
 
-**What stays open.** The client still loses its partitions, by its own timer. Until then it sends group requests only to the silent node. With 2.13 and one partition, its debug log has no commit to,
+**A limit of the client.** A [redirect](redirect.md) does not reach its group's connection either. The client still loses its partitions, by its own timer. Until then it sends group requests only to the silent node. With 2.13 and one partition, its debug log has no commit to,
 and no query of, another node for the whole session. 2.3 refreshes its metadata, but that does not make it ask for the group's node again. So no live node has a request to answer that would help.
 Placing a group away from its partitions' leaders cannot work once its members read from every node.
 
 If the group rebalances before the last commit arrives, as when another member has reached the next node a session earlier, the records since the previous commit still repeat.
 Until its session ends, such a member sends what a dead one sends: nothing. Waiting longer for it would keep dead members beyond `session.timeout.ms`.
 
-**Tests.** `KcatTest.repeatsNoRecordAfterItsOnlyNodeFallsSilent` fails without the fix, and has the expected failure. `WireProtocolTest.commitWithoutAMemberIdCountsOnlyAsTheLastOneOfADynamicOwner` has the refusals.
+**Tests.** `KcatTest.repeatsNoRecordAfterItsOnlyNodeFallsSilent` fails without the fix. `WireProtocolTest.commitWithoutAMemberIdCountsOnlyAsTheLastOneOfADynamicOwner` has the refusals.
 
 ## Static members
 
@@ -41,7 +41,7 @@ The first fix left them out, and we assumed that they only repeat records. A mod
 **Fix.** A member id now ends with the generation of its first join. A static member that joined before the current generation is the only process that has owned its partitions in it, so its commit counts.
 For any other, the error is `UNKNOWN_MEMBER_ID` while the member has sent this node no heartbeat, and the client joins again. A live successor still fences its predecessor.
 
-**What stays open.** A restarted static member repeats the records since its previous commit. Its request equals that of a paused predecessor in every field but the offsets, and accepting that one would undo the successor's commits or seeks.
+**A limit.** A restarted static member repeats the records since its previous commit. Its request equals that of a paused predecessor in every field but the offsets, and accepting that one would undo the successor's commits or seeks.
 
 **Tests.** The static case of the test above, and `KcatTest.restartedStaticMemberIsNotFencedByItsOwnFormerId`, fail without the fix.
 

@@ -8,6 +8,6 @@ The first guess, that the refusals for a silence continued, was wrong.
 **Fix.** A refusal over 11 s after a leader change starts one [metadata refresh](bug-F70-stale-metadata-after-hold.md) of 2 s. In two runs of 300 producers, the refusals then ended 14 s after the change, apart from one or two.
 The return of the leadership, about 20 s after the pause, starts another such period.
 
-**Open (stale-metadata).** The refresh misses producers that are idle or not idempotent. Their refusals still hold, since their records would otherwise be late.
+**A limit (stale-metadata).** The refresh misses producers that are idle or not idempotent. Their refusals still hold, since their records would otherwise be late. A [redirect](redirect.md) cannot help: the former leader is alive, and an idle client reads no response.
 
-**Tests.** `FaultEventsTest.refusalLongAfterALeaderChangeRequestsOneMetadataRefresh`, and the expected failure before it.
+**Tests.** `FaultEventsTest.refusalLongAfterALeaderChangeRequestsOneMetadataRefresh`, and `refusalOfAnIdleProducerWithStaleMetadataIsReported`.

@@ -40,6 +40,7 @@ public final class FailoverMonitor {
 
     private static final class Topic {
         final ProducerRoster roster;
+        final List<Integer> shardIds;
 
         @Nullable
         ProducerFailover failover;
@@ -51,6 +52,7 @@ public final class FailoverMonitor {
 
         Topic(TopicInfo info) {
             roster = new ProducerRoster(info);
+            shardIds = info.shardIds();
         }
     }
 
@@ -112,7 +114,7 @@ public final class FailoverMonitor {
         topicsById.values().forEach(topic -> topic.roster.removeConnection(connectionId, clockMs.getAsLong()));
     }
 
-    /** A node keeps its evidence until the next silence, since its peers may need it for longer. */
+    /** A node keeps its evidence after the end, since its peers may need it for longer. */
     List<NodeReport.TopicProducers> createReports() {
         long nowMs = clockMs.getAsLong();
         return topicsById.entrySet().stream()
@@ -165,15 +167,15 @@ public final class FailoverMonitor {
         if (topic == null) {
             return;
         }
+        if (topic.failover != null && nowMs - topic.failover.getStartMs() > FaultDetector.VANISHED_MEMORY_MS) {
+            topic.failover = null;
+        }
         if (silenceMs == NO_SILENCE) {
             topic.openStartMs = NONE;
-            if (topic.failover != null && nowMs - topic.failover.getStartMs() > FaultDetector.VANISHED_MEMORY_MS) {
-                topic.failover = null;
-            }
         } else if (topic.openStartMs == NONE) {
             topic.openStartMs = nowMs - silenceMs;
             topic.failover = null;
-        } else if (isSameSilence(topic.openStartMs, silenceMs)) {
+        } else if (isSameSilence(topic.openStartMs, silenceMs) && silenceMs < FaultDetector.VANISHED_MEMORY_MS) {
             if (topic.failover == null && canBegin) {
                 topic.failover = beginFailover(topicId, topic);
             } else if (topic.failover != null && topic.failover.isComplete(nowMs)) {
@@ -201,11 +203,9 @@ public final class FailoverMonitor {
             if (hasClients && roster != null) {
                 failover.addRoster(roster, isSilent);
             }
-            formerLeadersByShardId.forEach((shardId, leader) -> {
-                if (isSilent && leader.equals(info.id())) {
-                    failover.addMovedShard(shardId);
-                }
-            });
+            topic.shardIds.stream()
+                    .filter(shardId -> isSilent && info.id().equals(formerLeadersByShardId.get(shardId)))
+                    .forEach(failover::addMovedShard);
         }
         return failover;
     }

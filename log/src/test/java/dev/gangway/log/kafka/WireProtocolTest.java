@@ -476,10 +476,10 @@ class WireProtocolTest {
     void nextProduceResponseRedirectsAFailedBrokerOnce(String softwareName, String softwareVersion) {
         RawClient client = connectThroughFailure(softwareName, softwareVersion);
 
-        assertThat(produceForEndpoints(client)).containsExactly("0@log", "1@log");
+        assertThat(produceForEndpoints(client)).containsExactly("1@log", "0@log");
         assertThat(produceForEndpoints(client)).isEmpty();
         assertThat(produceForEndpoints(connectClient(softwareName, softwareVersion)))
-                .containsExactly("0@log", "1@log");
+                .containsExactly("1@log", "0@log");
     }
 
     @Test
@@ -519,14 +519,15 @@ class WireProtocolTest {
                 .isZero();
         assertThat(response.nodeEndpoints())
                 .extracting(endpoint -> endpoint.nodeId() + "@" + endpoint.host())
-                .containsExactly("0@log", "1@log");
+                .containsExactly("1@log", "0@log");
     }
 
     @Test
     void metadataRedirectsOnlyABrokerThatAnOldClientHasKnown() {
         RawClient client = connectThroughFailure("librdkafka", "2.3.0");
 
-        assertThat(listBrokers(client, 13)).containsExactly("0@log");
+        assertThat(listBrokers(client, 12)).as("while hints can carry it").containsExactly("0@log");
+        assertThat(fetchErrors(client)).hasSize(1);
         assertThat(listBrokers(client, 12)).containsExactly("0@log", "1@log");
         assertThat(listBrokers(client, 12)).containsExactly("0@log");
         assertThat(listBrokers(connectClient("librdkafka", "2.3.0"), 12)).containsExactly("0@log");
@@ -548,8 +549,9 @@ class WireProtocolTest {
     void otherClientsGetNoRedirect(String softwareName, String softwareVersion) {
         RawClient client = connectThroughFailure(softwareName, softwareVersion);
 
-        assertThat(listBrokers(client, 12)).containsExactly("0@log");
         assertThat(produceForEndpoints(client)).isEmpty();
+        assertThat(fetchErrors(client)).hasSize(1);
+        assertThat(listBrokers(client, 12)).containsExactly("0@log");
     }
 
     private List<Errors> fetchErrors(RawClient client) {

@@ -116,7 +116,7 @@ public final class MetadataHandler {
 
     private void sendWithRedirects(KafkaRequest<MetadataRequestData> request, MetadataResponseData response) {
         request.getClientView()
-                .pollRedirects(views.getView(), request.getVersion())
+                .pollRedirects(views.getView())
                 .forEach((brokerId, address) -> response.brokers().add(describeBroker(brokerId, address)));
         request.sendResponse(response);
     }

@@ -107,7 +107,8 @@ final class PendingFetch {
         this.answerListener = answerListener;
         maxResponseBytes = Math.max(1, Math.min(request.getBody().maxBytes(), MAX_RESPONSE_BYTES));
         request.getBody().topics().forEach(this::addTopic);
-        if (!partitions.isEmpty() && request.getClientView().pollNodeFailure(view)) {
+        request.getClientView().recordRequest(view, request.getVersion() >= LEADER_HINT_VERSION);
+        if (!partitions.isEmpty() && request.getClientView().pollNodeFailure()) {
             // Only an error is sure to make a client refresh its metadata. A redirect does not reach librdkafka's
             // separate
             // connection for its group, on which it would wait for a silent node until its session has expired.
@@ -326,9 +327,8 @@ final class PendingFetch {
 
     /** The client then fetches from the new leader without waiting for its next Metadata response. */
     private void addLeaderHint(Partition partition) {
-        LeaderHint hint = request.getVersion() < LEADER_HINT_VERSION
-                ? null
-                : request.getClientView().pollHint(views.getView(), partition.shardId, partition.result.errorCode());
+        LeaderHint hint =
+                request.getClientView().pollHint(views.getView(), partition.shardId, partition.result.errorCode());
         if (hint == null) {
             return;
         }

@@ -79,11 +79,10 @@ public final class ProduceHandler {
         ProduceResponseData response = new ProduceResponseData();
         Countdown countdown = new Countdown(() -> finishRequest(request, response));
         validator.beginRequest();
-        request.getClientView().updateView(views.getView());
         boolean carriesHints = request.getVersion() >= LEADER_HINT_VERSION && request.expectsResponse();
+        request.getClientView().recordRequest(views.getView(), carriesHints);
         ProducerClient client = new ProducerClient(
-                request.getClientView().classifyProducer(carriesHints),
-                request.getBody().timeoutMs());
+                request.getClientView().classifyProducer(), request.getBody().timeoutMs());
         FailoverWait failoverWait = new FailoverWait(loop);
         for (TopicProduceData topic : request.getBody().topicData()) {
             TopicProduceResponse topicResponse =
@@ -105,9 +104,7 @@ public final class ProduceHandler {
                             partition.index(), validateBatch(request, shardId, partition), produced -> {
                                 copyResult(produced, result);
                                 failoverWait.runAfterFailover(awaitsRedirect, () -> {
-                                    if (carriesHints) {
-                                        addLeaderHint(request.getClientView(), response, result, shardId);
-                                    }
+                                    addLeaderHint(request.getClientView(), response, result, shardId);
                                     countdown.completePart();
                                 });
                             }));

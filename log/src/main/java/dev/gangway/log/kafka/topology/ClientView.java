@@ -3,8 +3,10 @@ package dev.gangway.log.kafka.topology;
 import dev.gangway.log.fault.ProducerClient;
 import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.runtime.Address;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -20,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * journal/redirect.md has the clients' rules.
  */
 public final class ClientView {
-    /** From this version of Metadata on, librdkafka closes its connections to the brokers that a response omits. */
-    private static final int BROKER_REMOVAL_VERSION = 13;
-
     /** The brokers that have failed since this connection's first request. */
     private final Set<Integer> lostBrokerIds = new TreeSet<>();
     /** The brokers that had failed before it, which the client may not know at all. */
@@ -31,6 +30,9 @@ public final class ClientView {
     private @Nullable ClusterView view;
     private boolean isLibrdkafka;
     private boolean isJava;
+    /** Whether the response to the last Produce or Fetch request can have a {@link LeaderHint}. */
+    private boolean carriesHints = true;
+
     private boolean isRefreshDue;
 
     /** The leader of a partition and the addresses of brokers, for a Produce or Fetch response (KIP-951). */
@@ -42,8 +44,13 @@ public final class ClientView {
         isJava = name.equals("apache-kafka-java");
     }
 
-    /** {@code carriesHints} tells whether the client's Produce responses can have a {@link LeaderHint}. */
-    public ProducerClient.Kind classifyProducer(boolean carriesHints) {
+    /** Call for each Produce or Fetch request. */
+    public void recordRequest(ClusterView currentView, boolean responseCarriesHints) {
+        updateView(currentView);
+        carriesHints = responseCarriesHints;
+    }
+
+    public ProducerClient.Kind classifyProducer() {
         if (isLibrdkafka && carriesHints) {
             return ProducerClient.Kind.REDIRECTED;
         }
@@ -51,53 +58,65 @@ public final class ClientView {
     }
 
     /** Whether a node has failed since the previous call. */
-    public boolean pollNodeFailure(ClusterView currentView) {
-        updateView(currentView);
+    public boolean pollNodeFailure() {
         boolean wasDue = isRefreshDue;
         isRefreshDue = false;
         return wasDue;
     }
 
     /**
-     * The redirects for a Metadata response. An older librdkafka takes an unknown id at a known address for that broker's
-     * new id, so it gets only those of brokers that were alive during this connection.
+     * The redirects for a Metadata response, if hints cannot carry them. A newer librdkafka moves its group only if that
+     * response omits the broker. An older one takes an unknown id at a known address for that broker's new id, so it gets
+     * only those of brokers that were alive during this connection.
      */
-    public Map<Integer, Address> pollRedirects(ClusterView currentView, int metadataVersion) {
+    public Map<Integer, Address> pollRedirects(ClusterView currentView) {
         updateView(currentView);
-        return isLibrdkafka && metadataVersion < BROKER_REMOVAL_VERSION
-                ? removeRedirects(lostBrokerIds, currentView)
-                : Map.of();
+        return canRedirect(currentView) && !carriesHints ? removeRedirects(lostBrokerIds, currentView) : Map.of();
     }
 
     /** Null unless a partition's response with {@code errorCode} can name a new leader, or carry a redirect that is due. */
     public @Nullable LeaderHint pollHint(ClusterView currentView, int shardId, short errorCode) {
+        if (!carriesHints) {
+            return null;
+        }
         updateView(currentView);
         boolean isRefused = errorCode == Errors.NOT_LEADER_OR_FOLLOWER.code();
-        boolean isRedirectDue = isLibrdkafka && !(lostBrokerIds.isEmpty() && earlierBrokerIds.isEmpty());
+        boolean isRedirectDue = canRedirect(currentView) && !(lostBrokerIds.isEmpty() && earlierBrokerIds.isEmpty());
         LogNodeInfo leader = isRefused || isRedirectDue ? currentView.findLiveLeader(shardId) : null;
         if (leader == null || (currentView.isLocal(leader) && !isRedirectDue)) {
             return null;
         }
-        Map<Integer, Address> addresses = new TreeMap<>(Map.of(leader.brokerId(), leader.kafkaAddress()));
+        Map<Integer, Address> addresses = new LinkedHashMap<>();
         if (isRedirectDue) {
             addresses.putAll(removeRedirects(lostBrokerIds, currentView));
             addresses.putAll(removeRedirects(earlierBrokerIds, currentView));
+            // Before 2.10, an unknown id replaces that of the broker at its address, so this node's own id must follow.
+            LogNodeInfo local = getLocalNode(currentView);
+            addresses.put(local.brokerId(), local.kafkaAddress());
         }
+        addresses.put(leader.brokerId(), leader.kafkaAddress());
         return new LeaderHint(leader.brokerId(), currentView.getLeaderEpoch(), addresses);
+    }
+
+    private static LogNodeInfo getLocalNode(ClusterView currentView) {
+        return Objects.requireNonNull(currentView.findNode(currentView.getLocalNodeId()));
+    }
+
+    /** A node that was removed is not in its own topology. */
+    private boolean canRedirect(ClusterView currentView) {
+        return isLibrdkafka && currentView.findNode(currentView.getLocalNodeId()) != null;
     }
 
     private static Map<Integer, Address> removeRedirects(Set<Integer> brokerIds, ClusterView currentView) {
         Map<Integer, Address> addresses = new TreeMap<>();
-        currentView.getLiveNodes().stream()
-                .filter(currentView::isLocal)
-                .forEach(local -> brokerIds.forEach(brokerId -> addresses.put(brokerId, local.kafkaAddress())));
+        brokerIds.forEach(
+                brokerId -> addresses.put(brokerId, getLocalNode(currentView).kafkaAddress()));
         brokerIds.clear();
         return addresses;
     }
 
-    /** Call for each request that has no other call, so that a later failure counts as one during this connection. */
     @SuppressWarnings("ReferenceEquality") // A view is replaced whenever it changes.
-    public void updateView(ClusterView currentView) {
+    private void updateView(ClusterView currentView) {
         if (currentView == view) {
             return;
         }

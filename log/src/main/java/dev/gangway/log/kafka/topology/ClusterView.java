@@ -121,6 +121,10 @@ public final class ClusterView {
         return leader != null && isLive(leader) ? leader : null;
     }
 
+    String getLocalNodeId() {
+        return localNodeId;
+    }
+
     Collection<LogNodeInfo> getNodes() {
         return nodes.values();
     }
