@@ -172,6 +172,7 @@ final class ClusterSimulation {
         awaitWatermark(simulator.getCurrentTimeMs()
                 + JobShapes.MAX_CLOCK_SKEW_MS
                 + (scenario.hasFeature(Feature.SIZES_UPDATE) ? JobShapes.RESIZED_WINDOW_MS : JobShapes.MAX_WINDOW_MS));
+        awaitWatermark(simulator.getCurrentTimeMs() + JobShapes.CORRECTION_INTERVAL_MS);
         consumers.finishReading();
         waitUntil("every topic is read", consumers::isFinished, RECOVERY_TIMEOUT);
 
@@ -202,7 +203,7 @@ final class ClusterSimulation {
                         .replaceSchema(first.schema(), file.source().decoding())),
                 job.history(),
                 scenario.hasFeature(Feature.REGISTRY) ? cluster.schemaRegistry : null,
-                bridge != null && file.source().topic().equals(Scenario.LIVE_TOPIC));
+                bridge != null && file.source().topic().equals(Scenario.LIVE_TOPIC), job.corrections(), job.committedWatermark());
     }
 
     private void startWorkload() {

@@ -1,5 +1,6 @@
 package dev.gangway.simulation.check;
 
+import dev.gangway.verifier.job.Corrections;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.gangway.protocol.admin.JobStatus;
@@ -31,16 +32,19 @@ import org.jspecify.annotations.Nullable;
  * @param updates from its status
  * @param registry null if values have no schema id
  * @param bridged whether the input records without a value are a bridge's progress
+ * @param corrections from its status
+ * @param committedWatermark the rounds of corrections up to it are due
  */
 public record JobRun(
         JobSpec submitted,
         JobSpec file,
         JobStatus.History updates,
         @Nullable SimulatedSchemaRegistry registry,
-        boolean bridged) {
+        boolean bridged,
+ dev.gangway.protocol.job.@Nullable Corrections corrections, long committedWatermark) {
     static JobRun createUnchanged(JobSpec spec) {
         return new JobRun(
-                spec, spec, new JobStatus.History(List.of(), List.of(), null, false, Map.of(), null), null, false);
+                spec, spec, new JobStatus.History(List.of(), List.of(), null, false, Map.of(), null), null, false, spec.corrections(), Long.MAX_VALUE);
     }
 
     /** The topic of the stage that has got new sizes, if one has. */
@@ -91,6 +95,7 @@ public record JobRun(
                                 convertRules(window.rules())))
                         .toList(),
                 spec.exceptionsTopic(),
+                corrections == null || spec.windows().isEmpty() ? null : new Corrections(corrections.outputTopic(), new DurationHistory(corrections.maxLatenessMs(), convertValues(corrections.formerMaxLateness())), committedWatermark),
                 convertHistory(rowRanges));
     }
 

@@ -74,6 +74,10 @@ public final class OutputCheck {
         } else if (!job.windows().isEmpty()) {
             checkAddedWindow(Long.MAX_VALUE, Long.MIN_VALUE, true);
         }
+        if (job.corrections() != null) {
+            // An added stage may write rounds that the others have committed.
+            visibility.checkDueRows(history, job.corrections().outputTopic(), row -> job.findWindow(RowTimes.parseException(row).path("topic").asText()) == null ? Long.MAX_VALUE : row.timestampMs());
+        }
         job.listRowTopics().forEach(topic -> checkTimestamps(topic, visibility));
     }
 
@@ -122,7 +126,7 @@ public final class OutputCheck {
 
     private void checkRecount(Job definition) {
         List<LogRecord> records = Stream.concat(
-                        Stream.of(job.source().topic(), job.exceptionsTopic()), job.listRowTopics().stream())
+                        Stream.of(job.source().topic(), job.exceptionsTopic()), job.listResultTopics().stream())
                 .flatMap(topic -> removeMissingKeyRows(history.listRecords(topic)).stream())
                 .map(this::markProgress)
                 .toList();
@@ -206,7 +210,7 @@ public final class OutputCheck {
         List<LogRecord> expectedRows = history.listRecords(originalTopic).stream()
                 .filter(row ->
                         RowTimes.readTime(decoder, row) >= firstWindowEnd || addedValues.contains(wrapDatum(row)))
-                .filter(row -> Long.parseLong(new String(row.key(), ISO_8859_1).replaceAll("\\D", "")) % 2 == 0)
+                .filter(OutputCheck::hasEvenKey)
                 .toList();
         require(
                 sortValues(addedRows).equals(sortValues(expectedRows)),
@@ -214,6 +218,32 @@ public final class OutputCheck {
                 spec.name(),
                 addedRows.size(),
                 expectedRows.size());
+
+        List<String> added = listCorrections(JobShapes.getAddedTopic(spec));
+        List<String> expected = listCorrections(originalTopic).stream()
+                .filter(text -> Long.parseLong(text.substring(0, text.indexOf(' '))) >= firstWindowEnd || added.contains(text))
+                .toList();
+        require(
+                originalTopic.equals(run.findResizedTopic()) || added.equals(expected),
+                "the added stage of job=%s has correctionCount=%d, which differ from the expected %d",
+                spec.name(),
+                added.size(),
+                expected.size());
+    }
+
+    /** The window end, round and fields of the committed corrections of {@code rowTopic} with an even key. */
+    private List<String> listCorrections(String rowTopic) {
+        return history.listRecords(job.corrections().outputTopic()).stream()
+                .filter(row -> row.timestampMs() <= run.committedWatermark() && hasEvenKey(row))
+                .filter(row -> RowTimes.parseException(row).path("topic").asText().equals(rowTopic))
+                .map(row -> RowTimes.parseException(row).path("window_end") + " " + row.timestampMs() + " "
+                        + new String(removeKeyPrefix(row).value(), ISO_8859_1).replace(rowTopic, ""))
+                .sorted()
+                .toList();
+    }
+
+    private static boolean hasEvenKey(LogRecord row) {
+        return Long.parseLong(new String(row.key(), ISO_8859_1).replaceAll("\\D", "")) % 2 == 0;
     }
 
     /** A row's timestamp is its own time, and so does not depend on the batch that it was written in. */

@@ -111,12 +111,8 @@ public final class VisibilityCheck {
 
     /** {@code dueTimes} returns the smallest watermark at which a row of {@code topic} must be visible. */
     void checkTopic(History history, String topic, Function<LogRecord, Long> dueTimes) {
-        Map<Integer, NavigableMap<Long, Long>> watermarksByPartition = new HashMap<>();
         for (Observation observation : observations) {
             if (observation.topic().equals(topic)) {
-                watermarksByPartition
-                        .computeIfAbsent(observation.partition(), partition -> new TreeMap<>())
-                        .merge(observation.endOffset(), observation.watermark(), Math::max);
                 LogRecord last =
                         history.getPartition(topic, observation.partition()).get(observation.endOffset() - 1);
                 require(
@@ -125,6 +121,18 @@ public final class VisibilityCheck {
                         observation);
             }
         }
+        checkDueRows(history, topic, dueTimes);
+    }
+
+    /** Every row that was due at an observed watermark was visible then. */
+    void checkDueRows(History history, String topic, Function<LogRecord, Long> dueTimes) {
+        Map<Integer, NavigableMap<Long, Long>> watermarksByPartition = new HashMap<>();
+        for (Observation observation : observations) {
+            if (observation.topic().equals(topic)) {
+                watermarksByPartition
+                        .computeIfAbsent(observation.partition(), partition -> new TreeMap<>())
+                        .merge(observation.endOffset(), observation.watermark(), Math::max);
+}}
         watermarksByPartition.forEach((partition, watermarksByEndOffset) -> {
             long watermark = Watermarks.MIN;
             for (LogRecord row : history.getPartition(topic, partition).values()) {

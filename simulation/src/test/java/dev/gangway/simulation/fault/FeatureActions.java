@@ -107,7 +107,7 @@ public final class FeatureActions {
                         random.nextLong(JobShapes.MAX_WINDOW_MS, JobShapes.MAX_RETENTION_MS),
                         ids.outputTopic());
         long outOfOrdernessMs = JobShapes.MAX_OUT_OF_ORDERNESS_MS * chooseInt(random, 1, 1, 3, 8, 30);
-        return job.replaceStages(job.name(), newIds, job.windows())
+        return JobShapes.limitLateness(job.replaceStages(job.name(), newIds, job.windows()))
                 .replaceSource(job.source()
                         .replaceTiming(outOfOrdernessMs, job.source().mode()));
     }

@@ -1,5 +1,6 @@
 package dev.gangway.simulation.scenario;
 
+import dev.gangway.protocol.job.Corrections;
 import static dev.gangway.simulation.scenario.Choices.chooseElement;
 import static dev.gangway.simulation.scenario.Choices.chooseInt;
 import static dev.gangway.simulation.scenario.Choices.choosePercent;
@@ -19,6 +20,7 @@ public final class JobShapes {
     public static final long RESIZED_WINDOW_MS = 750;
     public static final String RESIZED_COUNT_FIELD = "count_" + RESIZED_WINDOW_MS + "ms";
     public static final long MAX_RETENTION_MS = 2_000;
+    public static final long CORRECTION_INTERVAL_MS = 1_000;
 
     /** Prefixes the name of an optional field that repeats a key only if it is even. */
     public static final String EVEN_KEY_PREFIX = "even_";
@@ -64,7 +66,7 @@ public final class JobShapes {
                 .mapToObj(stageId -> generateWindow(random, name, stageId))
                 .toList();
         int parallelism = random.nextInt(1, 6);
-        return new JobSpec(
+        return limitLateness(new JobSpec(
                 name,
                 parallelism,
                 random.nextInt(1, parallelism + 1),
@@ -72,7 +74,17 @@ public final class JobShapes {
                 source,
                 deduplicate,
                 windows,
-                name + "-exceptions");
+                name + "-exceptions"));
+    }
+
+    /** Gives about half of the jobs a {@code max_lateness} that some late records exceed, and the others the default. */
+    public static JobSpec limitLateness(JobSpec job) {
+        if (job.windows().isEmpty()) {
+            return job;
+        }
+        Corrections defaults = Corrections.createDefault(job.name(), job.deduplicate());
+        long maxLatenessMs = Math.min(defaults.maxLatenessMs(), MAX_RETENTION_MS) / 3;
+        return job.replaceCorrections(job.maxParallelism() % 2 == 0 ? defaults : new Corrections(defaults.outputTopic(), false, maxLatenessMs, List.of()));
     }
 
     private static JobSpec.Window generateWindow(RandomGenerator random, String jobName, int stageId) {

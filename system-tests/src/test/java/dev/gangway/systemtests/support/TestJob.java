@@ -1,5 +1,6 @@
 package dev.gangway.systemtests.support;
 
+import dev.gangway.verifier.job.Corrections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.core.JsonPointer;
@@ -163,9 +164,13 @@ public final class TestJob {
     }
 
     public RecountResult verifyCommittedOutput() throws IOException {
-        Job job = JobReader.readJob(writeFile(), null);
+        JsonNode status = getStatus();
+        Job job = JobReader.addCorrections(JobReader.readJob(writeFile(), null), status);
+        if (job.corrections() != null) {
+            job = job.replaceCorrections(new Corrections(job.corrections().outputTopic(), job.corrections().maxLateness(), status.path("committed_watermark").asLong()));
+        }
         List<String> topics = new ArrayList<>(List.of(getTopic(INPUT), job.exceptionsTopic()));
-        topics.addAll(job.listRowTopics());
+        topics.addAll(job.listResultTopics());
         RecountResult result = Recount.checkRecords(job, cluster.getClients().readTopics(topics));
         assertThat(result.describeMismatches()).isEmpty();
         assertThat(result.canonicalCount()).isPositive();

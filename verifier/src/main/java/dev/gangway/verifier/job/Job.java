@@ -17,13 +17,14 @@ public record Job(
         @Nullable Deduplicate deduplicate,
         List<Window> windows,
         String exceptionsTopic,
+        @Nullable Corrections corrections,
         JobHistory history) {
     private static final long EXPIRY_WITHOUT_DEDUPLICATION_MS =
             Duration.ofDays(3650).toMillis();
 
-    /** A job that was never updated. */
+    /** A job that was never updated, and whose corrections are not compared. */
     public Job(Source source, @Nullable Deduplicate deduplicate, List<Window> windows, String exceptionsTopic) {
-        this(source, deduplicate, windows, exceptionsTopic, JobHistory.EMPTY);
+        this(source, deduplicate, windows, exceptionsTopic, null, JobHistory.EMPTY);
     }
 
     /**
@@ -147,11 +148,20 @@ public record Job(
     }
 
     public Job replaceWindows(List<Window> newWindows) {
-        return new Job(source, deduplicate, newWindows, exceptionsTopic, history);
+        return new Job(source, deduplicate, newWindows, exceptionsTopic, newWindows.isEmpty() ? null : corrections, history);
     }
 
     public Job replaceHistory(JobHistory newHistory) {
-        return new Job(source, deduplicate, windows, exceptionsTopic, newHistory);
+        return new Job(source, deduplicate, windows, exceptionsTopic, corrections, newHistory);
+    }
+
+    public Job replaceCorrections(@Nullable Corrections newCorrections) {
+        return new Job(source, deduplicate, windows, exceptionsTopic, newCorrections, history);
+    }
+
+    /** The corrections of {@code window} are compared up to this time. A stage that an update has replaced has no later ones. */
+    public long findLastRoundMs(Window window) {
+        return Math.min(corrections == null ? Long.MIN_VALUE : corrections.throughMs(), history.findRowRange(window.outputTopic()).throughMs());
     }
 
     /** Returns for how long an event affects the rows. */
@@ -194,6 +204,11 @@ public record Job(
         }
         windows.forEach(window -> topics.add(window.outputTopic()));
         return topics;
+    }
+
+    /** Returns the row topics, and then the corrections topic, if any. */
+    public List<String> listResultTopics() {
+        return Stream.concat(listRowTopics().stream(), Stream.ofNullable(corrections).map(Corrections::outputTopic)).toList();
     }
 
     /** Returns the window stage that writes {@code topic}, or null. */

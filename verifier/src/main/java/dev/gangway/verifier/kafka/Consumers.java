@@ -28,6 +28,12 @@ public interface Consumers {
 
     Consumer<byte[], byte[]> createConsumer(FetchLimits limits);
 
+    default boolean hasTopic(String topic) {
+        try (Consumer<byte[], byte[]> consumer = createConsumer(new FetchLimits(1, 1, 1, 0, 0))) {
+            return !consumer.partitionsFor(topic).isEmpty();
+        }
+    }
+
     static Consumers fromOptions(ClientOptions options) {
         return limits -> new KafkaConsumer<>(
                 options.createProperties(Map.of(

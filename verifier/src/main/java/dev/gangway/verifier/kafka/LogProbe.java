@@ -47,7 +47,7 @@ public final class LogProbe implements AutoCloseable {
                 .min(Comparator.comparing(topic -> !job.hasTimeField(topic)))
                 .map(this::listPartitions)
                 .orElse(List.of());
-        rowTopics.forEach(topic -> outputPartitions.addAll(listPartitions(topic)));
+        job.listResultTopics().forEach(topic -> outputPartitions.addAll(listPartitions(topic)));
         outputPartitions.addAll(listPartitions(job.exceptionsTopic()));
         List<TopicPartition> probedPartitions = new ArrayList<>(inputPartitions);
         probedPartitions.addAll(probedRowPartitions);

@@ -40,11 +40,10 @@ final class ExceptionIndex {
             long watermarkMs,
             KeyHash eventId,
             long location,
+            boolean isUncorrected,
             boolean hasMissingSchema,
             String fieldBeforeTrailingBytes) {}
 
-    private static final ObjectReader READER =
-            new ObjectMapper().reader().with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
     private static final Map<String, Reason> REASONS_BY_TEXT = Stream.of(
                     Reason.MALFORMED,
                     Reason.FUTURE,
@@ -66,6 +65,7 @@ final class ExceptionIndex {
     private final boolean hasRegistry;
     private final boolean hasBinaryIds;
     private final Violations violations;
+    private long uncorrectedCount;
 
     ExceptionIndex(Job job, Violations violations) {
         this.violations = violations;
@@ -80,7 +80,7 @@ final class ExceptionIndex {
 
     /** Returns the row's watermark. */
     long addRow(LogRecord record) {
-        JsonNode value = parseValue(record.value());
+        JsonNode value = LogRecord.parseJson(record.value());
         Reason reason = REASONS_BY_TEXT.get(value.path("reason").asText());
         if (reason == null || !hasValidFields(value, reason)) {
             violations.addViolation(Violation.UNDECODABLE_ROW, topic, record::describeLocation);
@@ -93,6 +93,7 @@ final class ExceptionIndex {
                 value.path("watermark").asLong(),
                 readEventId(record, value),
                 record.packLocation(),
+                reason == Reason.LATE && detail.contains("not corrected"),
                 hasRegistry && reason == Reason.MALFORMED && detail.endsWith("does not exist in the registry"),
                 !hasRegistry && reason == Reason.MALFORMED && trailingBytes.lookingAt() ? trailingBytes.group(1) : "");
         storeRow(value.path("partition").asInt(), value.path("offset").asLong(), row, record.timestampMs(), detail);
@@ -101,6 +102,7 @@ final class ExceptionIndex {
 
     private synchronized void storeRow(int inputPartition, long inputOffset, Row row, long timestampMs, String detail) {
         countsByReason.merge(row.reason().getText(), 1L, Long::sum);
+        uncorrectedCount += row.isUncorrected() ? 1 : 0;
         FieldProblemMatcher matcher = fieldProblems.get(row.reason());
         if (matcher != null) {
             matcher.addReceivedRow(
@@ -162,6 +164,10 @@ final class ExceptionIndex {
         return fieldProblems;
     }
 
+    long getUncorrectedCount() {
+ return uncorrectedCount;
+ }
+
     List<LateRecord> getLateRecords() {
         return lateRecords;
     }
@@ -191,14 +197,6 @@ final class ExceptionIndex {
             eventId.setFromKeyText(text, hasBinaryIds);
         }
         return eventId;
-    }
-
-    private static JsonNode parseValue(byte @Nullable [] value) {
-        try {
-            return value == null ? MissingNode.getInstance() : READER.readTree(value);
-        } catch (IOException e) {
-            return MissingNode.getInstance();
-        }
     }
 
     private static boolean hasValidFields(JsonNode value, Reason reason) {

@@ -10,8 +10,9 @@ import java.util.List;
  * @param uniqueRows received unique rows, by id; layout in {@link RowMatcher}
  * @param canonicalCopies by window key; layout in {@link WindowShard}
  * @param countRows received count rows, by window key; layout in {@link RowMatcher}
+ * @param corrections received corrections, by window key; layout in {@link CorrectionMatcher}
  */
-record Exchanges(Exchange candidates, Exchange uniqueRows, List<Exchange> canonicalCopies, List<Exchange> countRows) {
+record Exchanges(Exchange candidates, Exchange uniqueRows, List<Exchange> canonicalCopies, List<Exchange> countRows, List<Exchange> corrections) {
     static Exchanges createExchanges(Job job, int shardCount) {
         return new Exchanges(
                 new Exchange(shardCount, RuleInput.findStart(job, job.windows().size())),
@@ -23,6 +24,6 @@ record Exchanges(Exchange candidates, Exchange uniqueRows, List<Exchange> canoni
                         .map(window -> new Exchange(
                                 shardCount,
                                 RowMatcher.COUNTS + window.sizesMs().size() + RuleTable.countRowLongs(window)))
-                        .toList());
+                        .toList(), job.windows().stream().map(window -> new Exchange(shardCount, CorrectionMatcher.countLongs(window))).toList());
     }
 }

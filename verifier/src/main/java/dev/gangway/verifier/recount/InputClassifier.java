@@ -1,5 +1,6 @@
 package dev.gangway.verifier.recount;
 
+import dev.gangway.verifier.job.Corrections;
 import dev.gangway.verifier.format.Decoders;
 import dev.gangway.verifier.format.Hashes;
 import dev.gangway.verifier.format.KeyHash;
@@ -32,6 +33,7 @@ final class InputClassifier {
 
     private final KeyShare share;
     private final Job.Source source;
+    private final @Nullable Corrections corrections;
     private final DurationHistory retention;
     private final long maxRetentionMs;
     private final DurationHistory outOfOrderness;
@@ -63,6 +65,7 @@ final class InputClassifier {
         this.horizonMs = horizonMs;
         this.violations = violations;
         source = job.source();
+ corrections = job.corrections();
         outbox = candidates.createOutbox();
         Job.Deduplicate deduplicate = job.deduplicate();
         List<String> keyFields = new ArrayList<>();
@@ -156,6 +159,7 @@ final class InputClassifier {
         Reason reason = isValid ? classifyTime(eventTimeMs, record.timestampMs(), watermarkMs) : Reason.MALFORMED;
         if (exception != null) {
             checkException(record, exception, reason);
+            checkCorrectionNotice(record, exception, eventTimeMs);
         } else if (reason != Reason.ON_TIME
                 && (reason != Reason.LATE || eventId == null)
                 && isAfterStart(record, watermarkMs)) {
@@ -206,6 +210,17 @@ final class InputClassifier {
             return Reason.EXPIRED;
         }
         return eventTimeMs < watermarkMs ? Reason.LATE : Reason.ON_TIME;
+    }
+
+    private void checkCorrectionNotice(LogRecord record, ExceptionIndex.Row exception, long eventTimeMs) {
+        // A job of an earlier release, whose max_lateness was 0, gave no notice.
+        if (corrections != null && exception.reason() == Reason.LATE
+                && exception.isUncorrected() == corrections.coversCopy(eventTimeMs, exception.watermarkMs())
+                && corrections.maxLateness().subtractFrom(exception.watermarkMs()) < exception.watermarkMs()) {
+            reportRecord(Violation.WRONG_EXCEPTION, record, exception.isUncorrected()
+                    ? "is within corrections.max_lateness, but is reported as not corrected"
+                    : "is beyond corrections.max_lateness, but is not reported as not corrected");
+        }
     }
 
     private void checkException(LogRecord record, ExceptionIndex.Row exception, Reason reason) {

@@ -46,7 +46,7 @@ public record KeyShare(@Nullable String topic, int index, int count) {
                         ? null
                         : new Job.Deduplicate(deduplicate.keyField(), deduplicate.retentionMs(), null),
                 List.of(window),
-                job.exceptionsTopic(),
+                job.exceptionsTopic(), job.corrections(),
                 job.history());
     }
 

@@ -1,5 +1,12 @@
 package dev.gangway.verifier.recount;
 
+import java.io.IOException;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +22,12 @@ public record LogRecord(
         byte @Nullable [] key,
         byte @Nullable [] value,
         boolean isOnlyProgress) {
+    private static final ObjectReader JSON_READER = JsonMapper.builder()
+            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS, DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+            .build()
+            .reader();
+
     public LogRecord(
             String topic,
             int partition,
@@ -23,6 +36,15 @@ public record LogRecord(
             byte @Nullable [] key,
             byte @Nullable [] value) {
         this(topic, partition, offset, timestampMs, key, value, false);
+    }
+
+    /** Returns a missing node unless {@code bytes} are one JSON value. A decimal keeps its scale. */
+    static JsonNode parseJson(byte @Nullable [] bytes) {
+        try {
+            return bytes == null ? MissingNode.getInstance() : JSON_READER.readTree(bytes);
+        } catch (IOException e) {
+            return MissingNode.getInstance();
+        }
     }
 
     long packLocation() {

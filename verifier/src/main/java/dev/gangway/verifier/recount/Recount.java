@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  *
  * <ol>
  *   <li>Add exception rows, with one sink per thread.
- *   <li>Add input records whose exception rows have all been added, and unique and count rows, with one sink per thread
+ *   <li>Add input records whose exception rows have all been added, unique and count rows, and corrections, with one sink per thread
  *       and topic.
  *   <li>{@link #advanceHorizon}, which decides everything before the horizon and frees its memory.
  * </ol>
@@ -71,7 +71,7 @@ public final class Recount {
                 .toList();
         matchers = Stream.concat(
                         deduplicationShards.stream().map(DeduplicationShard::getMatcher),
-                        windowShards.stream().map(WindowShard::getMatcher))
+                        windowShards.stream().flatMap(WindowShard::streamMatchers))
                 .toList();
     }
 
@@ -89,7 +89,7 @@ public final class Recount {
             Recount recount = new Recount(job, share, 1, callingThread);
             List<String> topics =
                     new ArrayList<>(List.of(job.exceptionsTopic(), job.source().topic()));
-            topics.addAll(job.listRowTopics());
+            topics.addAll(job.listResultTopics());
             for (String topic : topics) {
                 TopicSink sink = recount.createSink(topic);
                 records.stream().filter(record -> record.topic().equals(topic)).forEach(sink::addRecord);
@@ -108,6 +108,8 @@ public final class Recount {
             sink = new TopicSink(topic, TopicSink.ANY_OFFSET, classifier::addRecord, violations);
         } else if (topic.equals(job.exceptionsTopic())) {
             sink = new TopicSink(topic, 0, exceptions::addRow, violations);
+        } else if (job.corrections() != null && topic.equals(job.corrections().outputTopic())) {
+            sink = new TopicSink(topic, 0, new CorrectionParser(job, share, exchanges, violations)::addCorrection, violations);
         } else {
             sink = new TopicSink(topic, 0, new RowParser(job, share, topic, exchanges, violations)::addRow, violations);
         }
@@ -133,6 +135,7 @@ public final class Recount {
             WindowShard shard = windowShards.get(index);
             int stage = index / shardCount;
             exchanges.countRows().get(stage).drainEntries(index % shardCount, shard::addReceivedRow);
+            exchanges.corrections().get(stage).drainEntries(index % shardCount, shard::addReceivedCorrection);
             exchanges.canonicalCopies().get(stage).drainEntries(index % shardCount, shard::addCanonicalCopy);
             shard.computeRowsThrough(horizonMs);
             return shard;
@@ -154,7 +157,7 @@ public final class Recount {
         long recordTimeMs = deduplicationShards.stream()
                 .mapToLong(DeduplicationShard::peekTimeMs)
                 .reduce(END_MS, Math::min);
-        return windowShards.stream().mapToLong(WindowShard::peekWindowEnd).reduce(recordTimeMs, Math::min);
+        return windowShards.stream().mapToLong(WindowShard::peekTimeMs).reduce(recordTimeMs, Math::min);
     }
 
     /** Returns the size of the input records that wait for the horizon. */
@@ -226,7 +229,7 @@ public final class Recount {
                         .sum(),
                 (double) lateCount
                         / Math.max(recordCounts.getOrDefault(job.source().topic(), 0L), 1),
-                confirmedCount,
+                job.corrections() == null ? null : exceptions.getUncorrectedCount(), confirmedCount,
                 windowShards.stream()
                         .collect(Collectors.toMap(
                                 WindowShard::getTopic,

@@ -1,5 +1,6 @@
 package dev.gangway.verifier.recount;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.stream.Stream;
  * @param recordCounts records read, by topic, the input included
  * @param exceptionCounts exception rows, by reason
  * @param lateShare late canonical copies divided by input records
+ * @param uncorrectedCount late canonical copies beyond {@code corrections.max_lateness}; null if no corrections were compared
  * @param confirmedAcknowledgedCount acknowledged records whose offset and value were found in the log
  * @param plainDifferences by count topic: how late records change its rows
  * @param offsetGaps the location of the first record after each accepted loss
@@ -22,6 +24,7 @@ public record RecountResult(
         Map<String, Long> exceptionCounts,
         long canonicalCount,
         double lateShare,
+        @Nullable Long uncorrectedCount,
         long confirmedAcknowledgedCount,
         Map<String, PlainDifference> plainDifferences,
         List<String> offsetGaps,
@@ -57,7 +60,7 @@ public record RecountResult(
                 recordCounts,
                 exceptionCounts,
                 canonicalCount,
-                lateShare,
+                lateShare, uncorrectedCount,
                 confirmedAcknowledgedCount,
                 plainDifferences,
                 offsetGaps,

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Pairs the expected and the received rows of one topic by key and time, in either order of arrival. Only unmatched
  * rows are stored. A unique row's key is the hash of its value, and its time is its event time.
  */
-sealed class RowMatcher permits UntimedRowMatcher {
+sealed class RowMatcher permits CorrectionMatcher, UntimedRowMatcher {
     /** For an expected row: the input record's location, or {@link Locations#NONE}. */
     static final int LOCATION = 0;
 
@@ -166,7 +166,7 @@ sealed class RowMatcher permits UntimedRowMatcher {
         missingCount -= signedSlot < 0 ? 1 : 0;
     }
 
-    private String describeRow(long[] entries, int start, int sign) {
+    String describeRow(long[] entries, int start, int sign) {
         String location = Locations.describeLocation(entries[start + LOCATION]);
         if (rowLength == COUNTS) {
             return (sign < 0 ? "expected the value of input " : "received at ") + location + " event_time="

@@ -1,5 +1,7 @@
 package dev.gangway.verifier.recount;
 
+import java.util.stream.Stream;
+import java.util.Objects;
 import dev.gangway.verifier.format.Hashes;
 import dev.gangway.verifier.job.Job;
 import dev.gangway.verifier.job.JobHistory;
@@ -41,6 +43,7 @@ final class WindowShard {
     private final KeyOrderChecker orderChecker;
     private final RowMatcher matcher;
     private final PlainComparison plainComparison;
+    private final @Nullable CorrectionRecount corrections;
     private final long[] expectedRow;
     private final long startFromMs;
     private final JobHistory.RowRange rowRange;
@@ -64,6 +67,7 @@ final class WindowShard {
                         : job.deduplicate() != null ? job.findRetentionMs() : MAX_COMPARED_LATENESS_MS,
                 startFromMs);
         this.window = window;
+ corrections = job.corrections() == null ? null : new CorrectionRecount(job, window, job.corrections(), startFromMs, violations);
         sizes = IntStream.range(0, window.sizesMs().size())
                 .mapToObj(index -> new Size(window.sizesMs().get(index), RowMatcher.COUNTS + index, new TimeQueue()))
                 .sorted(Comparator.comparingLong(Size::sizeMs).reversed())
@@ -77,8 +81,8 @@ final class WindowShard {
         matcher = new RowMatcher(window.outputTopic(), expectedRow.length, window.includesFields(), violations);
     }
 
-    RowMatcher getMatcher() {
-        return matcher;
+    Stream<RowMatcher> streamMatchers() {
+        return corrections == null ? Stream.of(matcher) : Stream.of(matcher, corrections.getMatcher());
     }
 
     String getTopic() {
@@ -93,6 +97,9 @@ final class WindowShard {
         if (entries[start + COPY_EFFECTIVE_TIME] > entries[start + COPY_EVENT_TIME]) {
             plainComparison.addLateCopy(
                     entries[start + COPY_KEY], entries[start + COPY_EVENT_TIME], entries[start + COPY_EFFECTIVE_TIME]);
+            if (corrections != null) {
+                corrections.addLateCopy(entries, start);
+            }
         }
         LongArrayList list = additions.getOrCreateList(window.findNextWindowEnd(entries[start + COPY_EFFECTIVE_TIME]));
         list.add(entries[start + COPY_KEY]);
@@ -107,6 +114,10 @@ final class WindowShard {
         }
     }
 
+    void addReceivedCorrection(long[] entries, int start) {
+        Objects.requireNonNull(corrections).addReceivedCorrection(entries, start);
+    }
+
     /** A key has several rows at one window end if they include fields, so their hash becomes part of the key. */
     private void identifyEventRow(long[] rows, int start) {
         if (window.includesFields()) {
@@ -115,8 +126,13 @@ final class WindowShard {
         }
     }
 
+    /** Returns the time of the next row or correction, or {@link TimeQueue#EMPTY}. */
+    long peekTimeMs() {
+        return Math.min(peekWindowEnd(), corrections == null ? TimeQueue.EMPTY : corrections.peekRoundMs());
+    }
+
     /** Returns the next window end that may have a row, or {@link TimeQueue#EMPTY}. */
-    long peekWindowEnd() {
+    private long peekWindowEnd() {
         boolean hasOpenWindows = window.emitsEveryWindow() && !counts.isEmpty();
         return hasOpenWindows ? lastWindowEnd + window.slideMs() : additions.peekTimeMs();
     }
@@ -132,6 +148,9 @@ final class WindowShard {
             LongArrayList copies =
                     additions.peekTimeMs() == windowEnd ? additions.removeEarliestList() : new LongArrayList();
             LongSet triggeredKeys = addCopies(copies, windowEnd);
+            if (corrections != null) {
+                corrections.addSlide(windowEnd, copies);
+            }
             if (window.emitsEveryWindow()) {
                 counts.forEachKey(this::expectRow);
             } else if (window.includesFields()) {
@@ -142,6 +161,9 @@ final class WindowShard {
         }
         matcher.matchReceivedThrough(horizonMs);
         plainComparison.compareRowsThrough(horizonMs);
+        if (corrections != null) {
+            corrections.computeRoundsThrough(horizonMs);
+        }
     }
 
     private void removeExpiredCopies(int sizeIndex, long windowEnd) {

@@ -22,7 +22,7 @@ final class RecountReaders implements AutoCloseable {
         for (int index = 0; index < readersPerTopic; index++) {
             exceptionReaders.add(createReader(consumers, recount, job.exceptionsTopic(), index, readersPerTopic));
             inputReaders.add(createReader(consumers, recount, job.source().topic(), index, readersPerTopic));
-            for (String topic : job.listRowTopics()) {
+            for (String topic : job.listResultTopics()) {
                 rowReaders.add(createReader(consumers, recount, topic, index, readersPerTopic));
             }
         }

@@ -19,7 +19,7 @@ record VerifyReport(
     enum Verdict {
         /** Every row equals the plain recount, and no record is late. */
         EXACT,
-        /** Rows may differ from the plain recount, but only through late records that the guarantees allow. */
+        /** Rows may differ from the plain recount until they are corrected, but only through late records that the guarantees allow. */
         LATE_EXPLAINED,
         /** A record is late for another reason, or is in no send record. */
         LATE_UNEXPLAINED,
@@ -110,6 +110,11 @@ record VerifyReport(
                 .forEach((topic, difference) -> text.append(String.format(
                         "%s: %,d rows differ from the plain recount, %,d are missing%n",
                         topic, difference.changedRowCount(), difference.missingRowCount())));
+        if (recount.isExact() && recount.uncorrectedCount() != null) {
+            text.append(recount.uncorrectedCount() == 0
+                    ? String.format("rows plus corrections equal the plain recount%n")
+                    : String.format("rows plus corrections equal the plain recount, except for %,d records beyond corrections.max_lateness%n", recount.uncorrectedCount()));
+        }
         recount.offsetGaps()
                 .forEach(location -> text.append(String.format("an accepted loss precedes %s%n", location)));
         text.append(recount.describeMismatches());

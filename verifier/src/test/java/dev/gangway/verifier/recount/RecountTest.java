@@ -31,6 +31,38 @@ class RecountTest {
                 .isEmpty();
     }
 
+    @Property(tries = 30, seed = "4")
+    void acceptsCorrectionsOfSeveralRounds(@ForAll long seed, @ForAll boolean deduplicates) {
+        ReferenceJob correct = new ReferenceJob(seed, 70, 200, deduplicates, false);
+
+        assertThat(Recount.checkRecords(correct.getJob(), correct.listRecords()).describeMismatches()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', value = {
+        "corrections|false|true|CHANGED_ROW",
+        "corrections|\"long\":|\"long\":1|CHANGED_ROW",
+        "corrections|\"long\"|\"other\"|UNDECODABLE_ROW",
+        "corrections|\"window_end\":1|\"window_end\":2|UNEXPECTED_ROW",
+        "corrections|\"card\":|\"card\":1|WRONG_RECORD_KEY",
+        "exceptions|\"time\"|\"not corrected\"|WRONG_EXCEPTION"})
+    void reportsChangedCorrection(String topic, String text, String replacement, Violation expected) {
+        int index = findIndex(record -> record.topic().equals(topic) && new String(record.value(), UTF_8).contains(text) && new String(record.value(), UTF_8).matches(".*\"(late|deleted)\".*"));
+        LogRecord row = records.get(index);
+        byte[] value = new String(row.value(), UTF_8).replace(text, replacement).getBytes(UTF_8);
+        records.set(index, new LogRecord(topic, row.partition(), row.offset(), row.timestampMs(), row.key(), value));
+
+        assertThat(findViolations()).contains(expected);
+    }
+
+    @Test
+    void reportsRepeatedCorrection() {
+        int index = findIndex(record -> record.topic().equals("corrections"));
+        records.add(index, records.get(index));
+
+        assertThat(findViolations()).containsExactly(Violation.UNEXPECTED_ROW);
+    }
+
     @Property(tries = 100, seed = "3")
     void countsRowsThatDifferFromPlainRecount(@ForAll long seed, @ForAll boolean deduplicates) {
         ReferenceJob correct = new ReferenceJob(seed, 1, 200, deduplicates, false);
@@ -72,6 +104,8 @@ class RecountTest {
     @CsvSource({
         "instant,card,MISSING_ROW",
         "hopping,card,MISSING_ROW",
+        "corrections,true,MISSING_ROW",
+        "corrections,false,MISSING_ROW",
         "exceptions,malformed,MISSING_EXCEPTION",
         "exceptions,future,MISSING_EXCEPTION"
     })

@@ -1,5 +1,9 @@
 package dev.gangway.verifier.recount;
 
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import java.util.Objects;
+import dev.gangway.verifier.job.Corrections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.gangway.verifier.job.Job;
@@ -56,10 +60,12 @@ public final class ReferenceJob {
                 List.of(
                         createWindow(unitMs, false, "instant"),
                         createWindow(3L * unitMs, random.nextBoolean(), "hopping")),
-                "exceptions");
+                "exceptions")
+                .replaceCorrections(Corrections.createCorrections("corrections", (10L + random.nextInt(30)) * unitMs, null));
         generateInput(recordCount);
         selectCanonicalCopies();
         job.windows().forEach(window -> rows.addAll(countWindows(window, canonicalCopies)));
+        job.windows().forEach(this::addCorrections);
         rows.sort(Comparator.comparingLong(Row::timeMs));
         rows.forEach(this::publishRow);
     }
@@ -171,6 +177,35 @@ public final class ReferenceJob {
         return new RecountResult.PlainDifference(changedCount, missingCount);
     }
 
+    /** Applies each round to the current values, as a consumer does. */
+    private void addCorrections(Job.Window window) {
+        long intervalMs = Corrections.computeIntervalMs(window);
+        Map<String, Row> current = indexRows(countWindows(window, canonicalCopies));
+        for (long roundMs : canonicalCopies.stream().filter(Event::isLate).mapToLong(copy -> (copy.watermarkMs() / intervalMs + 1) * intervalMs).distinct().sorted().toArray()) {
+            Map<String, Row> plain = indexRows(countWindows(window, canonicalCopies.stream()
+                    .map(copy -> copy.watermarkMs() < roundMs && isCorrected(copy)
+                            ? new Event(copy.id(), copy.card(), copy.eventTimeMs(), Recount.START_MS, copy.record())
+                            : copy)
+                    .toList()));
+            for (String identity : new TreeSet<>(Stream.concat(current.keySet().stream(), plain.keySet().stream()).toList())) {
+                if (!Objects.equals(plain.get(identity), current.get(identity))) {
+                    Row row = plain.getOrDefault(identity, current.get(identity));
+                    String prefix = "{\"topic\":\"" + row.topic() + "\",\"deleted\":" + !plain.containsKey(identity) + ",";
+                    rows.add(new Row("corrections", row.key(), prefix + row.value().substring(1), roundMs));
+                }
+            }
+            current = plain;
+        }
+    }
+
+    private boolean isCorrected(Event copy) {
+        return copy.watermarkMs() - copy.eventTimeMs() <= job.corrections().maxLateness().currentMs();
+    }
+
+    private static Map<String, Row> indexRows(List<Row> countRows) {
+        return countRows.stream().collect(Collectors.toMap(row -> row.key() + ":" + row.timeMs(), row -> row));
+    }
+
     private static List<Row> countWindows(Job.Window window, List<Event> copies) {
         List<Row> countRows = new ArrayList<>();
         long slideMs = window.slideMs();
@@ -214,8 +249,8 @@ public final class ReferenceJob {
     private void addException(String reason, Event event) {
         String id = job.deduplicate() == null ? null : Integer.toString(event.id());
         String value = String.format(
-                "{\"reason\":\"%s\",\"partition\":%d,\"offset\":%d,\"watermark\":%d,\"event_id\":%s,\"detail\":\"time\"}",
-                reason, event.record().partition(), event.record().offset(), event.watermarkMs(), id);
+                "{\"reason\":\"%s\",\"partition\":%d,\"offset\":%d,\"watermark\":%d,\"event_id\":%s,\"detail\":\"%s\"}",
+                reason, event.record().partition(), event.record().offset(), event.watermarkMs(), id, reason.equals("late") && !isCorrected(event) ? "not corrected" : "time");
         rows.add(new Row("exceptions", id, value, event.watermarkMs() + 1));
     }
 
@@ -226,7 +261,10 @@ public final class ReferenceJob {
                 .orElseThrow()
                 .getKey();
         int partition = Math.floorMod((row.key() == null ? row.value() : row.key()).hashCode(), PARTITION_COUNT);
-        appendRecord(row.topic(), partition, visibleFromMs, row.key(), row.value());
+        LogRecord record = appendRecord(row.topic(), partition, visibleFromMs, row.key(), row.value());
+        if (row.topic().equals("corrections")) {
+            log.set(log.size() - 1, new Published(new LogRecord(row.topic(), partition, record.offset(), row.timeMs(), record.key(), record.value()), visibleFromMs));
+        }
     }
 
     private LogRecord appendRecord(String topic, int partition, long timeMs, String key, String value) {
