@@ -1,5 +1,6 @@
 package promisecheck;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.gangway.verifier.lateness.ClientMonitor;
 import dev.gangway.verifier.lateness.ClientStall;
 import dev.gangway.verifier.lateness.ClientStallIndex;
@@ -23,6 +24,7 @@ record LoadScenario(Cluster.Shape shape, Workload workload, int producerPauseCou
         implements Scenario {
     private static final long WARM_UP_MS = 8_000;
     private static final long FAULT_GAP_MS = 3_000;
+    private static final long CORRECTION_INTERVAL_MS = 1_000;
 
     LoadScenario(Workload workload, int producerPauseCount, List<Fault> faults) {
         this(Cluster.Shape.SMALL, workload, producerPauseCount, faults);
@@ -52,6 +54,11 @@ record LoadScenario(Cluster.Shape shape, Workload workload, int producerPauseCou
         }
         List<String> allTopics = new ArrayList<>(workload.listOutputTopics());
         allTopics.add(Workload.INPUT_TOPIC);
+        // The job of an earlier release gets its corrections topic only at the upgrade.
+        List<String> correctionTopics = List.of(Workload.JOB_NAME + "-corrections");
+        RecordingConsumer correctionConsumer = shape.launcher().equals(Cluster.LAUNCHER)
+                ? new RecordingConsumer(servers, correctionTopics, "read_uncommitted", report)
+                : null;
         var committedConsumer = new RecordingConsumer(servers, workload.listOutputTopics(), "read_committed", report);
         var uncommittedConsumer = new RecordingConsumer(servers, allTopics, "read_uncommitted", report);
         var sampler = new WatermarkSampler(cluster, servers, Workload.JOB_NAME, workload.listOutputTopics());
@@ -68,13 +75,20 @@ record LoadScenario(Cluster.Shape shape, Workload workload, int producerPauseCou
             sent = runProducers(servers, injector, afterFault, monitor, random, report);
         }
         long lastWindowEnd = System.currentTimeMillis() + Workload.CLOCK_SKEW_MS + workload.getLargestSizeMs();
-        cluster.awaitWatermark(Workload.JOB_NAME, lastWindowEnd);
+        cluster.awaitWatermark(Workload.JOB_NAME, lastWindowEnd + CORRECTION_INTERVAL_MS);
         Map<TopicPartition, List<Row>> output = committedConsumer.finishReading();
         Map<TopicPartition, List<Row>> stored =
                 new RecordingConsumer(servers, allTopics, "read_committed", report).finishReading();
         LogChecker logChecker = new LogChecker(report);
         logChecker.compareReads("read_committed", output, stored);
         logChecker.compareReads("read_uncommitted", uncommittedConsumer.finishReading(), stored);
+        JsonNode settings = cluster.getJobStatus(Workload.JOB_NAME).required("corrections");
+        Map<TopicPartition, List<Row>> corrections = new RecordingConsumer(
+                        servers, List.of(settings.required("output_topic").asText()), "read_committed", report)
+                .finishReading();
+        if (correctionConsumer != null) {
+            logChecker.compareReads("corrections", correctionConsumer.finishReading(), corrections);
+        }
         ResultChecker jobChecker = new ResultChecker(workload, output, sampler.finishSampling(), Long.MAX_VALUE, report);
         ResultChecker resultChecker =
                 successors.isEmpty() ? jobChecker : successors.get(0).finishRecording(lastWindowEnd);
@@ -95,7 +109,12 @@ record LoadScenario(Cluster.Shape shape, Workload workload, int producerPauseCou
                         .toList();
         new LatenessChecker(workload, injector.getIntervals(), new ClientStallIndex(stalls), upgradeTime, report)
                 .checkLateness(records);
-        resultChecker.checkResults(records);
+        new CorrectionChecker(
+                        workload,
+                        corrections.values().stream().flatMap(List::stream).toList(),
+                        settings.at("/former_max_lateness/0/until_ms").asLong(),
+                        report)
+                .checkCorrections(resultChecker, resultChecker.checkResults(records));
         if (report.hasViolations()) {
             Files.write(cluster.directory.resolve("input-records.txt"), (Iterable<String>)
                     records.stream().map(ClassifiedRecord::toString)::iterator);

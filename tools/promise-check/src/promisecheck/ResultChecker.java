@@ -35,7 +35,8 @@ record ResultChecker(
             .thenComparingInt(record -> record.sent().partition)
             .thenComparingLong(record -> record.sent().offset);
 
-    void checkResults(List<ClassifiedRecord> records) throws IOException {
+    /** Returns the canonical copies. */
+    List<ClassifiedRecord> checkResults(List<ClassifiedRecord> records) throws IOException {
         List<ClassifiedRecord> canonical = records.stream()
                 .filter(record -> record.reason() == null || record.isReportedLate())
                 .toList();
@@ -54,6 +55,7 @@ record ResultChecker(
         for (Workload.Window window : workload.windows()) {
             checkCountRows(window, canonical);
         }
+        return canonical;
     }
 
     List<Row> listRows(String topic) {
@@ -211,7 +213,7 @@ record ResultChecker(
     }
 
     /** An event is counted at each window_end above its effective time and at most event_time + size. */
-    private static Set<Long> listWindowEnds(Workload.Window window, List<ClassifiedRecord> records) {
+    static Set<Long> listWindowEnds(Workload.Window window, List<ClassifiedRecord> records) {
         long slideMs = window.slideMs();
         Set<Long> windowEnds = new TreeSet<>();
         for (ClassifiedRecord record : records) {
@@ -226,7 +228,7 @@ record ResultChecker(
         return windowEnds;
     }
 
-    private static List<CountRow> computeCountRows(
+    static List<CountRow> computeCountRows(
             Workload.Window window, String key, List<ClassifiedRecord> records, Set<Long> windowEnds) {
         List<CountRow> rows = windowEnds.stream()
                 .map(end -> new CountRow(key, end, new ArrayList<>()))
