@@ -203,7 +203,9 @@ final class ClusterSimulation {
                         .replaceSchema(first.schema(), file.source().decoding())),
                 job.history(),
                 scenario.hasFeature(Feature.REGISTRY) ? cluster.schemaRegistry : null,
-                bridge != null && file.source().topic().equals(Scenario.LIVE_TOPIC), job.corrections(), job.committedWatermark());
+                bridge != null && file.source().topic().equals(Scenario.LIVE_TOPIC),
+                job.corrections(),
+                job.committedWatermark());
     }
 
     private void startWorkload() {

@@ -267,7 +267,8 @@ class MetadataRollbackTest {
         fixture.awaitJobProgress();
 
         fixture.verifyRecords();
-        new OutputCheck(original, fixture.history).checkRecount();
+        // A stage that is added again does not correct its rows from before the removal.
+        new OutputCheck(removesStage ? original.replaceCorrections(null) : original, fixture.history).checkRecount();
     }
 
     /** Only the workers know the newer commits. Their attempt has read offsets that the log assigns again. */

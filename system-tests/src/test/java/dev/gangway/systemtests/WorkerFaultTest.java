@@ -3,14 +3,26 @@ package dev.gangway.systemtests;
 import static dev.gangway.systemtests.support.TestJob.UNIQUE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.gangway.systemtests.support.CountRow;
 import dev.gangway.systemtests.support.Event;
 import dev.gangway.systemtests.support.EventProducer;
 import dev.gangway.systemtests.support.TestCluster;
 import dev.gangway.systemtests.support.TestJob;
 import dev.gangway.systemtests.support.Waiting;
+import dev.gangway.verifier.kafka.TopicReader;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -53,6 +65,81 @@ class WorkerFaultTest {
             cluster.runSuccessfully("job cancel", "uncommitted-" + round);
             cluster.startNode("worker-1");
             waitForAllSlots();
+        }
+    }
+
+    @Test
+    void consumerThatAppliesCorrectionsAcrossAKillHasThePlainCounts() throws Exception {
+        TestJob job =
+                cluster.createJob("corrected", 2).setField("/parallelism", 3).submitJob();
+        List<Event> events = new ArrayList<>();
+        Map<List<Long>, Long> counts = new HashMap<>();
+        Map<List<Long>, JsonNode> corrections = new HashMap<>();
+        try (EventProducer producer = job.createProducer();
+                KafkaConsumer<byte[], byte[]> consumer = cluster.getClients()
+                        .createConsumer(Map.of("group.id", "corrected", "auto.offset.reset", "earliest"))) {
+            consumer.subscribe(List.of(job.getTopic(TestJob.CARD_COUNTS), "corrected-corrections"));
+            for (int id = 0; id < 400; id++) {
+                // Every fourth event is 20 s old, which is beyond any hold of the watermark.
+                events.add(new Event(id, id % 3, System.currentTimeMillis() - (id % 4 == 0 ? 20_000 : 0)));
+                producer.sendEvent(events.get(id));
+                if (id == 250) {
+                    cluster.killNode("worker-1");
+                }
+                Thread.sleep(10);
+                applyRecords(consumer.poll(Duration.ZERO), counts, corrections);
+            }
+            job.waitForCommit(System.currentTimeMillis() + 1_000);
+            Waiting.waitUntil(
+                    () -> {
+                        applyRecords(consumer.poll(Duration.ofMillis(100)), counts, corrections);
+                        return !consumer.assignment().isEmpty()
+                                && consumer.endOffsets(consumer.assignment()).entrySet().stream()
+                                        .allMatch(end -> consumer.position(end.getKey()) == end.getValue());
+                    },
+                    hasReadAll -> hasReadAll);
+        }
+
+        Map<List<Long>, Long> plainCounts = new HashMap<>();
+        for (Event event : events) {
+            long count = events.stream()
+                    .filter(other -> other.cardId() == event.cardId())
+                    .filter(other -> other.eventTimeMs() <= event.eventTimeMs()
+                            && other.eventTimeMs() > event.eventTimeMs() - 60_000)
+                    .count();
+            plainCounts.put(List.of(event.cardId(), event.eventTimeMs() + 1), count);
+        }
+        assertThat(counts).isNotEqualTo(plainCounts);
+        corrections.forEach((identity, correction) -> counts.compute(
+                identity,
+                (unused, count) -> correction.get("deleted").asBoolean()
+                        ? null
+                        : correction.get("count_60s").asLong()));
+        assertThat(counts).isEqualTo(plainCounts);
+        assertThat(job.getStatus().path("attempt").asInt()).isGreaterThan(1);
+        assertThat(job.verifyCommittedOutput().uncorrectedCount()).isZero();
+    }
+
+    /** A correction may arrive before its row, so the latest one of each card and window end is kept apart. */
+    private static void applyRecords(
+            ConsumerRecords<byte[], byte[]> records,
+            Map<List<Long>, Long> counts,
+            Map<List<Long>, JsonNode> corrections)
+            throws IOException {
+        for (ConsumerRecord<byte[], byte[]> record : records) {
+            if (record.topic().endsWith(TestJob.CARD_COUNTS)) {
+                CountRow row = CountRow.decodeAvro(TopicReader.convertRecord(record));
+                counts.put(List.of(row.key(), row.windowEnd()), row.largeWindowCount());
+                continue;
+            }
+            JsonNode correction = new ObjectMapper().readTree(record.value());
+            if (correction.get("topic").asText().endsWith(TestJob.CARD_COUNTS)) {
+                corrections.put(
+                        List.of(
+                                correction.get("card_id").asLong(),
+                                correction.get("window_end").asLong()),
+                        correction);
+            }
         }
     }
 

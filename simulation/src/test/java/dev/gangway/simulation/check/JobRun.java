@@ -1,6 +1,5 @@
 package dev.gangway.simulation.check;
 
-import dev.gangway.verifier.job.Corrections;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.gangway.protocol.admin.JobStatus;
@@ -14,6 +13,7 @@ import dev.gangway.simulation.cluster.SimulatedSchemaRegistry;
 import dev.gangway.simulation.scenario.JobShapes;
 import dev.gangway.verifier.format.RegistrySchemas;
 import dev.gangway.verifier.job.Condition;
+import dev.gangway.verifier.job.Corrections;
 import dev.gangway.verifier.job.DurationHistory;
 import dev.gangway.verifier.job.Job;
 import dev.gangway.verifier.job.JobHistory;
@@ -41,10 +41,17 @@ public record JobRun(
         JobStatus.History updates,
         @Nullable SimulatedSchemaRegistry registry,
         boolean bridged,
- dev.gangway.protocol.job.@Nullable Corrections corrections, long committedWatermark) {
+        dev.gangway.protocol.job.@Nullable Corrections corrections,
+        long committedWatermark) {
     static JobRun createUnchanged(JobSpec spec) {
         return new JobRun(
-                spec, spec, new JobStatus.History(List.of(), List.of(), null, false, Map.of(), null), null, false, spec.corrections(), Long.MAX_VALUE);
+                spec,
+                spec,
+                new JobStatus.History(List.of(), List.of(), null, false, Map.of(), null),
+                null,
+                false,
+                spec.corrections(),
+                Long.MAX_VALUE);
     }
 
     /** The topic of the stage that has got new sizes, if one has. */
@@ -95,7 +102,13 @@ public record JobRun(
                                 convertRules(window.rules())))
                         .toList(),
                 spec.exceptionsTopic(),
-                corrections == null || spec.windows().isEmpty() ? null : new Corrections(corrections.outputTopic(), new DurationHistory(corrections.maxLatenessMs(), convertValues(corrections.formerMaxLateness())), committedWatermark),
+                corrections == null || spec.windows().isEmpty()
+                        ? null
+                        : new Corrections(
+                                corrections.outputTopic(),
+                                new DurationHistory(
+                                        corrections.maxLatenessMs(), convertValues(corrections.formerMaxLateness())),
+                                committedWatermark),
                 convertHistory(rowRanges));
     }
 

@@ -76,7 +76,15 @@ public final class OutputCheck {
         }
         if (job.corrections() != null) {
             // An added stage may write rounds that the others have committed.
-            visibility.checkDueRows(history, job.corrections().outputTopic(), row -> job.findWindow(RowTimes.parseException(row).path("topic").asText()) == null ? Long.MAX_VALUE : row.timestampMs());
+            visibility.checkDueRows(
+                    history,
+                    job.corrections().outputTopic(),
+                    row -> job.findWindow(RowTimes.parseException(row)
+                                            .path("topic")
+                                            .asText())
+                                    == null
+                            ? Long.MAX_VALUE
+                            : row.timestampMs());
         }
         job.listRowTopics().forEach(topic -> checkTimestamps(topic, visibility));
     }
@@ -221,7 +229,8 @@ public final class OutputCheck {
 
         List<String> added = listCorrections(JobShapes.getAddedTopic(spec));
         List<String> expected = listCorrections(originalTopic).stream()
-                .filter(text -> Long.parseLong(text.substring(0, text.indexOf(' '))) >= firstWindowEnd || added.contains(text))
+                .filter(text ->
+                        Long.parseLong(text.substring(0, text.indexOf(' '))) >= firstWindowEnd || added.contains(text))
                 .toList();
         require(
                 originalTopic.equals(run.findResizedTopic()) || added.equals(expected),
@@ -235,7 +244,8 @@ public final class OutputCheck {
     private List<String> listCorrections(String rowTopic) {
         return history.listRecords(job.corrections().outputTopic()).stream()
                 .filter(row -> row.timestampMs() <= run.committedWatermark() && hasEvenKey(row))
-                .filter(row -> RowTimes.parseException(row).path("topic").asText().equals(rowTopic))
+                .filter(row ->
+                        RowTimes.parseException(row).path("topic").asText().equals(rowTopic))
                 .map(row -> RowTimes.parseException(row).path("window_end") + " " + row.timestampMs() + " "
                         + new String(removeKeyPrefix(row).value(), ISO_8859_1).replace(rowTopic, ""))
                 .sorted()

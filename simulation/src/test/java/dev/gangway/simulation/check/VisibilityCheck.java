@@ -132,7 +132,8 @@ public final class VisibilityCheck {
                 watermarksByPartition
                         .computeIfAbsent(observation.partition(), partition -> new TreeMap<>())
                         .merge(observation.endOffset(), observation.watermark(), Math::max);
-}}
+            }
+        }
         watermarksByPartition.forEach((partition, watermarksByEndOffset) -> {
             long watermark = Watermarks.MIN;
             for (LogRecord row : history.getPartition(topic, partition).values()) {

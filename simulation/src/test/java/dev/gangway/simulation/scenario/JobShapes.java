@@ -1,10 +1,10 @@
 package dev.gangway.simulation.scenario;
 
-import dev.gangway.protocol.job.Corrections;
 import static dev.gangway.simulation.scenario.Choices.chooseElement;
 import static dev.gangway.simulation.scenario.Choices.chooseInt;
 import static dev.gangway.simulation.scenario.Choices.choosePercent;
 
+import dev.gangway.protocol.job.Corrections;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
 import java.util.ArrayList;
@@ -84,7 +84,10 @@ public final class JobShapes {
         }
         Corrections defaults = Corrections.createDefault(job.name(), job.deduplicate());
         long maxLatenessMs = Math.min(defaults.maxLatenessMs(), MAX_RETENTION_MS) / 3;
-        return job.replaceCorrections(job.maxParallelism() % 2 == 0 ? defaults : new Corrections(defaults.outputTopic(), false, maxLatenessMs, List.of()));
+        return job.replaceCorrections(
+                job.maxParallelism() % 2 == 0
+                        ? defaults
+                        : new Corrections(defaults.outputTopic(), false, maxLatenessMs, List.of()));
     }
 
     private static JobSpec.Window generateWindow(RandomGenerator random, String jobName, int stageId) {

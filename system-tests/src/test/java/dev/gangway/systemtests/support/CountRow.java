@@ -8,7 +8,7 @@ import org.apache.avro.io.DecoderFactory;
 
 /** A row of a window stage with two sizes. */
 public record CountRow(long key, long windowEnd, long smallWindowCount, long largeWindowCount) {
-    static CountRow decodeAvro(LogRecord record) {
+    public static CountRow decodeAvro(LogRecord record) {
         try {
             Decoder decoder = DecoderFactory.get().binaryDecoder(record.value(), null);
             return new CountRow(decoder.readLong(), decoder.readLong(), decoder.readLong(), decoder.readLong());

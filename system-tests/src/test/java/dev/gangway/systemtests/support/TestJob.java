@@ -1,6 +1,5 @@
 package dev.gangway.systemtests.support;
 
-import dev.gangway.verifier.job.Corrections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.core.JsonPointer;
@@ -9,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import dev.gangway.verifier.job.Corrections;
 import dev.gangway.verifier.job.Job;
 import dev.gangway.verifier.job.JobReader;
 import dev.gangway.verifier.recount.LogRecord;
@@ -167,7 +167,10 @@ public final class TestJob {
         JsonNode status = getStatus();
         Job job = JobReader.addCorrections(JobReader.readJob(writeFile(), null), status);
         if (job.corrections() != null) {
-            job = job.replaceCorrections(new Corrections(job.corrections().outputTopic(), job.corrections().maxLateness(), status.path("committed_watermark").asLong()));
+            job = job.replaceCorrections(new Corrections(
+                    job.corrections().outputTopic(),
+                    job.corrections().maxLateness(),
+                    status.path("committed_watermark").asLong()));
         }
         List<String> topics = new ArrayList<>(List.of(getTopic(INPUT), job.exceptionsTopic()));
         topics.addAll(job.listResultTopics());

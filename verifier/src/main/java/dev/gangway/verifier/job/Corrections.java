@@ -14,9 +14,14 @@ public record Corrections(String outputTopic, DurationHistory maxLateness, long 
     private static final long MIN_INTERVAL_MS = 1_000;
 
     /** A null {@code maxLatenessMs} selects the default. */
-    public static Corrections createCorrections(String outputTopic, @Nullable Long maxLatenessMs, Job.@Nullable Deduplicate deduplicate) {
-        long defaultMs = Math.min(DEFAULT_MAX_LATENESS_MS, deduplicate == null ? Long.MAX_VALUE : deduplicate.retentionMs());
-        return new Corrections(outputTopic, new DurationHistory(maxLatenessMs != null ? maxLatenessMs : defaultMs, List.of()), Long.MAX_VALUE);
+    public static Corrections createCorrections(
+            String outputTopic, @Nullable Long maxLatenessMs, Job.@Nullable Deduplicate deduplicate) {
+        long defaultMs =
+                Math.min(DEFAULT_MAX_LATENESS_MS, deduplicate == null ? Long.MAX_VALUE : deduplicate.retentionMs());
+        return new Corrections(
+                outputTopic,
+                new DurationHistory(maxLatenessMs != null ? maxLatenessMs : defaultMs, List.of()),
+                Long.MAX_VALUE);
     }
 
     /** The effective time that one round covers. */

@@ -148,7 +148,8 @@ public record Job(
     }
 
     public Job replaceWindows(List<Window> newWindows) {
-        return new Job(source, deduplicate, newWindows, exceptionsTopic, newWindows.isEmpty() ? null : corrections, history);
+        return new Job(
+                source, deduplicate, newWindows, exceptionsTopic, newWindows.isEmpty() ? null : corrections, history);
     }
 
     public Job replaceHistory(JobHistory newHistory) {
@@ -161,7 +162,9 @@ public record Job(
 
     /** The corrections of {@code window} are compared up to this time. A stage that an update has replaced has no later ones. */
     public long findLastRoundMs(Window window) {
-        return Math.min(corrections == null ? Long.MIN_VALUE : corrections.throughMs(), history.findRowRange(window.outputTopic()).throughMs());
+        return Math.min(
+                corrections == null ? Long.MIN_VALUE : corrections.throughMs(),
+                history.findRowRange(window.outputTopic()).throughMs());
     }
 
     /** Returns for how long an event affects the rows. */
@@ -208,7 +211,9 @@ public record Job(
 
     /** Returns the row topics, and then the corrections topic, if any. */
     public List<String> listResultTopics() {
-        return Stream.concat(listRowTopics().stream(), Stream.ofNullable(corrections).map(Corrections::outputTopic)).toList();
+        return Stream.concat(
+                        listRowTopics().stream(), Stream.ofNullable(corrections).map(Corrections::outputTopic))
+                .toList();
     }
 
     /** Returns the window stage that writes {@code topic}, or null. */

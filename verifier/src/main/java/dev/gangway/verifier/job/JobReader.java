@@ -39,10 +39,14 @@ public final class JobReader {
         if (!history.isObject()) {
             throw new IllegalArgumentException(statusFile + " is not the output of 'job status --json'");
         }
-        return addCorrections(addHistory(readJobWithSchema(
-                        file,
-                        startFrom != null ? startFrom : successorStart,
-                        name -> history.path("schema").textValue()), history), status);
+        return addCorrections(
+                addHistory(
+                        readJobWithSchema(
+                                file,
+                                startFrom != null ? startFrom : successorStart,
+                                name -> history.path("schema").textValue()),
+                        history),
+                status);
     }
 
     public static Job readJobWithSchema(Path file, @Nullable String startFrom, SchemaLookup schemas)
@@ -52,24 +56,37 @@ public final class JobReader {
         List<Job.Window> windows = new ArrayList<>();
         root.path("windows").forEach(window -> windows.add(readWindow(window, source.schema())));
         JsonNode deduplicate = root.path("deduplicate");
-        Job job = new Job(source, deduplicate.isObject() ? readDeduplicate(deduplicate) : null,
+        Job job = new Job(
+                source,
+                deduplicate.isObject() ? readDeduplicate(deduplicate) : null,
                 windows,
                 root.path("exceptions").path("output").asText(root.path("name").asText() + "-exceptions"));
         JsonNode corrections = root.path("corrections");
-        return windows.isEmpty() ? job : job.replaceCorrections(Corrections.createCorrections(
-                corrections.path("output").asText(root.path("name").asText() + "-corrections"),
-                corrections.hasNonNull("max_lateness") ? Durations.parseMs(corrections.get("max_lateness").asText()) : null,
-                job.deduplicate()));
+        return windows.isEmpty()
+                ? job
+                : job.replaceCorrections(Corrections.createCorrections(
+                        corrections.path("output").asText(root.path("name").asText() + "-corrections"),
+                        corrections.hasNonNull("max_lateness")
+                                ? Durations.parseMs(
+                                        corrections.get("max_lateness").asText())
+                                : null,
+                        job.deduplicate()));
     }
 
     /** Takes the corrections from the job's {@code status}. A job that ended under an earlier release has none. */
     public static Job addCorrections(Job job, JsonNode status) {
         JsonNode corrections = status.path("corrections");
-        boolean hasStopped = List.of("SUSPENDED", "FAILED", "CANCELED").contains(status.path("state").asText());
-        return job.replaceCorrections(!corrections.isObject() || job.windows().isEmpty() ? null : new Corrections(
-                corrections.path("output_topic").asText(),
-                new DurationHistory(corrections.path("max_lateness_ms").asLong(), readFormerValues(corrections.path("former_max_lateness"))),
-                hasStopped ? status.path("committed_watermark").asLong() : Long.MAX_VALUE));
+        boolean hasStopped = List.of("SUSPENDED", "FAILED", "CANCELED")
+                .contains(status.path("state").asText());
+        return job.replaceCorrections(
+                !corrections.isObject() || job.windows().isEmpty()
+                        ? null
+                        : new Corrections(
+                                corrections.path("output_topic").asText(),
+                                new DurationHistory(
+                                        corrections.path("max_lateness_ms").asLong(),
+                                        readFormerValues(corrections.path("former_max_lateness"))),
+                                hasStopped ? status.path("committed_watermark").asLong() : Long.MAX_VALUE));
     }
 
     /** {@code history} is that member of the job's status. */

@@ -22,7 +22,8 @@ final class CorrectionMatcher extends RowMatcher {
 
     /** A correction has the counts and the aggregates, but no included field. */
     static int countLongs(Job.Window window) {
-        return RESULTS + window.sizesMs().size() * (1 + window.rules().aggregates().size());
+        return RESULTS
+                + window.sizesMs().size() * (1 + window.rules().aggregates().size());
     }
 
     /** A key has several corrections in a round, so their window end becomes part of the key. */
@@ -44,7 +45,8 @@ final class CorrectionMatcher extends RowMatcher {
     @Override
     String describeRow(long[] entries, int start, int sign) {
         return (sign < 0 ? "expected" : "received at " + Locations.describeLocation(entries[start + LOCATION]))
-                + " topic=" + rowTopic + " round=" + entries[start + TIME] + " window_end=" + entries[start + WINDOW_END]
+                + " topic=" + rowTopic + " round=" + entries[start + TIME] + " window_end="
+                + entries[start + WINDOW_END]
                 + " deleted=" + (entries[start + DELETED] != 0) + " counts="
                 + Arrays.toString(Arrays.copyOfRange(entries, start + RESULTS, start + expectedRow.length));
     }

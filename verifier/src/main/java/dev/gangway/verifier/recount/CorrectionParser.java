@@ -2,17 +2,11 @@ package dev.gangway.verifier.recount;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectReader;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
-import com.fasterxml.jackson.databind.json.JsonMapper;
-import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.gangway.verifier.format.Decoders;
 import dev.gangway.verifier.format.KeyHash;
 import dev.gangway.verifier.job.Job;
 import dev.gangway.verifier.job.RowFormat;
-import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,11 +27,19 @@ final class CorrectionParser {
         this.share = share;
         this.violations = violations;
         for (Job.Window window : job.windows()) {
-            stagesByTopic.put(window.outputTopic(), new Stage(
-                    window,
-                    RowFormat.createFormat(job.source().schema(), window),
-                    window.listKeyFields().stream().map(field -> Decoders.isBinaryKey(job.source().schema(), field)).toList(),
-                    exchanges.corrections().get(job.windows().indexOf(window)).createOutbox()));
+            stagesByTopic.put(
+                    window.outputTopic(),
+                    new Stage(
+                            window,
+                            RowFormat.createFormat(job.source().schema(), window),
+                            window.listKeyFields().stream()
+                                    .map(field ->
+                                            Decoders.isBinaryKey(job.source().schema(), field))
+                                    .toList(),
+                            exchanges
+                                    .corrections()
+                                    .get(job.windows().indexOf(window))
+                                    .createOutbox()));
         }
     }
 
@@ -45,10 +47,14 @@ final class CorrectionParser {
     long addCorrection(LogRecord record) {
         JsonNode value = LogRecord.parseJson(record.value());
         Stage stage = stagesByTopic.get(value.path("topic").asText());
-        if (!value.path("topic").isTextual() || !value.path("deleted").isBoolean() || !value.path("window_end").isIntegralNumber()) {
+        if (!value.path("topic").isTextual()
+                || !value.path("deleted").isBoolean()
+                || !value.path("window_end").isIntegralNumber()) {
             violations.addViolation(Violation.UNDECODABLE_ROW, record.topic(), record::describeLocation);
         } else if (stage != null
-                && job.history().findRowRange(stage.window().outputTopic()).containsTime(value.path("window_end").asLong())
+                && job.history()
+                        .findRowRange(stage.window().outputTopic())
+                        .containsTime(value.path("window_end").asLong())
                 && record.timestampMs() <= job.findLastRoundMs(stage.window())) {
             sendCorrection(record, value, stage);
         }
@@ -70,7 +76,8 @@ final class CorrectionParser {
         }
         List<String> keyTexts = keyParts.stream().map(JsonNode::asText).toList();
         long key = RuleInput.hashKey(IntStream.range(0, keyTexts.size())
-                .mapToObj(index -> hashText(keyTexts.get(index), stage.binaryKeyParts().get(index)))
+                .mapToObj(index ->
+                        hashText(keyTexts.get(index), stage.binaryKeyParts().get(index)))
                 .toArray(KeyHash[]::new));
         if (!share.containsKey(key)) {
             return;
@@ -86,9 +93,16 @@ final class CorrectionParser {
         entry[CorrectionMatcher.DELETED] = value.path("deleted").asBoolean() ? 1 : 0;
         int sizeCount = format.countNames().size();
         for (int index = 0; index < results.size(); index++) {
-            int scale = index < sizeCount ? 0 : stage.window().rules().aggregates().get(index / sizeCount - 1).scale();
+            int scale = index < sizeCount
+                    ? 0
+                    : stage.window()
+                            .rules()
+                            .aggregates()
+                            .get(index / sizeCount - 1)
+                            .scale();
             JsonNode result = results.get(index);
-            entry[CorrectionMatcher.RESULTS + index] = RuleTable.encodeResult(result.isNull() ? null : result.decimalValue(), scale);
+            entry[CorrectionMatcher.RESULTS + index] =
+                    RuleTable.encodeResult(result.isNull() ? null : result.decimalValue(), scale);
         }
         stage.outbox().sendEntry(key);
     }
@@ -106,6 +120,9 @@ final class CorrectionParser {
         }
         return partCount == 1
                 ? List.of(new String(record.key(), UTF_8))
-                : LogRecord.parseJson(record.key()).valueStream().map(JsonNode::asText).toList();
+                : LogRecord.parseJson(record.key())
+                        .valueStream()
+                        .map(JsonNode::asText)
+                        .toList();
     }
 }

@@ -84,13 +84,20 @@ final class CorrectionRecount {
         long roundMs = corrections.coversCopy(eventTimeMs, effectiveTimeMs)
                 ? effectiveTimeMs - Math.floorMod(effectiveTimeMs, intervalMs) + intervalMs
                 : Long.MAX_VALUE;
-        long[] values = Arrays.copyOfRange(entries, start + WindowShard.COPY_RULES, start + WindowShard.COPY_RULES + ruleLength);
-        lateCopiesByKey.computeIfAbsent(key, unused -> new ArrayList<>()).add(new Copies(plainEnd, lateEnd, roundMs, 1, values));
+        long[] values = Arrays.copyOfRange(
+                entries, start + WindowShard.COPY_RULES, start + WindowShard.COPY_RULES + ruleLength);
+        lateCopiesByKey
+                .computeIfAbsent(key, unused -> new ArrayList<>())
+                .add(new Copies(plainEnd, lateEnd, roundMs, 1, values));
         if (roundMs < Long.MAX_VALUE && roundMs <= throughMs) {
             pendingRounds
                     .computeIfAbsent(roundMs, unused -> new Long2ObjectOpenHashMap<>())
-                    .merge(key, LongLongPair.of(plainEnd, Math.min(lateEnd, eventTimeMs + window.findLargestSizeMs())),
-                            (first, second) -> LongLongPair.of(Math.min(first.leftLong(), second.leftLong()), Math.max(first.rightLong(), second.rightLong())));
+                    .merge(
+                            key,
+                            LongLongPair.of(plainEnd, Math.min(lateEnd, eventTimeMs + window.findLargestSizeMs())),
+                            (first, second) -> LongLongPair.of(
+                                    Math.min(first.leftLong(), second.leftLong()),
+                                    Math.max(first.rightLong(), second.rightLong())));
         }
     }
 
@@ -117,8 +124,11 @@ final class CorrectionRecount {
         LongLongPair last = lastPositionsByKey.put(entries[start + RowMatcher.KEY], position);
         if (last != null && (last.leftLong() != position.leftLong() || last.rightLong() > position.rightLong())) {
             violations.addViolation(
-                    last.leftLong() != position.leftLong() ? Violation.KEY_IN_SEVERAL_PARTITIONS : Violation.WINDOW_OUT_OF_ORDER,
-                    corrections.outputTopic(), () -> Locations.describeLocation(location));
+                    last.leftLong() != position.leftLong()
+                            ? Violation.KEY_IN_SEVERAL_PARTITIONS
+                            : Violation.WINDOW_OUT_OF_ORDER,
+                    corrections.outputTopic(),
+                    () -> Locations.describeLocation(location));
         }
         CorrectionMatcher.identifyCorrection(entries, start);
         matcher.addReceivedRow(entries, start);
@@ -133,15 +143,19 @@ final class CorrectionRecount {
     void computeRoundsThrough(long horizonMs) {
         Map<Long, Long2ObjectOpenHashMap<LongLongPair>> rounds = pendingRounds.headMap(horizonMs, true);
         Long2ObjectOpenHashMap<List<Copies>> copiesByKey = collectCopies(rounds);
-        rounds.forEach((roundMs, ranges) -> ranges.forEach((key, range) -> compareRows(key, copiesByKey.get(key), roundMs, range)));
+        rounds.forEach((roundMs, ranges) ->
+                ranges.forEach((key, range) -> compareRows(key, copiesByKey.get(key), roundMs, range)));
         rounds.clear();
         matcher.matchReceivedThrough(horizonMs);
 
-        long oldestEnd = horizonMs - intervalMs - corrections.maxLateness().findLargestMs() - window.findLargestSizeMs();
+        long oldestEnd =
+                horizonMs - intervalMs - corrections.maxLateness().findLargestMs() - window.findLargestSizeMs();
         while (!history.isEmpty() && history.getFirst().windowEnd() < oldestEnd) {
             history.removeFirst();
         }
-        lateCopiesByKey.values().removeIf(copies -> copies.removeIf(copy -> copy.plainEnd() < oldestEnd) && copies.isEmpty());
+        lateCopiesByKey
+                .values()
+                .removeIf(copies -> copies.removeIf(copy -> copy.plainEnd() < oldestEnd) && copies.isEmpty());
     }
 
     /** One scan of the history serves all keys of {@code rounds}. */
@@ -159,7 +173,8 @@ final class CorrectionRecount {
             for (int index = 0; slide.windowEnd() > firstEnd && index < entries.length; index += 1 + ruleLength) {
                 List<Copies> copies = copiesByKey.get(entries[index]);
                 if (copies != null) {
-                    addOnTimeCopy(copies, slide.windowEnd(), Arrays.copyOfRange(entries, index + 1, index + 1 + ruleLength));
+                    addOnTimeCopy(
+                            copies, slide.windowEnd(), Arrays.copyOfRange(entries, index + 1, index + 1 + ruleLength));
                 }
             }
         }
@@ -178,8 +193,10 @@ final class CorrectionRecount {
 
     private void compareRows(long key, List<Copies> copies, long roundMs, LongLongPair range) {
         long firstEnd = Math.max(range.leftLong(), window.findNextWindowEnd(Math.max(startFromMs, Recount.START_MS)));
-        Map<Long, long[]> current = new KeyRecount(job, window).computeRows(copies, roundMs - intervalMs, firstEnd, range.rightLong());
-        Map<Long, long[]> corrected = new KeyRecount(job, window).computeRows(copies, roundMs, firstEnd, range.rightLong());
+        Map<Long, long[]> current =
+                new KeyRecount(job, window).computeRows(copies, roundMs - intervalMs, firstEnd, range.rightLong());
+        Map<Long, long[]> corrected =
+                new KeyRecount(job, window).computeRows(copies, roundMs, firstEnd, range.rightLong());
         TreeSet<Long> windowEnds = new TreeSet<>(current.keySet());
         windowEnds.addAll(corrected.keySet());
         for (long windowEnd : windowEnds) {

@@ -2,11 +2,7 @@ package dev.gangway.verifier.recount;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.ObjectReader;
-import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.gangway.verifier.format.Hashes;
 import dev.gangway.verifier.format.KeyHash;
 import dev.gangway.verifier.job.Job;
@@ -14,7 +10,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -165,8 +160,8 @@ final class ExceptionIndex {
     }
 
     long getUncorrectedCount() {
- return uncorrectedCount;
- }
+        return uncorrectedCount;
+    }
 
     List<LateRecord> getLateRecords() {
         return lateRecords;

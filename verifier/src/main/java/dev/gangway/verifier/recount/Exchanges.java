@@ -12,7 +12,12 @@ import java.util.List;
  * @param countRows received count rows, by window key; layout in {@link RowMatcher}
  * @param corrections received corrections, by window key; layout in {@link CorrectionMatcher}
  */
-record Exchanges(Exchange candidates, Exchange uniqueRows, List<Exchange> canonicalCopies, List<Exchange> countRows, List<Exchange> corrections) {
+record Exchanges(
+        Exchange candidates,
+        Exchange uniqueRows,
+        List<Exchange> canonicalCopies,
+        List<Exchange> countRows,
+        List<Exchange> corrections) {
     static Exchanges createExchanges(Job job, int shardCount) {
         return new Exchanges(
                 new Exchange(shardCount, RuleInput.findStart(job, job.windows().size())),
@@ -24,6 +29,9 @@ record Exchanges(Exchange candidates, Exchange uniqueRows, List<Exchange> canoni
                         .map(window -> new Exchange(
                                 shardCount,
                                 RowMatcher.COUNTS + window.sizesMs().size() + RuleTable.countRowLongs(window)))
-                        .toList(), job.windows().stream().map(window -> new Exchange(shardCount, CorrectionMatcher.countLongs(window))).toList());
+                        .toList(),
+                job.windows().stream()
+                        .map(window -> new Exchange(shardCount, CorrectionMatcher.countLongs(window)))
+                        .toList());
     }
 }

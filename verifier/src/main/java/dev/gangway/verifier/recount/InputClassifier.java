@@ -1,10 +1,10 @@
 package dev.gangway.verifier.recount;
 
-import dev.gangway.verifier.job.Corrections;
 import dev.gangway.verifier.format.Decoders;
 import dev.gangway.verifier.format.Hashes;
 import dev.gangway.verifier.format.KeyHash;
 import dev.gangway.verifier.format.RecordDecoder;
+import dev.gangway.verifier.job.Corrections;
 import dev.gangway.verifier.job.DurationHistory;
 import dev.gangway.verifier.job.Job;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -65,7 +65,7 @@ final class InputClassifier {
         this.horizonMs = horizonMs;
         this.violations = violations;
         source = job.source();
- corrections = job.corrections();
+        corrections = job.corrections();
         outbox = candidates.createOutbox();
         Job.Deduplicate deduplicate = job.deduplicate();
         List<String> keyFields = new ArrayList<>();
@@ -214,12 +214,16 @@ final class InputClassifier {
 
     private void checkCorrectionNotice(LogRecord record, ExceptionIndex.Row exception, long eventTimeMs) {
         // A job of an earlier release, whose max_lateness was 0, gave no notice.
-        if (corrections != null && exception.reason() == Reason.LATE
+        if (corrections != null
+                && exception.reason() == Reason.LATE
                 && exception.isUncorrected() == corrections.coversCopy(eventTimeMs, exception.watermarkMs())
                 && corrections.maxLateness().subtractFrom(exception.watermarkMs()) < exception.watermarkMs()) {
-            reportRecord(Violation.WRONG_EXCEPTION, record, exception.isUncorrected()
-                    ? "is within corrections.max_lateness, but is reported as not corrected"
-                    : "is beyond corrections.max_lateness, but is not reported as not corrected");
+            reportRecord(
+                    Violation.WRONG_EXCEPTION,
+                    record,
+                    exception.isUncorrected()
+                            ? "is within corrections.max_lateness, but is reported as not corrected"
+                            : "is beyond corrections.max_lateness, but is not reported as not corrected");
         }
     }
 

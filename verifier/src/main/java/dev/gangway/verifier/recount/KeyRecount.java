@@ -61,7 +61,8 @@ final class KeyRecount {
             }
         }
         if (window.emitsEveryWindow()) {
-            LongStream.iterate(firstEnd, end -> end <= lastEnd, end -> end + window.slideMs()).forEach(windowEnds::add);
+            LongStream.iterate(firstEnd, end -> end <= lastEnd, end -> end + window.slideMs())
+                    .forEach(windowEnds::add);
         }
         changes.sort(Comparator.comparingLong(Change::windowEnd));
 
@@ -79,7 +80,8 @@ final class KeyRecount {
     }
 
     private void applyChange(Change change) {
-        row[RowMatcher.COUNTS + change.sizeIndex()] += (long) change.sign() * change.copies().count();
+        row[RowMatcher.COUNTS + change.sizeIndex()] +=
+                (long) change.sign() * change.copies().count();
         if (ruleTable != null) {
             ruleTable.addValues(KEY, change.sizeIndex(), change.copies().values(), RuleInput.VALUES, change.sign());
         }

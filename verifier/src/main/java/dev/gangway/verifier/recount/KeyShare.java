@@ -46,7 +46,8 @@ public record KeyShare(@Nullable String topic, int index, int count) {
                         ? null
                         : new Job.Deduplicate(deduplicate.keyField(), deduplicate.retentionMs(), null),
                 List.of(window),
-                job.exceptionsTopic(), job.corrections(),
+                job.exceptionsTopic(),
+                job.corrections(),
                 job.history());
     }
 

@@ -109,7 +109,8 @@ public final class Recount {
         } else if (topic.equals(job.exceptionsTopic())) {
             sink = new TopicSink(topic, 0, exceptions::addRow, violations);
         } else if (job.corrections() != null && topic.equals(job.corrections().outputTopic())) {
-            sink = new TopicSink(topic, 0, new CorrectionParser(job, share, exchanges, violations)::addCorrection, violations);
+            sink = new TopicSink(
+                    topic, 0, new CorrectionParser(job, share, exchanges, violations)::addCorrection, violations);
         } else {
             sink = new TopicSink(topic, 0, new RowParser(job, share, topic, exchanges, violations)::addRow, violations);
         }
@@ -229,7 +230,8 @@ public final class Recount {
                         .sum(),
                 (double) lateCount
                         / Math.max(recordCounts.getOrDefault(job.source().topic(), 0L), 1),
-                job.corrections() == null ? null : exceptions.getUncorrectedCount(), confirmedCount,
+                job.corrections() == null ? null : exceptions.getUncorrectedCount(),
+                confirmedCount,
                 windowShards.stream()
                         .collect(Collectors.toMap(
                                 WindowShard::getTopic,

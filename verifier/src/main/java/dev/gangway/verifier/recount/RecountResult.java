@@ -1,11 +1,11 @@
 package dev.gangway.verifier.recount;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The verdict of a recount.
@@ -60,7 +60,8 @@ public record RecountResult(
                 recordCounts,
                 exceptionCounts,
                 canonicalCount,
-                lateShare, uncorrectedCount,
+                lateShare,
+                uncorrectedCount,
                 confirmedAcknowledgedCount,
                 plainDifferences,
                 offsetGaps,

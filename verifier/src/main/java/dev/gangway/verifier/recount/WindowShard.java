@@ -1,7 +1,5 @@
 package dev.gangway.verifier.recount;
 
-import java.util.stream.Stream;
-import java.util.Objects;
 import dev.gangway.verifier.format.Hashes;
 import dev.gangway.verifier.job.Job;
 import dev.gangway.verifier.job.JobHistory;
@@ -9,7 +7,9 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Comparator;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,7 +67,9 @@ final class WindowShard {
                         : job.deduplicate() != null ? job.findRetentionMs() : MAX_COMPARED_LATENESS_MS,
                 startFromMs);
         this.window = window;
- corrections = job.corrections() == null ? null : new CorrectionRecount(job, window, job.corrections(), startFromMs, violations);
+        corrections = job.corrections() == null
+                ? null
+                : new CorrectionRecount(job, window, job.corrections(), startFromMs, violations);
         sizes = IntStream.range(0, window.sizesMs().size())
                 .mapToObj(index -> new Size(window.sizesMs().get(index), RowMatcher.COUNTS + index, new TimeQueue()))
                 .sorted(Comparator.comparingLong(Size::sizeMs).reversed())

@@ -1,7 +1,7 @@
 package dev.gangway.verifier.verify;
 
-import dev.gangway.verifier.job.Corrections;
 import dev.gangway.verifier.format.JsonFiles;
+import dev.gangway.verifier.job.Corrections;
 import dev.gangway.verifier.job.Durations;
 import dev.gangway.verifier.job.Job;
 import dev.gangway.verifier.job.JobReader;
@@ -163,9 +163,13 @@ public final class VerifyCommand implements Callable<Integer> {
                         .getErr()
                         .println("topic=" + topic + " is compared only after window_end=" + range.afterMs()));
         Corrections corrections = job.corrections();
-        if (statusFile == null && corrections != null && !Consumers.fromOptions(client).hasTopic(corrections.outputTopic())) {
-            command.commandLine().getErr().println("warning: topic=" + corrections.outputTopic()
-                    + " does not exist, as under a release before 0.6.0, so no corrections are compared");
+        if (statusFile == null
+                && corrections != null
+                && !Consumers.fromOptions(client).hasTopic(corrections.outputTopic())) {
+            command.commandLine()
+                    .getErr()
+                    .println("warning: topic=" + corrections.outputTopic()
+                            + " does not exist, as under a release before 0.6.0, so no corrections are compared");
             return job.replaceCorrections(null);
         }
         return job;

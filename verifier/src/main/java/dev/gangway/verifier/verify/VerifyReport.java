@@ -111,9 +111,12 @@ record VerifyReport(
                         "%s: %,d rows differ from the plain recount, %,d are missing%n",
                         topic, difference.changedRowCount(), difference.missingRowCount())));
         if (recount.isExact() && recount.uncorrectedCount() != null) {
-            text.append(recount.uncorrectedCount() == 0
-                    ? String.format("rows plus corrections equal the plain recount%n")
-                    : String.format("rows plus corrections equal the plain recount, except for %,d records beyond corrections.max_lateness%n", recount.uncorrectedCount()));
+            text.append(
+                    recount.uncorrectedCount() == 0
+                            ? String.format("rows plus corrections equal the plain recount%n")
+                            : String.format(
+                                    "rows plus corrections equal the plain recount, except for %,d records beyond corrections.max_lateness%n",
+                                    recount.uncorrectedCount()));
         }
         recount.offsetGaps()
                 .forEach(location -> text.append(String.format("an accepted loss precedes %s%n", location)));

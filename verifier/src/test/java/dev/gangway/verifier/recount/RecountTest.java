@@ -35,19 +35,25 @@ class RecountTest {
     void acceptsCorrectionsOfSeveralRounds(@ForAll long seed, @ForAll boolean deduplicates) {
         ReferenceJob correct = new ReferenceJob(seed, 70, 200, deduplicates, false);
 
-        assertThat(Recount.checkRecords(correct.getJob(), correct.listRecords()).describeMismatches()).isEmpty();
+        assertThat(Recount.checkRecords(correct.getJob(), correct.listRecords()).describeMismatches())
+                .isEmpty();
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = '|', value = {
-        "corrections|false|true|CHANGED_ROW",
-        "corrections|\"long\":|\"long\":1|CHANGED_ROW",
-        "corrections|\"long\"|\"other\"|UNDECODABLE_ROW",
-        "corrections|\"window_end\":1|\"window_end\":2|UNEXPECTED_ROW",
-        "corrections|\"card\":|\"card\":1|WRONG_RECORD_KEY",
-        "exceptions|\"time\"|\"not corrected\"|WRONG_EXCEPTION"})
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "corrections|false|true|CHANGED_ROW",
+                "corrections|\"long\":|\"long\":1|CHANGED_ROW",
+                "corrections|\"long\"|\"other\"|UNDECODABLE_ROW",
+                "corrections|\"window_end\":1|\"window_end\":2|UNEXPECTED_ROW",
+                "corrections|\"card\":|\"card\":1|WRONG_RECORD_KEY",
+                "exceptions|\"time\"|\"not corrected\"|WRONG_EXCEPTION"
+            })
     void reportsChangedCorrection(String topic, String text, String replacement, Violation expected) {
-        int index = findIndex(record -> record.topic().equals(topic) && new String(record.value(), UTF_8).contains(text) && new String(record.value(), UTF_8).matches(".*\"(late|deleted)\".*"));
+        int index = findIndex(record -> record.topic().equals(topic)
+                && new String(record.value(), UTF_8).contains(text)
+                && new String(record.value(), UTF_8).matches(".*\"(late|deleted)\".*"));
         LogRecord row = records.get(index);
         byte[] value = new String(row.value(), UTF_8).replace(text, replacement).getBytes(UTF_8);
         records.set(index, new LogRecord(topic, row.partition(), row.offset(), row.timestampMs(), row.key(), value));

@@ -1,11 +1,8 @@
 package dev.gangway.verifier.recount;
 
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import java.util.Objects;
-import dev.gangway.verifier.job.Corrections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.gangway.verifier.job.Corrections;
 import dev.gangway.verifier.job.Job;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,10 +10,13 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A random JSON input and its correct output, computed directly from the definitions with the true watermarks. */
 public final class ReferenceJob {
@@ -55,13 +55,23 @@ public final class ReferenceJob {
         this.unitMs = unitMs;
         random = new Random(seed);
         job = new Job(
-                new Job.Source("input", null, "time", 2L * unitMs, 10L * unitMs, 0, 0, isBackfill, Job.Source.EARLIEST),
-                deduplicates ? new Job.Deduplicate("id", (5L + random.nextInt(30)) * unitMs, "unique") : null,
-                List.of(
-                        createWindow(unitMs, false, "instant"),
-                        createWindow(3L * unitMs, random.nextBoolean(), "hopping")),
-                "exceptions")
-                .replaceCorrections(Corrections.createCorrections("corrections", (10L + random.nextInt(30)) * unitMs, null));
+                        new Job.Source(
+                                "input",
+                                null,
+                                "time",
+                                2L * unitMs,
+                                10L * unitMs,
+                                0,
+                                0,
+                                isBackfill,
+                                Job.Source.EARLIEST),
+                        deduplicates ? new Job.Deduplicate("id", (5L + random.nextInt(30)) * unitMs, "unique") : null,
+                        List.of(
+                                createWindow(unitMs, false, "instant"),
+                                createWindow(3L * unitMs, random.nextBoolean(), "hopping")),
+                        "exceptions")
+                .replaceCorrections(
+                        Corrections.createCorrections("corrections", (10L + random.nextInt(30)) * unitMs, null));
         generateInput(recordCount);
         selectCanonicalCopies();
         job.windows().forEach(window -> rows.addAll(countWindows(window, canonicalCopies)));
@@ -181,17 +191,28 @@ public final class ReferenceJob {
     private void addCorrections(Job.Window window) {
         long intervalMs = Corrections.computeIntervalMs(window);
         Map<String, Row> current = indexRows(countWindows(window, canonicalCopies));
-        for (long roundMs : canonicalCopies.stream().filter(Event::isLate).mapToLong(copy -> (copy.watermarkMs() / intervalMs + 1) * intervalMs).distinct().sorted().toArray()) {
-            Map<String, Row> plain = indexRows(countWindows(window, canonicalCopies.stream()
-                    .map(copy -> copy.watermarkMs() < roundMs && isCorrected(copy)
-                            ? new Event(copy.id(), copy.card(), copy.eventTimeMs(), Recount.START_MS, copy.record())
-                            : copy)
-                    .toList()));
-            for (String identity : new TreeSet<>(Stream.concat(current.keySet().stream(), plain.keySet().stream()).toList())) {
+        for (long roundMs : canonicalCopies.stream()
+                .filter(Event::isLate)
+                .mapToLong(copy -> (copy.watermarkMs() / intervalMs + 1) * intervalMs)
+                .distinct()
+                .sorted()
+                .toArray()) {
+            Map<String, Row> plain = indexRows(countWindows(
+                    window,
+                    canonicalCopies.stream()
+                            .map(copy -> copy.watermarkMs() < roundMs && isCorrected(copy)
+                                    ? new Event(
+                                            copy.id(), copy.card(), copy.eventTimeMs(), Recount.START_MS, copy.record())
+                                    : copy)
+                            .toList()));
+            for (String identity : new TreeSet<>(Stream.concat(current.keySet().stream(), plain.keySet().stream())
+                    .toList())) {
                 if (!Objects.equals(plain.get(identity), current.get(identity))) {
                     Row row = plain.getOrDefault(identity, current.get(identity));
-                    String prefix = "{\"topic\":\"" + row.topic() + "\",\"deleted\":" + !plain.containsKey(identity) + ",";
-                    rows.add(new Row("corrections", row.key(), prefix + row.value().substring(1), roundMs));
+                    String prefix =
+                            "{\"topic\":\"" + row.topic() + "\",\"deleted\":" + !plain.containsKey(identity) + ",";
+                    rows.add(new Row(
+                            "corrections", row.key(), prefix + row.value().substring(1), roundMs));
                 }
             }
             current = plain;
@@ -199,7 +220,8 @@ public final class ReferenceJob {
     }
 
     private boolean isCorrected(Event copy) {
-        return copy.watermarkMs() - copy.eventTimeMs() <= job.corrections().maxLateness().currentMs();
+        return copy.watermarkMs() - copy.eventTimeMs()
+                <= job.corrections().maxLateness().currentMs();
     }
 
     private static Map<String, Row> indexRows(List<Row> countRows) {
@@ -250,7 +272,12 @@ public final class ReferenceJob {
         String id = job.deduplicate() == null ? null : Integer.toString(event.id());
         String value = String.format(
                 "{\"reason\":\"%s\",\"partition\":%d,\"offset\":%d,\"watermark\":%d,\"event_id\":%s,\"detail\":\"%s\"}",
-                reason, event.record().partition(), event.record().offset(), event.watermarkMs(), id, reason.equals("late") && !isCorrected(event) ? "not corrected" : "time");
+                reason,
+                event.record().partition(),
+                event.record().offset(),
+                event.watermarkMs(),
+                id,
+                reason.equals("late") && !isCorrected(event) ? "not corrected" : "time");
         rows.add(new Row("exceptions", id, value, event.watermarkMs() + 1));
     }
 
@@ -263,7 +290,17 @@ public final class ReferenceJob {
         int partition = Math.floorMod((row.key() == null ? row.value() : row.key()).hashCode(), PARTITION_COUNT);
         LogRecord record = appendRecord(row.topic(), partition, visibleFromMs, row.key(), row.value());
         if (row.topic().equals("corrections")) {
-            log.set(log.size() - 1, new Published(new LogRecord(row.topic(), partition, record.offset(), row.timeMs(), record.key(), record.value()), visibleFromMs));
+            log.set(
+                    log.size() - 1,
+                    new Published(
+                            new LogRecord(
+                                    row.topic(),
+                                    partition,
+                                    record.offset(),
+                                    row.timeMs(),
+                                    record.key(),
+                                    record.value()),
+                            visibleFromMs));
         }
     }
 
