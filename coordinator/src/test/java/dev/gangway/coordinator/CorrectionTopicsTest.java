@@ -60,7 +60,7 @@ class CorrectionTopicsTest {
     }
 
     @Test
-    void topicIsDeletedOrReplacedOnlyAfterAllOfItsRows() {
+    void nextSubmissionDeletesTheTopicOnlyAfterAllOfItsRows() {
         cluster.submitJob(JOB);
         int firstId = getTopic(TOPIC).id();
         cluster.changeJob("job", AdminService::cancelJob);
@@ -70,14 +70,12 @@ class CorrectionTopicsTest {
         assertThat(cluster.submitJob(cards).corrections().outputTopic()).isEqualTo(TOPIC + "-2");
         assertThat(getTopic(TOPIC).id()).isEqualTo(firstId);
         cluster.changeJob("job", AdminService::cancelJob);
-        List.of("job-exceptions", "job-cards", "job-merchants").forEach(this::deleteTopic);
-        assertRefused(() -> deleteTopic(TOPIC), Kind.NOT_FOUND, TOPIC);
-        int secondId = getTopic(TOPIC + "-2").id();
+        List.of("job-unique", "job-exceptions", "job-cards", "job-merchants").forEach(this::deleteTopic);
+        assertThat(getTopic(TOPIC).id()).isEqualTo(firstId);
 
-        JobSpec renamed = JOB.replaceStages("job", new JobSpec.Deduplicate("event_id", 1_000, null), JOB.windows())
-                .replaceCorrections(JOB.corrections().replaceOutputTopic(TOPIC + "-2"));
-        assertThat(cluster.submitJob(renamed).corrections().outputTopic()).isEqualTo(TOPIC + "-2");
-        assertThat(getTopic(TOPIC + "-2").id()).isGreaterThan(secondId);
+        assertThat(cluster.submitJob(JOB).corrections().outputTopic()).isEqualTo(TOPIC);
+        assertThat(getTopic(TOPIC).id()).isGreaterThan(firstId);
+        assertRefused(() -> deleteTopic(TOPIC + "-2"), Kind.NOT_FOUND, TOPIC + "-2");
     }
 
     @Test

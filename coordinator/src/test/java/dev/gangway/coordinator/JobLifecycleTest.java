@@ -296,6 +296,8 @@ class JobLifecycleTest {
             snapshotBytes.add(cluster.consensus.getSnapshotBytes());
         }
         assertThat(snapshotBytes.get(599)).isLessThan(snapshotBytes.get(300) * 11 / 10);
+        // Each submission has deleted the previous job's corrections.
+        cluster.callAdmin(admin -> admin.deleteTopic(new AdminRequest.DeleteTopic("last", "job1599-corrections")));
         assertThat(cluster.getClusterStatus().shards()).allMatch(shard -> shard.kind() == TopicKind.INPUT);
     }
 }

@@ -30,8 +30,9 @@ public final class CorrectionTopics {
                 spec.corrections(), Corrections.createDefault(spec.name(), spec.deduplicate()));
         Topic topic = metadata.findTopic(corrections.outputTopic());
         if (topic == null || topic.jobId() != jobId || !topic.info().hasCorrections()) {
+            deleteObsoleteTopics(transaction);
             if (!corrections.explicitOutput()) {
-                corrections = corrections.replaceOutputTopic(chooseUnusedName(transaction, corrections.outputTopic()));
+                corrections = corrections.replaceOutputTopic(chooseUnusedName(metadata, corrections.outputTopic()));
             }
             TopicOperations.requireUnusedOutputName(transaction, jobId, corrections.outputTopic());
             topic = metadata.getTopic(TopicOperations.addTopic(
@@ -66,44 +67,31 @@ public final class CorrectionTopics {
                         TopicOperations.setRetention(transaction, topic.info().name(), retentionMs, null));
     }
 
-    /** A topic that the job file does not name is deleted with the job's last other topic, since it would keep their shards. */
-    static void deleteRemainingTopic(Transaction transaction, long jobId) {
-        Metadata metadata = transaction.getMetadata();
-        Job job = metadata.findJob(jobId);
-        Corrections corrections = job == null ? null : job.spec().corrections();
-        List<Topic> outputs = metadata.getTopics().stream()
-                .filter(topic -> topic.jobId() == jobId && topic.info().kind() == TopicKind.OUTPUT)
-                .toList();
-        if (outputs.size() == 1
-                && isObsolete(metadata, outputs.get(0))
-                && (corrections == null || !corrections.explicitOutput())) {
-            transaction.addChange(new Change.DeleteTopic(outputs.get(0).info().id()));
-        }
-    }
-
     /**
-     * A job file that names no corrections topic is never refused because of it. Such a topic is replaced if its job has
-     * ended and all of its rows were deleted, since a consumer would otherwise apply it to the new job's rows.
+     * Deletes the default-named topics of ended jobs whose row topics were all deleted. A consumer would apply one to the rows
+     * of a new job with the same names, and it keeps its shards. Deleting it with its rows would fail a client that deletes it next.
      */
-    private static String chooseUnusedName(Transaction transaction, String defaultName) {
+    private static void deleteObsoleteTopics(Transaction transaction) {
         Metadata metadata = transaction.getMetadata();
-        for (int number = 1; ; number++) {
-            String name = number == 1 ? defaultName : defaultName + "-" + number;
-            Topic existing = metadata.findTopic(name);
-            if (existing != null && isObsolete(metadata, existing)) {
-                transaction.addChange(new Change.DeleteTopic(existing.info().id()));
-            }
-            if (metadata.findTopic(name) == null) {
-                return name;
+        for (Topic topic : List.copyOf(metadata.getTopics())) {
+            Job writer = metadata.findJob(topic.jobId());
+            Corrections corrections = writer == null ? null : writer.spec().corrections();
+            if (topic.info().hasCorrections()
+                    && (writer == null || writer.state().hasEnded())
+                    && (corrections == null || !corrections.explicitOutput())
+                    && streamRowTopics(metadata, topic).findAny().isEmpty()) {
+                transaction.addChange(new Change.DeleteTopic(topic.info().id()));
             }
         }
     }
 
-    private static boolean isObsolete(Metadata metadata, Topic topic) {
-        Job writer = metadata.findJob(topic.jobId());
-        return topic.info().hasCorrections()
-                && (writer == null || writer.state().hasEnded())
-                && streamRowTopics(metadata, topic).findAny().isEmpty();
+    /** A job file that names no corrections topic is never refused because of it. */
+    private static String chooseUnusedName(Metadata metadata, String defaultName) {
+        String name = defaultName;
+        for (int number = 2; metadata.findTopic(name) != null; number++) {
+            name = defaultName + "-" + number;
+        }
+        return name;
     }
 
     private static Stream<Topic> streamRowTopics(Metadata metadata, Topic topic) {

@@ -131,7 +131,6 @@ public final class TopicOperations {
             }
         }
         transaction.addChange(new Change.DeleteTopic(topicId));
-        CorrectionTopics.deleteRemainingTopic(transaction, topic.jobId());
     }
 
     public static Topic requireTopic(Metadata metadata, String name) {
