@@ -81,7 +81,8 @@ final class JobUpdates {
         requireEqual("source.producer_timeout", old, update, JobSpec.Source::producerTimeoutMs);
         requireEqual("source.retry_timeout", old, update, JobSpec.Source::retryTimeoutMs);
         requireEqual("source.reconnect_timeout", old, update, JobSpec.Source::reconnectTimeoutMs);
-        requireEqual("source.failover_timeout", old, update, JobSpec.Source::failoverTimeoutMs);
+        String failoverTimeout = "source.failover_timeout, which is " + old.failoverTimeoutMs() + "ms,";
+        requireEqual(failoverTimeout, old, update, JobSpec.Source::failoverTimeoutMs);
 
         requireEqual("source.start_from", old, update, JobSpec.Source::startFromMs);
     }
