@@ -1,5 +1,7 @@
 # F1: a paused log node deleted a recreated topic
 
+**Status.** This fix was replaced by [conditional commands](conditional-commands.md).
+
 **Found by** a model tester. A `deleteTopics` waited in a paused node's socket, the client repeated it elsewhere and created the topic again, and the resumed node deleted 1,000 of 1,000 acknowledged records.
 
 **Cause.** A node forwarded every request that it read, however old, and the coordinator applied it by name. The same held for topic creation, offset commits ([F2](bug-F2-abandoned-offset-commit.md)), group deletion and memberships.

@@ -1,5 +1,7 @@
 # F2: a paused log node moved acknowledged offsets back
 
+**Status.** This fix was replaced by [conditional commands](conditional-commands.md).
+
 **Found by** two model testers, with Java and librdkafka consumers: 10 of 10 groups fell from offset 300 to 200.
 
 **Cause and fix** are those of [F1](bug-F1-abandoned-topic-deletion.md). A group's change number is that of the reply that loaded it, so a node whose cached members are outdated is refused too, and loads the group again.

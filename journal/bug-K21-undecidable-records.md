@@ -1,5 +1,7 @@
 # K21: three records that cannot be classified better
 
+**Status.** [Specified behaviour](../docs/schema-registry.md); the expected failures are now ordinary tests.
+
 It was known from reading the code.
 
 - **Raw Avro that is truncated exactly before an optional last field is valid.** No fix is possible. These bytes equal a complete datum of the former schema, which must be accepted,

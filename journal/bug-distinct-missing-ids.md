@@ -1,5 +1,7 @@
 # Distinct missing schema ids stalled a job
 
+**Status.** The limit is [fixed for live jobs](missing-schema-ids.md).
+
 - **Found by:** a model tester.
 - **Symptom:** after 20 s of raw Avro at 2,000 records/s, each with another apparent schema id, the job had passed only 4 s of them 100 s later.
 - **Cause:** a source requested the ids of one batch at a time, and each denial had its own metadata commit, whose cost is linear in the stored ids.

@@ -1,5 +1,7 @@
 # A second client's `deleteTopics` or offset reset failed
 
+**Status.** This fix was replaced by [conditional commands](conditional-commands.md).
+
 **Found by** a model tester who attacked the fix of [delayed requests](bug-request-delayed-past-its-repetition.md). With no fault, librdkafka and kafka-python reported transport errors,
 and Java an unknown topic for the other topics of its request.
 

@@ -8,9 +8,11 @@
 
 **Test.** `LoadedStaticMemberTest.fencesItsPredecessorBeforeItsFirstHeartbeat` fails without the fix.
 
-## Open: unstored-static-member
+## Fixed: unstored-static-member
 
-A static member that receives a new id in a rebalance is fenced by its stored id if the node fails before it stores the assignment. `fencesAnotherIdOnlyAfterItsOwnHeartbeat` has the expected failure.
+A static member that receives a new id in a rebalance was fenced by its stored id if the node failed before it stored the assignment.
 
 **Rejected.** Generations do not order the two ids: a replacement keeps the generation, a JoinGroup request has none, and a group that was empty starts at a random one.
-A complete fix needs a replacement counter in the id, or has to store the new id before the join's response.
+Storing the new generation without assignments would leave a restarted static leader with none for good.
+
+**Fix.** The node stores the last stable membership with the new id, and completes no join until that is durable. The test is `idFromARebalanceIsStoredBeforeItsResponse`.
