@@ -97,9 +97,11 @@ public final class CorrectionRules {
         return Math.max(minWindowEnd, findEventSlideStart(lateEntry) + window.slideMs());
     }
 
-    /** The last such window end: that of the entry's own row, or of the last window that contains the event. */
+    /** The last such window end. With {@code on_event} it may be that of the entry's own row, which the plain recount lacks. */
     long findLastWindowEnd(StateEntry lateEntry) {
-        return Math.min(findSlideEnd(lateEntry.getTime()), findEventSlideStart(lateEntry) + largestSizeMs);
+        long ownWindowEnd = findSlideEnd(lateEntry.getTime());
+        long lastEnd = window.emit() == JobSpec.Emit.ON_EVENT ? ownWindowEnd : ownWindowEnd - window.slideMs();
+        return Math.min(lastEnd, findEventSlideStart(lateEntry) + largestSizeMs);
     }
 
     long findWindowStart(long windowEnd) {

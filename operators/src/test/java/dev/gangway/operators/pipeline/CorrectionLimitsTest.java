@@ -54,7 +54,7 @@ class CorrectionLimitsTest {
                 .formatted(deleted, windowEnd, count);
     }
 
-    /** The range that a round reads has over 4 MB of the key's entries. */
+    /** The range that a round reads has over 3 MB of the key's entries. */
     @Test
     void hotKeyWithALateProducerHasBoundedMemoryAndOneCorrectionForEachRowAndRound() {
         for (long time = 0; time < 62_000; time++) {
@@ -64,7 +64,7 @@ class CorrectionLimitsTest {
         }
         CorrectorDriver driver = correctEntries(createJob(100));
 
-        assertThat(driver.peakBytes).isLessThan(12 * MAX_BYTES);
+        assertThat(driver.peakBytes).isLessThan(8 * MAX_BYTES);
         assertThat(driver.corrections).hasSize(2 * (10_000 + 1_000 - 100) / 100);
     }
 
@@ -80,6 +80,14 @@ class CorrectionLimitsTest {
                 .extracting(CorrectorDriver.Correction::key)
                 .hasSize(5_000)
                 .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void correctsATumblingWindowWithoutWaitingForTheNextOne() {
+        addEntry("key", 10_300, 400);
+
+        assertThat(correctEntries(createJob(10_000)).corrections)
+                .containsExactly(new CorrectorDriver.Correction(11_000, "key", formatValue(false, 10_000, 1)));
     }
 
     @Test

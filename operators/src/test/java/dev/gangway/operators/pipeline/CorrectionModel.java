@@ -33,7 +33,8 @@ final class CorrectionModel {
 
     /** Each as its round's end, whether it is a deletion, and a row of {@link RuleModel#listRows}. Unordered. */
     List<String> listCorrections() {
-        long intervalMs = window.slideMs() * (long) Math.ceil(1000.0 / window.slideMs());
+        boolean hasLateRows = window.emit() == JobSpec.Emit.ON_EVENT && window.findLargestSizeMs() > window.slideMs();
+        long intervalMs = hasLateRows ? window.slideMs() * (long) Math.ceil(1000.0 / window.slideMs()) : 1000;
         Map<RowId, String> values = recountRows(Long.MIN_VALUE);
         List<String> corrections = new ArrayList<>();
         for (long roundEnd : copies.stream()

@@ -397,9 +397,14 @@ public record JobSpec(
             return Collections.max(sizesMs);
         }
 
-        /** The effective time that one round of corrections covers: 1 s, rounded up to a multiple of the slide. */
+        /**
+         * The effective time that one round of corrections covers: 1 s. Where a late event causes a row of its own, that is
+         * rounded up to a multiple of the slide, so that the event's round includes that row.
+         */
         public long computeCorrectionIntervalMs() {
-            return (MIN_CORRECTION_INTERVAL_MS + slideMs - 1) / slideMs * slideMs;
+            return emit == Emit.ON_EVENT && findLargestSizeMs() > slideMs
+                    ? (MIN_CORRECTION_INTERVAL_MS + slideMs - 1) / slideMs * slideMs
+                    : MIN_CORRECTION_INTERVAL_MS;
         }
 
         /** The rows from a time on depend on the stage's changelog from this much earlier. */
