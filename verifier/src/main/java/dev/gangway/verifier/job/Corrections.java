@@ -26,7 +26,8 @@ public record Corrections(String outputTopic, DurationHistory maxLateness, long 
 
     /** The effective time that one round covers. */
     public static long computeIntervalMs(Job.Window window) {
-        return window.findNextWindowEnd(MIN_INTERVAL_MS - 1);
+        boolean hasLateRows = !window.emitsEveryWindow() && window.findLargestSizeMs() > window.slideMs();
+        return hasLateRows ? window.findNextWindowEnd(MIN_INTERVAL_MS - 1) : MIN_INTERVAL_MS;
     }
 
     public boolean coversCopy(long eventTimeMs, long effectiveTimeMs) {
