@@ -2,6 +2,7 @@ package dev.gangway.coordinator;
 
 import static dev.gangway.coordinator.fixtures.SimulatedCluster.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gangway.coordinator.fixtures.FakeWorker;
 import dev.gangway.coordinator.fixtures.JobSpecs;
@@ -255,7 +256,7 @@ class JobLifecycleTest {
     }
 
     @Test
-    void updateWithTheUnchangedFileKeepsTheDefaultsOfAnEarlierRelease(@TempDir Path directory) throws Exception {
+    void updateMustStateAFailoverTimeoutThatIsNotTheDefault(@TempDir Path directory) throws Exception {
         Path file = Files.writeString(directory.resolve("job.yaml"), """
                 name: job
                 source: {topic: input, format: json, event_time: event_time}
@@ -264,6 +265,10 @@ class JobLifecycleTest {
         cluster.submitJob("job", 1);
         cluster.runForMs(1_000);
 
+        assertThatThrownBy(() -> cluster.updateJob(JobFileParser.parseJobFile(file)))
+                .hasMessageContaining("source.failover_timeout, which is 45000ms, cannot be updated");
+
+        Files.writeString(file, Files.readString(file).replace("json,", "json, failover_timeout: 45s,"));
         assertThat(cluster.updateJob(JobFileParser.parseJobFile(file)).stages()).hasSize(1);
     }
 
