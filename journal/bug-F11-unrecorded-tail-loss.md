@@ -15,4 +15,5 @@ So it continues in the first. Only the client knows the difference, and the Kafk
 Recording each position at the coordinators before the acknowledgement would only add their disks to the set that must fail together. It would also stop all input while the coordinators are down, which
 the manual promises not to do.
 
-The open case needs every replica's disk to lose synced data at once. `ShardLossTest.lossOfEntriesThatNoHeartbeatHasReportedIsDetected` is its expected-failure test.
+The open case needs every replica's disk to lose synced data at once. It is a [documented limit](../docs/log.md#damage-and-loss), which `ShardLossTest.lossOfEntriesThatNoNodeHasRecordedIsATornWrite` shows.
+Since 0.6.0 [workers also report](successors.md#what-lost-nothing-means) the positions that they have seen.

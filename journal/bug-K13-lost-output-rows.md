@@ -1,6 +1,8 @@
 # K13: lost output rows are not computed again, and their offsets are reused
 
-**Found by** earlier recovery tests; it was a documented limit. It needs the loss of every synced copy, and then `--accept-data-loss`. **The reuse of offsets is fixed; the rows stay lost.**
+**Status: closed in 0.6.0.** A job now [ends at an accepted gap](successors.md), and its successor recounts the surviving input. The rest describes 0.5.0.
+
+**Found by** earlier recovery tests; it was a documented limit. It needs the loss of every synced copy, and then `--accept-data-loss`.
 
 **Cause.** The job continues from its commit, which lies after the lost rows. The shard continues at its remaining end, so a consumer that had read further skips new rows.
 

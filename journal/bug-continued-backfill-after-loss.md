@@ -1,5 +1,7 @@
 # continued-backfill-after-loss: a continued backfill expires new events after an accepted loss (partly open)
 
+**Status: closed in 0.6.0.** A job now [ends at an accepted gap](successors.md), and its successor recounts the surviving input. The rest describes 0.5.0.
+
 A model tester found it. A backfill with a 45 s `every_window` stage lost one input record and continued as a live job, before or after the loss.
 All 100 new events with current times were `expired`. Without the loss, or with `on_event`, all were emitted.
 

@@ -1,5 +1,7 @@
 # After an accepted loss, a fill has other watermarks than its job (partly open)
 
+**Status: closed in 0.6.0.** A job now [ends at an accepted gap](successors.md), and its successor recounts the surviving input. The rest describes 0.5.0.
+
 A tester sent events that were up to 7.5 s old just after an accepted loss, and then added stages. A stage that was added again lacked or changed 2,009 of about 8,000 rows, and a new one had 544 wrong rows.
 
 **Cause.** `SourceCheckpoint.addLoss` rewinds the offset, and keeps the watermark state that the lost batches and log events built. A fill computes that state from the surviving log.

@@ -1,5 +1,7 @@
 # After an accepted loss of input, a job emitted and counted events twice
 
+**Status: closed in 0.6.0.** A job now [ends at an accepted gap](successors.md), and its successor recounts the surviving input. The rest describes 0.5.0.
+
 **Found by** a model developer, with the first test of bridges across an offset gap: an export had 400 unique rows for 300 events. A model tester found it at the same time, and also with an application
 that sends its lost events again: 1,908 ids twice.
 

@@ -1,5 +1,7 @@
 # A job without `event_time` emitted a resent event again (partly open)
 
+**Status: closed in 0.6.0.** A job now [ends at an accepted gap](successors.md), and its successor recounts the surviving input. The rest describes 0.5.0.
+
 It remained from [the fix for resent events](bug-import-repeats-after-loss.md), whose rule needs an event time.
 
 **Cause.** Rows are visible before their commit. After the loss, the job continues from its commit, and cannot read the lost events again. So it lacked their ids.

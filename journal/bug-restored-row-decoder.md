@@ -1,5 +1,7 @@
 # A lost event was not restored if its row's timestamp selected another decoder (partly open)
 
+**Status: closed in 0.6.0.** A job now [ends at an accepted gap](successors.md), and its successor recounts the surviving input. The rest describes 0.5.0.
+
 **Found by** a review of [the replay of unique rows](bug-repeat-without-event-time.md), and reproduced in the simulator only. After an accepted loss, a copy with a new event time got a second unique row.
 
 **Cause.** A record's append time and watermark select its decoder, and a unique row has neither. `UniqueRowDecoder` used the effective time for both, and skipped the row in three cases:

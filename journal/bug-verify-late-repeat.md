@@ -1,5 +1,7 @@
 # verify-late-repeat: `verify` accepts a possible repeat that is reported as late (partly open)
 
+**Status: closed in 0.6.0.** A job now [ends at an accepted gap](successors.md), and its successor recounts the surviving input. The rest describes 0.5.0.
+
 It remained from [the recount's rule for possible repeats](bug-verify-possible-repeat.md). It shows only with constructed rows; no job is known to write them.
 
 **Cause.** The recount accepted `expired` for a late record after a loss, but never required it.

@@ -137,7 +137,7 @@ class ShardLossTest {
         return history;
     }
 
-    /** Without the log nodes' heartbeats, only the job's workers and its commits show the shard's positions. */
+    /** Without heartbeats the coordinators record no position of the shard, but the job still commits. Its workers fail too. */
     @Test
     void offsetsThatAJobHasCommittedAreRecordedPositionsToo() {
         fixture.submitJob(JOB);
@@ -158,8 +158,7 @@ class ShardLossTest {
         ClusterStatus status =
                 fixture.waitUntil(current -> current.shards().get(0).waitsFor().needsConsent());
 
-        assertThat(status.shards().get(0).detail())
-                .containsAnyOf("but job job has read", "but the coordinators recorded");
+        assertThat(status.shards().get(0).detail()).contains("but job job has read up to offset=");
         assertThat(fixture.acceptDataLoss().successions()).hasSize(1);
         fixture.waitUntil(current -> current.shards().get(0).available());
     }
