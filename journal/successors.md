@@ -28,6 +28,9 @@ An idle output shard has an old last entry, so its successor starts earlier than
 
 Two commands may accept two losses, the earlier one second. The first successor has then started too late, and is replaced again.
 
+At first a successor corrected only its own rows, like a job with `start_from`. Once the recount checked corrections, two of four seeds of `RandomLossTest` lacked some: a record that was late after the start
+belonged to an old row. It now inherits the start of its predecessor's corrections, and reads back `max_lateness` further, as a rebuild does.
+
 ## What "lost nothing" means
 
 If two of three nodes are abandoned and the third has reached the recorded position, up to 100 ms of entries may still be gone. Ending every job then would punish the common case.
@@ -47,6 +50,5 @@ existing certificates working. Truncating a name of 249 characters would have ha
 ## Open
 
 - A worker that is cut off from the coordinators can write rows of the old job until the output shard's leader has the fence. If that leader is cut off too, the old topic may get rows after `overlap_until_ms`.
-- A successor corrects only its own rows. A record that is late for an old row before the overlap corrects nothing.
 - An export of an old topic stays idle, and does not name the successor.
 - Leader epochs (KIP-320) could let running consumers detect F11. That was not tried.

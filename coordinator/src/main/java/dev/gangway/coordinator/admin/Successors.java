@@ -1,5 +1,7 @@
 package dev.gangway.coordinator.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Fence;
 import dev.gangway.coordinator.metadata.Job;
@@ -182,7 +184,8 @@ public final class Successors {
                 new Succession(job.spec().name(), name, cause, topicNames, startMs, findRowsEndMs(job, timeMs));
 
         long jobId = metadata.getNextJobId();
-        JobDefinition definition = JobDefinitions.defineJob(transaction, jobId, spec, startMs);
+        JobDefinition definition = JobDefinitions.defineJob(transaction, jobId, spec, startMs)
+                .replaceStages(stage -> inheritCorrections(stage, job));
         topicNames.forEach(this::copySettings);
         transaction.addChange(new Change.DefineJob(jobId, definition, timeMs));
         transaction.addChange(new Change.FenceJob(jobId, null));
@@ -214,6 +217,19 @@ public final class Successors {
             transaction.addChange(new Change.FenceJob(job.id(), null));
         }
         return succession;
+    }
+
+    /** A late record from the start on also corrects the earlier rows, which only the old topics have. */
+    private static JobDefinition.Stage inheritCorrections(JobDefinition.Stage stage, Job predecessor) {
+        JobDefinition.Stage old = requireNonNull(predecessor.definition().findStage(stage.stageId()));
+        return new JobDefinition.Stage(
+                stage.stageId(),
+                stage.outputTopicId(),
+                stage.changelogTopicId(),
+                stage.historyStart(),
+                Math.min(stage.historyStart(), old.correctionsStart()),
+                stage.historyMs(),
+                false);
     }
 
     private String chooseTopicName(String topic, int minNumber, Map<String, String> chosenNames) {

@@ -1,6 +1,7 @@
 package dev.gangway.simulation.check;
 
 import static dev.gangway.simulation.Invariants.require;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.Succession;
@@ -9,6 +10,7 @@ import dev.gangway.verifier.recount.LogRecord;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 
 /**
@@ -29,8 +31,10 @@ public final class SplicedTopics {
         for (JobStatus job : newestFirst) {
             Succession succession = job.successor();
             succession.topics().forEach((oldTopic, newTopic) -> {
-                boolean hasWindowEnds = job.stages().stream()
-                        .anyMatch(stage -> stage.kind().equals("window") && oldTopic.equals(stage.outputTopic()));
+                boolean hasWindowEnds = oldTopic.contains("-corrections")
+                        || job.stages().stream()
+                                .anyMatch(
+                                        stage -> stage.kind().equals("window") && oldTopic.equals(stage.outputTopic()));
                 spliceTopic(spliced, succession, oldTopic, newTopic, hasWindowEnds ? 1 : 0, findStartMs(job, jobs));
             });
         }
@@ -61,7 +65,9 @@ public final class SplicedTopics {
                 rows.add(row);
             }
         }
-        rows.addAll(history.listRecords(newTopic));
+        for (LogRecord row : history.listRecords(newTopic)) {
+            rows.add(oldTopic.contains("-corrections") ? renameRowTopic(row, succession) : row);
+        }
         for (LogRecord row : rows) {
             NavigableMap<Long, LogRecord> partition = history.getPartition(oldTopic, row.partition());
             long offset = partition.size();
@@ -69,5 +75,19 @@ public final class SplicedTopics {
                     offset,
                     new LogRecord(oldTopic, row.partition(), offset, row.timestampMs(), row.key(), row.value()));
         }
+    }
+
+    private static LogRecord renameRowTopic(LogRecord correction, Succession succession) {
+        String value = new String(correction.value(), UTF_8);
+        for (Map.Entry<String, String> names : succession.topics().entrySet()) {
+            value = value.replace('"' + names.getValue() + '"', '"' + names.getKey() + '"');
+        }
+        return new LogRecord(
+                correction.topic(),
+                correction.partition(),
+                correction.offset(),
+                correction.timestampMs(),
+                correction.key(),
+                value.getBytes(UTF_8));
     }
 }
