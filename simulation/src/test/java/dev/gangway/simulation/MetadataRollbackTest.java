@@ -267,8 +267,7 @@ class MetadataRollbackTest {
         fixture.awaitJobProgress();
 
         fixture.verifyRecords();
-        // A stage that is added again does not correct its rows from before the removal.
-        new OutputCheck(removesStage ? original.replaceCorrections(null) : original, fixture.history).checkRecount();
+        new OutputCheck(original, fixture.history).checkRecount();
     }
 
     /** Only the workers know the newer commits. Their attempt has read offsets that the log assigns again. */

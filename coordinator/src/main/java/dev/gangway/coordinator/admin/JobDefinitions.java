@@ -147,7 +147,8 @@ final class JobDefinitions {
         if (stage.historyStart() != JobDefinition.Stage.NEXT_SWITCH) {
             missingFrom = stage.filling() ? stage.historyStart() : Math.max(missingFrom, stage.historyStart());
         }
-        return new JobDefinition.RemovedStage(window, stage.outputTopicId(), missingFrom);
+        return new JobDefinition.RemovedStage(
+                window, stage.outputTopicId(), missingFrom, Math.min(stage.correctionsStart(), missingFrom));
     }
 
     /**
@@ -177,6 +178,9 @@ final class JobDefinitions {
                     window,
                     removed.outputTopicId(),
                     window.findWindowStart(removed.window().findRowTime(removed.historyStart())));
+            if (JobUpdates.hasSameSizes(removed.window(), window)) {
+                stage = stage.replaceCorrectionsStart(removed.correctionsStart());
+            }
             Topic topic = transaction.getMetadata().getTopic(removed.outputTopicId());
             transaction.addChange(
                     new Change.PutTopic(topic.replaceSchema(OutputSchemas.buildCountSchema(spec, window))));

@@ -86,9 +86,21 @@ public record JobDefinition(
                     outputTopicId,
                     changelogTopicId,
                     newHistoryStart,
-                    newHistoryStart == historyStart ? correctionsStart : newHistoryStart,
+                    correctsEarlierRows() && newHistoryStart != NEXT_SWITCH ? correctionsStart : newHistoryStart,
                     historyMs,
                     newFilling);
+        }
+
+        /** The result corrects at least the windows that it emits. */
+        public Stage replaceCorrectionsStart(long newCorrectionsStart) {
+            return new Stage(
+                    stageId,
+                    outputTopicId,
+                    changelogTopicId,
+                    historyStart,
+                    Math.min(historyStart, newCorrectionsStart),
+                    historyMs,
+                    filling);
         }
 
         /** Whether the stage has started again, and corrects rows that it has emitted before. */
@@ -97,8 +109,13 @@ public record JobDefinition(
         }
     }
 
-    /** The output topic may lack the rows of windows that start at or after {@code historyStart}. */
-    public record RemovedStage(JobSpec.Window window, int outputTopicId, long historyStart) {}
+    /** The output topic may lack the rows of windows that start at or after {@code historyStart}. It has those from {@code correctionsStart} on. */
+    public record RemovedStage(JobSpec.Window window, int outputTopicId, long historyStart, long correctionsStart) {
+        public RemovedStage replaceHistoryStart(long newHistoryStart) {
+            return new RemovedStage(
+                    window, outputTopicId, newHistoryStart, Math.min(correctionsStart, newHistoryStart));
+        }
+    }
 
     public @Nullable Stage findStage(int stageId) {
         return stages.stream()
@@ -193,14 +210,7 @@ public record JobDefinition(
     public JobDefinition limitCorrections(long deletedThroughMs) {
         long completeFromMs = findCompleteFromMs(deletedThroughMs);
         return replaceStages(stage -> stage.correctsEarlierRows() && findCorrectableWindowStart(stage) < completeFromMs
-                ? new Stage(
-                        stage.stageId(),
-                        stage.outputTopicId(),
-                        stage.changelogTopicId(),
-                        stage.historyStart(),
-                        Math.min(stage.historyStart(), completeFromMs),
-                        stage.historyMs(),
-                        stage.filling())
+                ? stage.replaceCorrectionsStart(completeFromMs)
                 : stage);
     }
 

@@ -98,7 +98,7 @@ final class MetadataUpgrade {
         if (version < 9) {
             record.findParents("exceptionsTopic").forEach(spec -> ((ObjectNode) spec).putNull("corrections"));
             record.findParents("partitionRetentionBytes").forEach(topic -> ((ObjectNode) topic).putArray("rowTopics"));
-            record.findParents("changelogTopicId")
+            record.findParents("historyStart")
                     .forEach(stage -> ((ObjectNode) stage).set("correctionsStart", stage.get("historyStart")));
             LossUpgrade.convertLosses(record);
         }

@@ -68,6 +68,7 @@ public final class Fills {
                                 stage.outputTopicId(),
                                 addChangelog(transaction, parent, fillId, stage.stageId()),
                                 stage.historyStart(),
+                                stage.correctionsStart(),
                                 stage.historyMs(),
                                 true)
                         : stage);
@@ -245,7 +246,8 @@ public final class Fills {
             JobDefinition definition = job.definition()
                     .replaceStages(stage -> stage.filling() && fill.definition().findStage(stage.stageId()) != null
                             ? stage.replaceHistory(
-                                    Math.max(stage.historyStart(), historyStart), job.id() == parent.id())
+                                            Math.max(stage.historyStart(), historyStart), job.id() == parent.id())
+                                    .replaceCorrectionsStart(Math.max(stage.correctionsStart(), historyStart))
                             : stage);
             if (job.id() == parent.id()
                     && !parent.checksStart()

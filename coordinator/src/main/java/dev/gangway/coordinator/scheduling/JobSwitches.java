@@ -163,12 +163,8 @@ public final class JobSwitches {
                     Long endWatermark = endsByTopicId.get(removed.outputTopicId());
                     return endWatermark == null
                             ? removed
-                            : new JobDefinition.RemovedStage(
-                                    removed.window(),
-                                    removed.outputTopicId(),
-                                    Math.max(
-                                            removed.historyStart(),
-                                            removed.window().findWindowStart(endWatermark)));
+                            : removed.replaceHistoryStart(Math.max(
+                                    removed.historyStart(), removed.window().findWindowStart(endWatermark)));
                 })
                 .toList();
         transaction.addChange(
@@ -227,11 +223,8 @@ public final class JobSwitches {
                                 : stage)
                         .toList(),
                 definition.removedStages().stream()
-                        .map(removed -> new JobDefinition.RemovedStage(
-                                removed.window(),
-                                removed.outputTopicId(),
-                                Math.min(
-                                        removed.historyStart(), removed.window().findWindowStart(startMs))))
+                        .map(removed -> removed.replaceHistoryStart(Math.min(
+                                removed.historyStart(), removed.window().findWindowStart(startMs))))
                         .toList());
     }
 

@@ -102,7 +102,7 @@ public record Deployment(
      * @param outputTopicId or {@link #NO_TOPIC}
      * @param historyStart a window stage emits only the windows that start at or after it
      * @param correctionsStart it corrects only the windows that start at or after it. That is earlier than {@code historyStart} once
-     *     the job has started again with new changelogs
+     *     the job has started again with new changelogs, or a removed stage is added again
      * @param standbyMembers for each key group, the member that takes it over if its owner fails, or {@link #NO_MEMBER}
      */
     public record Stage(

@@ -72,6 +72,7 @@ final class CorrectionScheduler {
                 rulesByStageId.computeIfAbsent(id.stageId(), this::createRules),
                 id,
                 committedPositions.getOrDefault(id, deployment.base().watermark()),
+                findStartMs(id.stageId()),
                 durableTime,
                 budget.computeCorrectionBytes() / MAX_RUNNING_COUNT);
         queueTask(task);
@@ -83,12 +84,25 @@ final class CorrectionScheduler {
 
     private CorrectionRules createRules(int stageId) {
         Deployment deployment = context.getDeployment();
-        JobSpec.Window window = deployment.spec().windows().stream()
+        return new CorrectionRules(
+                deployment.spec(),
+                findWindow(stageId),
+                deployment.findStage(stageId).correctionsStart());
+    }
+
+    /** A stage that was added again has written the rounds before its first row under its former id. */
+    private long findStartMs(int stageId) {
+        Deployment deployment = context.getDeployment();
+        return Math.max(
+                deployment.bounds().startMs(),
+                findWindow(stageId).findRowTime(deployment.findStage(stageId).historyStart()));
+    }
+
+    private JobSpec.Window findWindow(int stageId) {
+        return context.getDeployment().spec().windows().stream()
                 .filter(candidate -> candidate.stageId() == stageId)
                 .findFirst()
                 .orElseThrow();
-        return new CorrectionRules(
-                deployment.spec(), window, deployment.findStage(stageId).correctionsStart());
     }
 
     private void queueTask(CorrectionTask task) {

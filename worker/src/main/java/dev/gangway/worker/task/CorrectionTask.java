@@ -24,6 +24,7 @@ final class CorrectionTask {
 
     /**
      * @param committedPosition the row time below which the corrections are committed
+     * @param startMs the rounds up to it are not this stage's
      * @param durableTime the changelog has every entry below it
      */
     CorrectionTask(
@@ -32,6 +33,7 @@ final class CorrectionTask {
             CorrectionRules rules,
             KeyGroupId id,
             long committedPosition,
+            long startMs,
             LongSupplier durableTime,
             long maxBytes) {
         this.id = id;
@@ -48,7 +50,7 @@ final class CorrectionTask {
         corrector = new KeyGroupCorrector(
                 rules,
                 id.keyGroup(),
-                Math.max(committedPosition, deployment.bounds().startMs()),
+                Math.max(committedPosition, startMs),
                 deployment.base().watermark(),
                 (fromTime, toTime) -> new ChangelogRangeReader(changelog, id, fromTime, toTime, result -> {
                     if (result == ChangelogFetcher.Result.DELETED) {
