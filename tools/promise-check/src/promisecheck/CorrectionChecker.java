@@ -18,8 +18,9 @@ import promisecheck.RecordingConsumer.Row;
  *
  * @param corrections each partition in offset order
  * @param startTime earlier events are not corrected, because an earlier release ran the job
+ * @param firstRowTime the earlier rows are not the job's own, but precede those of a successor
  */
-record CorrectionChecker(Workload workload, List<Row> corrections, long startTime, Report report) {
+record CorrectionChecker(Workload workload, List<Row> corrections, long startTime, long firstRowTime, Report report) {
     private static final long DEFAULT_MAX_LATENESS_MS = 300_000;
 
     private record Identity(String key, long windowEnd) {}
@@ -43,6 +44,7 @@ record CorrectionChecker(Workload workload, List<Row> corrections, long startTim
             Map<Identity, List<Long>> expected = computeRows(window, plain);
             Set<Identity> identities = new HashSet<>(expected.keySet());
             identities.addAll(current.keySet());
+            identities.removeIf(identity -> identity.windowEnd() <= firstRowTime);
             for (Identity identity : identities) {
                 report.checkPromise(
                         "rows plus corrections equal the plain recount",

@@ -113,6 +113,7 @@ record LoadScenario(Cluster.Shape shape, Workload workload, int producerPauseCou
                         workload,
                         corrections.values().stream().flatMap(List::stream).toList(),
                         settings.at("/former_max_lateness/0/until_ms").asLong(),
+                        successors.isEmpty() ? Long.MIN_VALUE : successors.get(0).getStartTime(),
                         report)
                 .checkCorrections(resultChecker, resultChecker.checkResults(records));
         if (report.hasViolations()) {

@@ -50,6 +50,10 @@ final class SuccessorRecorder {
         sampler = new WatermarkSampler(cluster, servers, Workload.JOB_NAME + SUFFIX, topics);
     }
 
+    long getStartTime() {
+        return startTime;
+    }
+
     /**
      * Returns a checker for the successor's rows, by the topics of its predecessor. The rows of a replay precede them, because
      * its first counts depend on the classes of earlier records. So a missing or wrong row differs from the recount.
