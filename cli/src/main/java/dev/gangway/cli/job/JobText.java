@@ -46,6 +46,7 @@ final class JobText {
         String defaultTopic = Corrections.createDefault(job.name(), null).outputTopic();
         return corrections == null
                         || corrections.explicitOutput()
+                        || job.predecessor() != null
                         || corrections.outputTopic().equals(defaultTopic)
                 ? ""
                 : "\nIts corrections are in topic " + corrections.outputTopic() + ", because " + defaultTopic
