@@ -20,6 +20,9 @@ Results stay as they were, since a replay must give the rows that it gave. The e
 
 A number that is compared with the text `'n/a'` stays unknown. False would be more useful, but would change rows of running jobs. It is reported instead.
 
+The new rows also appear when stored input is replayed. If 0.5.0 was stopped between two appends that split one millisecond of an exceptions partition, which takes
+an oversized range, a new row of that millisecond can shift that position by one. No count or unique row is affected. This was reasoned, and not reproduced.
+
 ## Absent fields
 
 Refusing a field name with an operator was rejected: `Amount - EUR` is a real column name, and a refusal finds no misspelled name. The source keeps
