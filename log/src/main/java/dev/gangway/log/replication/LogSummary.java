@@ -3,7 +3,7 @@ package dev.gangway.log.replication;
 import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.storage.ShardLog;
 import dev.gangway.log.storage.TermHistory;
-import dev.gangway.protocol.cluster.LogPosition;
+import dev.gangway.protocol.log.LogPosition;
 import java.util.Comparator;
 
 /**

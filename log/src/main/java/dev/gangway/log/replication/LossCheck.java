@@ -2,10 +2,10 @@ package dev.gangway.log.replication;
 
 import dev.gangway.log.partition.PartitionTable;
 import dev.gangway.log.partition.ShardStore;
-import dev.gangway.protocol.cluster.LogPosition;
 import dev.gangway.protocol.cluster.RecordedPosition;
 import dev.gangway.protocol.cluster.RecoveryReport.Wait;
 import dev.gangway.protocol.cluster.ShardInfo;
+import dev.gangway.protocol.log.LogPosition;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

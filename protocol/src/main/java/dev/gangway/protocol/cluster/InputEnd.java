@@ -1,5 +1,6 @@
 package dev.gangway.protocol.cluster;
 
+import dev.gangway.protocol.log.LogPosition;
 import java.util.Map;
 
 /**

@@ -1,5 +1,7 @@
 package dev.gangway.protocol.cluster;
 
+import dev.gangway.protocol.log.LogPosition;
+
 /**
  * What the coordinators know about one shard's log. No leader is elected from a log that ends before {@code position}.
  *

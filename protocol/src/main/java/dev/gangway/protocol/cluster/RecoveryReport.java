@@ -1,5 +1,7 @@
 package dev.gangway.protocol.cluster;
 
+import dev.gangway.protocol.log.LogPosition;
+
 /**
  * What one replica knows to be committed, and to be lost.
  *

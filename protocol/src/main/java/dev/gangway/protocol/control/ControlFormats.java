@@ -9,7 +9,6 @@ import static dev.gangway.protocol.wire.BinaryFormat.writeStrings;
 
 import dev.gangway.protocol.cluster.BarrierTrace;
 import dev.gangway.protocol.cluster.EmitPosition;
-import dev.gangway.protocol.cluster.LogPosition;
 import dev.gangway.protocol.cluster.MemberMetrics;
 import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
@@ -19,6 +18,7 @@ import dev.gangway.protocol.control.NodeMessage.EpochPrepared;
 import dev.gangway.protocol.control.NodeMessage.MemberProgress;
 import dev.gangway.protocol.control.NodeMessage.ProbeReply;
 import dev.gangway.protocol.control.NodeMessage.WorkerHeartbeat;
+import dev.gangway.protocol.log.LogPosition;
 import dev.gangway.protocol.wire.BinaryFormat;
 import dev.gangway.protocol.wire.MessageCodec;
 

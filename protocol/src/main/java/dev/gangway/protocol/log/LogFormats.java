@@ -1,6 +1,5 @@
 package dev.gangway.protocol.log;
 
-import dev.gangway.protocol.cluster.LogPosition;
 import dev.gangway.protocol.log.LogRequest.Append;
 import dev.gangway.protocol.log.LogRequest.FetchChangelog;
 import dev.gangway.protocol.log.LogRequest.FetchInput;

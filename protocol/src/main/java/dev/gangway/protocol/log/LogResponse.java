@@ -1,6 +1,5 @@
 package dev.gangway.protocol.log;
 
-import dev.gangway.protocol.cluster.LogPosition;
 import dev.gangway.protocol.wire.MessageCodec;
 import java.util.List;
 

@@ -1,7 +1,7 @@
 package dev.gangway.worker.log;
 
-import dev.gangway.protocol.cluster.LogPosition;
 import dev.gangway.protocol.control.NodeMessage.ShardPosition;
+import dev.gangway.protocol.log.LogPosition;
 import dev.gangway.protocol.log.LogResponse;
 import io.netty.util.collection.IntObjectHashMap;
 import java.util.ArrayList;

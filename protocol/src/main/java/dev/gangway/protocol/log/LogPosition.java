@@ -1,4 +1,4 @@
-package dev.gangway.protocol.cluster;
+package dev.gangway.protocol.log;
 
 /**
  * The end of a prefix of a shard's log. Of two prefixes, the greater one holds every committed entry of the other.
