@@ -45,7 +45,8 @@ public final class JobReader {
                                 file,
                                 startFrom != null ? startFrom : successorStart,
                                 name -> history.path("schema").textValue()),
-                        history),
+                        history,
+                        successorStart != null),
                 status);
     }
 
@@ -91,9 +92,14 @@ public final class JobReader {
 
     /** {@code history} is that member of the job's status. */
     public static Job addHistory(Job job, JsonNode history) {
+        return addHistory(job, history, false);
+    }
+
+    /** A successor also corrects rows before its start, which its own topics do not have. */
+    private static Job addHistory(Job job, JsonNode history, boolean isSuccessor) {
         Map<String, JobHistory.RowRange> ranges = new TreeMap<>();
         history.path("rows_after_ms").forEachEntry((topic, afterMs) -> {
-            if (afterMs.asLong() > job.source().startFromMs()) {
+            if (isSuccessor || afterMs.asLong() > job.source().startFromMs()) {
                 ranges.put(topic, new JobHistory.RowRange(afterMs.asLong(), Long.MAX_VALUE));
             }
         });

@@ -28,6 +28,19 @@ class JobReaderTest {
     }
 
     @Test
+    void comparesASuccessorFromItsStart(@TempDir Path directory) throws IOException {
+        Path file = Files.writeString(directory.resolve("job.yaml"), "source: {topic: in, format: json}");
+        Path status = Files.writeString(
+                directory.resolve("status.json"),
+                "{\"predecessor\":{},\"start_ms\":5000,\"history\":{\"rows_after_ms\":{\"counts\":5000}}}");
+
+        Job job = JobReader.readJob(file, null, status);
+
+        assertThat(job.source().startFromMs()).isEqualTo(5_000);
+        assertThat(job.history().findRowRange("counts").containsTime(5_000)).isFalse();
+    }
+
+    @Test
     void readsSchemaWithByteOrderMarkAndStartWithSpaces(@TempDir Path directory) throws IOException {
         Files.writeString(directory.resolve("event.avsc"), "\uFEFF" + formatSchema("card"));
         Path file = Files.writeString(
