@@ -1,6 +1,6 @@
 # F1: an abandoned `topic delete` deleted the recreated topic
 
-**Status.** This fix was replaced by [conditional commands](conditional-commands.md).
+**Status.** This fix is now a part of [conditional commands](conditional-commands.md).
 
 **Found by** a model tester. The operator's host was cut off just as the command sent its POST, and the command ended with "the outcome is unknown". After the cut
 the operator deleted the topic, created it and produced 1,000 records. At 54 s the kernel retransmitted the POST from the closed socket, and all were deleted.

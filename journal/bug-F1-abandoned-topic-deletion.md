@@ -1,6 +1,6 @@
 # F1: a paused log node deleted a recreated topic
 
-**Status.** This fix was replaced by [conditional commands](conditional-commands.md).
+**Status.** [Conditional commands](conditional-commands.md) replaced the change numbers. The bug remains for some clients behind a proxy that holds a close.
 
 **Found by** a model tester. A `deleteTopics` waited in a paused node's socket, the client repeated it elsewhere and created the topic again, and the resumed node deleted 1,000 of 1,000 acknowledged records.
 

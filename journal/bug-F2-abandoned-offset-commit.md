@@ -1,6 +1,6 @@
 # F2: a paused log node moved acknowledged offsets back
 
-**Status.** This fix was replaced by [conditional commands](conditional-commands.md).
+**Status.** [Conditional commands](conditional-commands.md) replaced the change numbers. The bug remains for some clients behind a proxy that holds a close.
 
 **Found by** two model testers, with Java and librdkafka consumers: 10 of 10 groups fell from offset 300 to 200.
 

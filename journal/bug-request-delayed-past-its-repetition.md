@@ -1,6 +1,6 @@
 # After a short network cut, an abandoned `deleteTopics` still deleted the recreated topic
 
-**Status.** This fix was replaced by [conditional commands](conditional-commands.md).
+**Status.** This fix is now a part of [conditional commands](conditional-commands.md).
 
 **Found by** a model tester who attacked the fix of [F1](bug-F1-abandoned-topic-deletion.md): 1,000 of 1,000 records in 5 of 6 rounds, with a round trip of 10 ms.
 

@@ -1,6 +1,6 @@
 # A second client's `deleteTopics` or offset reset failed
 
-**Status.** This fix was replaced by [conditional commands](conditional-commands.md).
+**Status.** This fix is now a part of [conditional commands](conditional-commands.md).
 
 **Found by** a model tester who attacked the fix of [delayed requests](bug-request-delayed-past-its-repetition.md). With no fault, librdkafka and kafka-python reported transport errors,
 and Java an unknown topic for the other topics of its request.

@@ -4,8 +4,9 @@
 still there ([a change number](bug-F1-abandoned-topic-deletion.md), [a wait of 750 ms and a probe byte](bug-request-delayed-past-its-repetition.md), [the same over HTTP](bug-F1-abandoned-http-command.md)).
 A proxy defeats all three, and an expected failure showed it.
 
-**Decision.** Ask what the request can have been meant for instead. An HTTP command names its subject's version. A Kafka request names none, but it is newer than its
-connection's ApiVersions response, so it is conditional on the state at that time.
+**Decision.** Ask what the request can have been meant for. An HTTP command names its subject's version. A Kafka request names none, but it is newer than its
+connection's ApiVersions response, so it is conditional on the state at that time. After a conflict the node probes the client. A client that retries is then refused, which is safe behind a proxy too.
+For the others, the probe's time replaces that of the ApiVersions response. The first version had no probe, and [was wrong](#why-the-probe-came-back).
 
 ## What clients do with a refusal
 
@@ -24,26 +25,34 @@ From their sources, and confirmed for the Python clients by failed runs of `Admi
 | option | outcome |
 |---|---|
 | refuse and close every older connection | [tried before](bug-second-client-deletion-fails.md): two long-lived librdkafka clients fail in turns |
-| the same, but close idle admin connections when they become outdated | chosen. The client reconnects before its next request. The changing request is answered 100 ms later, so that the next client does not race with the close |
+| the same, but close idle admin connections when they become outdated | the first version (d7da7caf). The client reconnects before its next request, and the changing request is answered 100 ms later. Safe behind a proxy for librdkafka and aiokafka too, but it is a race |
+| probe after a conflict, and refuse only clients that retry | chosen. No live client depends on timing. librdkafka, aiokafka, kafka-python and kafkajs stay exposed behind a proxy that holds a close |
 | close every connection without a handshake before a deletion | kafka-python could never delete a topic |
-| delete only topics that are older than the connection, or its own | exact and stateless, but a long-lived client could not delete a topic that another has created, unless every creation closed all idle connections. That includes idle producers, and ends kcat |
-| any foreign commit conflicts | a frequent committer starves the others, since each new connection is older than its next commit. Only a connection's first commit counts |
+| delete only topics that are older than the connection, or its own | chosen, with the probe. It is exact and stateless. Without the probe, a long-lived client could not delete a topic that another has created, unless every creation closed all idle connections, which ends kcat |
+| any foreign commit conflicts | a frequent committer starves the others, since each new connection is older than its next commit. So any commit causes a probe, and after it only a connection's first commit counts |
 | a hash of the topic's settings as its HTTP version | lowering a retention and raising it again restores the hash, and the delayed command then deletes records. The version is the last command's digest |
 | an optional `If-Match` | scripts would be less safe than with the probe. It is required where data can be lost, and `*` opts out |
 
 ## Wrong guesses
 
-- That kafka-python retries `NOT_CONTROLLER`. Its deletion may also be the first request of a connection, so that version of the request counts as newer than the accept.
+- That kafka-python retries `NOT_CONTROLLER`.
 - That a node can repeat every pending request to a new coordinator. It then stored a membership whose members had expired only because the node was cut off.
-- That a refusal lets the next request pass as its retry. Two delayed commits arrived a few microseconds apart, and the second passed. The refusal now waits 100 ms, or closes the connection.
-- That this would remove 250 lines. It added 187, although the probes are gone: the closes, the clients without a handshake, the HTTP versions and the wait for a coordinator are new.
+- That a refusal lets the next request pass as its retry. Two delayed commits arrived a few microseconds apart, and the second passed. A refusal now closes the connection of a client that retries, and no response but the first ApiVersions moves the reference time.
+- That this would remove 250 lines. The first version added 187 although it deleted the probes, and they came back.
 
-## Measured
+## Why the probe came back
 
-On three log nodes, with no retry in the scripts: two long-lived clients in turns had no error with kafkajs 2.2.4, aiokafka 0.10, and librdkafka 2.3 and 2.13. kafka-python had none if it listed the topics
-before each deletion, and failed without that. Four librdkafka clients that recreated their own topics concurrently had 0 errors in 200 requests, in one run.
+On an idle host the first version had no error with two long-lived clients in turns (kafkajs 2.2.4, aiokafka 0.10, librdkafka 2.3 and 2.13). A review found these faults:
 
-The [manual](../docs/kafka-clients.md#delayed-requests) lists the requests that no node can tell from new ones. One of them, a group deletion of kafka-python or kafkajs whose close is cut off, was caught by the probe when there was no proxy.
+- On a loaded host, librdkafka's offset reset got `COORDINATOR_NOT_AVAILABLE` in `AdminClientsTest`: it came before the close of its connection. A longer delay would not help, since a close can
+  always cross a request. Every new committer of any group closed all idle admin connections.
+- A long-lived kafka-python client could not delete a recreated topic, since it survives neither a refusal nor a close.
+- To keep refusals rare, it had ignored conflicts that the probe had caught without a proxy: a topic that is created after its deletion was sent, commits before a group deletion of kafka-python or kafkajs,
+  further commits of an older connection, and a failover before a commit that lowers no offset. Each lost records or offsets. HTTP commands without `If-Match` had lost their probe too.
+- A commit was sent again without a new check of the group's members, and once for each partition that another connection had committed.
+
+Behind a proxy, an abandoned request and one of a waiting client [are the same packets](bug-request-delayed-past-its-repetition.md#a-close-that-is-delayed-for-longer). So a client that retries nothing
+either fails in ordinary use or is exposed there. `KafkaEndpointFaultTest` has that as expected failures. The probe costs 750 ms per conflict, which for kafka-python and kafkajs is nearly every deletion.
 
 ## Admin responses
 

@@ -47,8 +47,6 @@ class KafkaPythonAdmin:
         self.client.create_topics([self.module.NewTopic(NAME, 1, 1)])
 
     def delete_topic(self) -> None:
-        """This client can neither retry nor reconnect, so it first shows that it is still connected."""
-        assert NAME in self.client.list_topics()
         self.client.delete_topics([NAME])
 
     def delete_group(self) -> None:

@@ -85,7 +85,7 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
         new ReplicaMover(store, membership).start(clock);
         positions = new PositionRecorder(store, membership.getWitnesses());
         positions.start(clock, membership);
-        kafkaRequests = new KafkaRequestHandler(clock, store, membership, loop.getRandom(), config.topicLimit());
+        kafkaRequests = new KafkaRequestHandler(clock, store, loop.getRandom(), config.topicLimit());
         adminService = new LeaderAdminService(
                 clock,
                 store,

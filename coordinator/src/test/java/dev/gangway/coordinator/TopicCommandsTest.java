@@ -33,7 +33,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TopicCommandsTest {
-    private static final NodeMessage.Origin ORIGIN = new NodeMessage.Origin(1, 0);
+    private static final NodeMessage.Origin ORIGIN = new NodeMessage.Origin(1, 0, true);
     private final SimulatedCluster cluster = new SimulatedCluster(1, 1, 4, 3);
     private long requestCount;
 
@@ -77,12 +77,28 @@ class TopicCommandsTest {
         assertThat(sendRequest("log-1", commit).status()).isEqualTo(Reply.Status.OK);
 
         assertThat(sendRequest("log-0", commit).status()).isEqualTo(Reply.Status.STALE);
-        assertThat(sendRequest(id -> new NodeMessage.DeleteGroup(id, version, ORIGIN, "group", true))
+        assertThat(sendRequest(id -> new NodeMessage.DeleteGroup(id, version, ORIGIN, "group"))
                         .status())
                 .isEqualTo(Reply.Status.STALE);
         cluster.getLeaderHost().killProcess();
         cluster.runForMs(2_000);
         assertThat(sendRequest("log-1", commit).status()).isEqualTo(Reply.Status.STALE);
+    }
+
+    @Test
+    void refusesTopicChangeThatANodeHasSentBeforeTheApiChangedItsTopic() {
+        createTopic("topic", 1, null);
+        int topicId = findTopicId("topic");
+        cluster.callAdmin(admin -> admin.deleteTopic(new AdminRequest.DeleteTopic("deletion", "topic")));
+        assertThat(sendRequest(id -> new NodeMessage.CreateTopic(id, "first", ORIGIN, "topic", 1, -1, -1, false))
+                        .status())
+                .isEqualTo(Reply.Status.SUPERSEDED);
+
+        createTopic("topic", 1, null);
+
+        assertThat(sendRequest(id -> new NodeMessage.DeleteTopic(id, "second", ORIGIN, "topic", topicId, false, false))
+                        .status())
+                .isEqualTo(Reply.Status.SUPERSEDED);
     }
 
     @Test
@@ -113,7 +129,10 @@ class TopicCommandsTest {
         cluster.getLeaderHost().killProcess();
         cluster.runForMs(2_000);
         deleteTopic(repetition, version);
-        sendRequest(id -> new NodeMessage.CreateTopic(id, "creation", ORIGIN, "topic", 1, -1, -1, false));
+        Reply conflict =
+                sendRequest(id -> new NodeMessage.CreateTopic(id, "creation", ORIGIN, "topic", 1, -1, -1, false));
+        var origin = new NodeMessage.Origin(1, conflict.version(), false);
+        sendRequest(id -> new NodeMessage.CreateTopic(id, "creation", origin, "topic", 1, -1, -1, false));
 
         deleteTopic(repetition, version);
         assertThatThrownBy(() -> deleteTopic(delayed, version))
@@ -304,7 +323,7 @@ class TopicCommandsTest {
         List<GroupListing> page =
                 sendRequest(id -> new NodeMessage.ListGroups(id, "")).groups();
         assertThat(page).hasSize(GroupListing.PAGE_SIZE);
-        assertThat(sendRequest(id -> new NodeMessage.DeleteGroup(id, fetchGroupVersion(), ORIGIN, "group-999", false))
+        assertThat(sendRequest(id -> new NodeMessage.DeleteGroup(id, fetchGroupVersion(), ORIGIN, "group-999"))
                         .status())
                 .isEqualTo(Reply.Status.OK);
         assertThat(sendRequest(id -> new NodeMessage.ListGroups(

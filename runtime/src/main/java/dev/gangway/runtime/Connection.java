@@ -24,6 +24,17 @@ public interface Connection {
     /** Bytes passed to {@link #sendFrame} that the operating system has not yet accepted. */
     long getPendingBytes();
 
+    /**
+     * Sends the first byte of the next frame now, and runs {@code onAcknowledged} once the peer's host has acknowledged
+     * it. A host resets a socket that its process has closed, so the peer had not closed this connection before the call.
+     * Call it at most once between two frames. If the next one has 16 MiB or more, it closes the connection.
+     *
+     * <p>A transport that does not report acknowledgements runs {@code onAcknowledged} at once.
+     */
+    default void probePeer(Runnable onAcknowledged) {
+        onAcknowledged.run();
+    }
+
     /** Stops or resumes reading from the socket. Frames that were already read are still delivered. */
     void setReadEnabled(boolean enabled);
 

@@ -32,10 +32,16 @@ final class SimulatedConnection implements Connection {
     private boolean transmissionPending;
     private boolean readPending;
 
-    /** A frame, or with a null {@code payload} the end of the stream. */
-    private record Segment(long arrivalTimeNs, byte @Nullable [] payload) {
+    /**
+     * A frame, or with a null {@code payload} the end of the stream. One with a {@code hostAction} is for the receiver's
+     * operating system only.
+     */
+    private record Segment(
+            long arrivalTimeNs,
+            byte @Nullable [] payload,
+            @Nullable Runnable hostAction) {
         int getByteCount() {
-            return payload == null ? 0 : Integer.BYTES + payload.length;
+            return payload == null || hostAction != null ? 0 : Integer.BYTES + payload.length;
         }
     }
 
@@ -52,6 +58,20 @@ final class SimulatedConnection implements Connection {
             enqueueSegment(ByteBufUtil.getBytes(frame));
         }
         frame.release();
+    }
+
+    @Override
+    public void probePeer(Runnable onAcknowledged) {
+        Runnable receiveAcknowledgement = () -> process.scheduleTask(0, () -> {
+            if (open) {
+                onAcknowledged.run();
+            }
+        });
+        if (open && !failed && process.isRunning()) {
+            enqueueSegment(
+                    new byte[0],
+                    () -> Objects.requireNonNull(peer).enqueueSegment(new byte[0], receiveAcknowledgement));
+        }
     }
 
     @Override
@@ -140,8 +160,12 @@ final class SimulatedConnection implements Connection {
     }
 
     private void enqueueSegment(byte @Nullable [] payload) {
+        enqueueSegment(payload, null);
+    }
+
+    private void enqueueSegment(byte @Nullable [] payload, @Nullable Runnable hostAction) {
         long delayNs = network.sampleDelayNs();
-        Segment segment = new Segment(events.getTimeNs() + delayNs, payload);
+        Segment segment = new Segment(events.getTimeNs() + delayNs, payload, hostAction);
         framesInFlight.add(segment);
         undeliveredBytes += segment.getByteCount();
         if (!transmissionPending && peer != null) {
@@ -179,6 +203,8 @@ final class SimulatedConnection implements Connection {
             if (segment.payload() != null && framesInFlight.isEmpty()) {
                 enqueueSegment(null);
             }
+        } else if (!failed && segment.hostAction() != null) {
+            segment.hostAction().run();
         } else if (!failed) {
             receivedFrames.add(segment);
             scheduleRead();

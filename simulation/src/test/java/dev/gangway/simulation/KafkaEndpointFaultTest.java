@@ -11,6 +11,7 @@ import dev.gangway.runtime.Environment;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulatedruntime.SimulatedNetwork;
 import dev.gangway.simulation.cluster.SimulatedCluster;
+import dev.gangway.testsupport.KnownIssue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -21,7 +22,6 @@ import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
-import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
@@ -34,10 +34,10 @@ import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
-import org.apache.kafka.common.message.MetadataRequestData;
-import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
@@ -54,6 +54,7 @@ import org.apache.kafka.common.requests.RequestUtils;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -72,10 +73,10 @@ class KafkaEndpointFaultTest {
             cluster.getLogNodes().stream().map(cluster::startKafkaEndpoint).toList();
 
     private enum ClientKind {
-        /** Its outdated connection is closed before the next request. */
-        ADMIN,
-        /** Its connection has asked for a topic's metadata, so it stays open until a refusal. */
-        CONSUMER,
+        /** Retries a refused request on a new connection. */
+        JAVA,
+        /** Its admin client retries nothing. */
+        LIBRDKAFKA,
         /** As kafkajs and kafka-python. */
         WITHOUT_HANDSHAKE
     }
@@ -91,21 +92,21 @@ class KafkaEndpointFaultTest {
         boolean closed;
 
         Client(int nodeIndex) {
-            this(nodeIndex, ClientKind.CONSUMER);
+            this(nodeIndex, ClientKind.WITHOUT_HANDSHAKE);
         }
 
         Client(int nodeIndex, ClientKind kind) {
             fixture.simulator.runFor(Duration.ofMillis(5));
             connection = clientEnvironment.network().connect(addresses.get(nodeIndex), this);
             fixture.simulator.runFor(Duration.ofMillis(5));
-            if (kind != ClientKind.WITHOUT_HANDSHAKE && !closed) {
-                callNode(new ApiVersionsRequestData(), ApiVersionsResponseData.class);
-            }
-            if (kind == ClientKind.CONSUMER && !closed) {
-                callNode(
-                        new MetadataRequestData()
-                                .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName(TOPIC))),
-                        MetadataResponseData.class);
+            if (kind != ClientKind.WITHOUT_HANDSHAKE) {
+                String softwareName = kind == ClientKind.JAVA ? "apache-kafka-java" : "librdkafka";
+                sendRequest(
+                        new ApiVersionsRequestData()
+                                .setClientSoftwareName(softwareName)
+                                .setClientSoftwareVersion("1"),
+                        (short) 3);
+                fixture.simulator.runUntil(() -> response != null, TIMEOUT);
             }
         }
 
@@ -189,17 +190,20 @@ class KafkaEndpointFaultTest {
     }
 
     /** The log cannot tell a request that the network has delayed from one that is sent late. */
-    @ParameterizedTest(name = "nodeIndex={0}")
-    @ValueSource(ints = {0, 2})
-    void deletionThatArrivesAfterItsRepetitionSparesTheRecreatedTopic(int nodeIndex) {
-        delayDeletionPastItsRepetition(nodeIndex, 300, ClientKind.CONSUMER);
+    @ParameterizedTest(name = "nodeIndex={0}, {1}")
+    @CsvSource({"0, WITHOUT_HANDSHAKE", "2, WITHOUT_HANDSHAKE", "0, LIBRDKAFKA", "2, JAVA"})
+    void deletionThatArrivesAfterItsRepetitionSparesTheRecreatedTopic(int nodeIndex, ClientKind kind) {
+        delayDeletionPastItsRepetition(nodeIndex, 300, kind);
 
         assertThat(fixture.listTopicNames()).containsExactly(TOPIC);
     }
 
     /** The request waits in the paused node's socket, and the close behind a broken link. */
     private void abandonInCutOffNode(ApiMessage request, Runnable laterChanges) {
-        Client abandoning = new Client(2);
+        abandonInCutOffNode(new Client(2), request, laterChanges);
+    }
+
+    private void abandonInCutOffNode(Client abandoning, ApiMessage request, Runnable laterChanges) {
         SimulatedHost node = fixture.getLogNode(2);
         node.pauseProcess();
         abandoning.sendRequest(request);
@@ -257,14 +261,7 @@ class KafkaEndpointFaultTest {
         Client delayed = new Client(nodeIndex);
         fixture.runForSeconds(1);
         commitOffset(new Client(nodeIndex), 300);
-        delayed.sendRequest(
-                deletesGroup ? new DeleteGroupsRequestData().setGroupsNames(List.of(GROUP)) : createCommit(200));
-        fixture.simulator.runFor(Duration.ofMillis(1));
-        network.cutLink(clientHost, fixture.getLogNode(nodeIndex));
-        delayed.connection.close();
-        fixture.runForSeconds(20);
-        network.healAllLinks();
-        fixture.runForSeconds(1);
+        abandonBehindBrokenLink(delayed, nodeIndex, createGroupChange(deletesGroup));
 
         assertThat(fetchOffset(new Client(nodeIndex))).isEqualTo(300);
     }
@@ -287,22 +284,118 @@ class KafkaEndpointFaultTest {
         fixture.runForSeconds(2);
 
         assertThat(fixture.listTopicNames()).containsExactly(TOPIC);
-        assertThat(fetchOffset(new Client(nodeIndex))).isEqualTo(300);
-        commitOffset(new Client(nodeIndex), 400);
+        assertThat(fetchOffset(next)).isEqualTo(300);
+        commitOffset(next, 400);
+    }
+
+    /** A proxy that holds the close acknowledges the probe, so the node sees what a second client would show. */
+    @ParameterizedTest
+    @EnumSource
+    void deletionWhoseCloseAProxyHoldsSparesTheRecreatedTopic(ClientKind kind) throws Exception {
+        delayDeletionPastItsRepetition(0, 20_000, kind);
+
+        checkBehindProxy(
+                kind,
+                "could not find",
+                () -> assertThat(fixture.listTopicNames()).contains(TOPIC));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "JAVA, true",
+        "JAVA, false",
+        "LIBRDKAFKA, true",
+        "LIBRDKAFKA, false",
+        "WITHOUT_HANDSHAKE, true",
+        "WITHOUT_HANDSHAKE, false"
+    })
+    void groupChangeWhoseCloseAProxyHoldsKeepsALaterCommit(ClientKind kind, boolean deletesGroup) throws Exception {
+        int nodeIndex = findGroupNode(0);
+        Client delayed = new Client(nodeIndex, kind);
+        commitOffset(new Client(nodeIndex), 300);
+
+        delayed.abandonRequest(createGroupChange(deletesGroup), 20_000);
+
+        checkBehindProxy(
+                kind,
+                "300",
+                () -> assertThat(fetchOffsets(new Client(nodeIndex))).contains(300L));
+    }
+
+    private static void checkBehindProxy(ClientKind kind, String expectedMessage, KnownIssue.Check check)
+            throws Exception {
+        if (kind == ClientKind.JAVA) {
+            check.assertPromise();
+        } else {
+            KnownIssue.expectFailure("F1", expectedMessage, check);
+        }
+    }
+
+    private static ApiMessage createGroupChange(boolean deletesGroup) {
+        return deletesGroup ? new DeleteGroupsRequestData().setGroupsNames(List.of(GROUP)) : createCommit(200);
+    }
+
+    /** The request reaches its node, and the close stays behind a broken link. */
+    private void abandonBehindBrokenLink(Client client, int nodeIndex, ApiMessage request) {
+        client.sendRequest(request);
+        fixture.simulator.runFor(Duration.ofMillis(1));
+        network.cutLink(clientHost, fixture.getLogNode(nodeIndex));
+        client.connection.close();
+        fixture.runForSeconds(20);
+        network.healAllLinks();
+        fixture.runForSeconds(1);
     }
 
     @ParameterizedTest
     @EnumSource
-    void deletionWhoseCloseAProxyHoldsSparesTheRecreatedTopic(ClientKind kind) {
-        delayDeletionPastItsRepetition(0, 20_000, kind);
+    void deletionOfAMissingTopicWhoseCloseIsCutOffSparesTheNewTopic(ClientKind kind) {
+        deleteTopicThroughApi(TOPIC);
+        fixture.runForSeconds(1);
+
+        abandonInCutOffNode(new Client(2, kind), createDeletion(), () -> fixture.createTopic(TOPIC));
 
         assertThat(fixture.listTopicNames()).containsExactly(TOPIC);
     }
 
-    /** Its client cannot have had a response, so it is one that sends no ApiVersions. */
+    @ParameterizedTest
+    @CsvSource({
+        "JAVA, true",
+        "JAVA, false",
+        "LIBRDKAFKA, true",
+        "LIBRDKAFKA, false",
+        "WITHOUT_HANDSHAKE, true",
+        "WITHOUT_HANDSHAKE, false"
+    })
+    void groupChangeWhoseCloseIsCutOffKeepsALaterCommitOfAnOlderConnection(ClientKind kind, boolean deletesGroup) {
+        int nodeIndex = findGroupNode(0);
+        Client older = new Client(nodeIndex, ClientKind.LIBRDKAFKA);
+        commitOffset(older, 100);
+        Client delayed = new Client(nodeIndex, kind);
+        commitOffset(older, 300);
+
+        abandonBehindBrokenLink(delayed, nodeIndex, createGroupChange(deletesGroup));
+
+        assertThat(fetchOffsets(new Client(nodeIndex))).containsExactly(300L);
+    }
+
+    @Test
+    void commitWhoseCloseIsCutOffKeepsALaterResetAfterAFailover() {
+        int nodeIndex = findGroupNode(0);
+        Client delayed = new Client(nodeIndex, ClientKind.JAVA);
+        Client next = new Client(nodeIndex);
+        commitOffset(next, 100);
+        restartCoordinators();
+        assertThat(fetchOffset(next)).isEqualTo(100);
+
+        abandonBehindBrokenLink(delayed, nodeIndex, createCommit(200));
+
+        assertThat(fetchOffsets(new Client(nodeIndex))).containsExactly(100L);
+    }
+
+    /** The node accepts the connection only after the later change. */
     @ParameterizedTest(name = "failover={0}")
     @ValueSource(booleans = {true, false})
-    void connectionThatAProxyDelaysAsAWholeChangesNothing(boolean failover) {
+    void connectionThatIsDelayedAsAWholeChangesNothing(boolean failover) {
         int nodeIndex = findGroupNode(0);
         deleteTopicThroughApi(TOPIC);
         fixture.createTopic(TOPIC);
@@ -312,38 +405,61 @@ class KafkaEndpointFaultTest {
             restartCoordinators();
         }
 
-        for (ApiMessage request : List.of(createCommit(200), createDeletion())) {
-            Client delayed = new Client(nodeIndex, ClientKind.WITHOUT_HANDSHAKE);
-            delayed.sendRequest(request);
-            delayed.abandonRequest(request, 2_000);
+        for (ApiMessage request : List.of(createGroupChange(false), createGroupChange(true), createDeletion())) {
+            new Client(nodeIndex).abandonRequest(request, 300);
+            abandonBehindBrokenLink(new Client(nodeIndex), nodeIndex, request);
         }
 
         assertThat(fixture.listTopicNames()).containsExactly(TOPIC);
         assertThat(fetchOffset(new Client(nodeIndex))).isEqualTo(300);
     }
 
-    @Test
-    void deletionOfAMissingTopicThatArrivesAfterItsRepetitionSparesTheNewTopic() {
-        deleteTopicThroughApi(TOPIC);
-        fixture.runForSeconds(1);
-        Client delayed = new Client(2);
-        assertThat(deleteTopic(new Client(0))).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
-        fixture.createTopic(TOPIC);
-
-        assertThat(deleteTopic(delayed)).isEqualTo(Errors.NOT_CONTROLLER);
-        assertThat(fixture.listTopicNames()).containsExactly(TOPIC);
-    }
-
     @ParameterizedTest
     @EnumSource
-    void oldConnectionDeletesANewerTopicWhoseNameWasNotReused(ClientKind kind) {
-        deleteTopicThroughApi(TOPIC);
-        fixture.runForSeconds(1);
+    void oldConnectionDeletesANewerTopicUnlessItsClientRetries(ClientKind kind) {
         Client client = new Client(2, kind);
-        client.callNode(new FindCoordinatorRequestData().setKey(GROUP), FindCoordinatorResponseData.class);
+        deleteTopicThroughApi(TOPIC);
         fixture.createTopic(TOPIC);
 
+        if (kind == ClientKind.JAVA) {
+            assertThat(deleteTopic(client)).isEqualTo(Errors.NOT_CONTROLLER);
+            fixture.runForSeconds(1);
+            assertThat(client.closed).isTrue();
+            client = new Client(2, kind);
+        }
+
         assertThat(deleteTopic(client)).isEqualTo(Errors.NONE);
+    }
+
+    /** Only a connection's first commit refuses a client that has acknowledged the probe. */
+    @ParameterizedTest(name = "deletesGroup={0}")
+    @ValueSource(booleans = {true, false})
+    void groupChangeWhoseCloseAProxyHoldsKeepsALaterCommitOfAnOlderConnection(boolean deletesGroup) throws Exception {
+        int nodeIndex = findGroupNode(0);
+        Client older = new Client(nodeIndex, ClientKind.JAVA);
+        commitOffset(older, 100);
+        Client delayed = new Client(nodeIndex, ClientKind.JAVA);
+        commitOffset(older, 300);
+
+        delayed.abandonRequest(createGroupChange(deletesGroup), 20_000);
+
+        KnownIssue.expectFailure(
+                "F1", "300", () -> assertThat(fetchOffsets(older)).contains(300L));
+    }
+
+    @Test
+    void commitIsRefusedIfAMemberJoinsDuringItsProbe() {
+        int nodeIndex = findGroupNode(0);
+        Client resetting = new Client(nodeIndex, ClientKind.LIBRDKAFKA);
+        Client joining = new Client(nodeIndex);
+        commitOffset(joining, 300);
+
+        resetting.sendRequest(createCommit(200));
+        fixture.simulator.runFor(Duration.ofMillis(100));
+        joinGroup(joining);
+        fixture.runForSeconds(2);
+
+        assertThat(fetchOffset(joining)).isEqualTo(300);
     }
 
     @Test
@@ -388,7 +504,6 @@ class KafkaEndpointFaultTest {
 
     private void delayDeletionPastItsRepetition(int nodeIndex, int closeDelayMs, ClientKind kind) {
         Client delayed = new Client(2, kind);
-        delayed.callNode(new FindCoordinatorRequestData().setKey(GROUP), FindCoordinatorResponseData.class);
         var deletion = createDeletion();
         new Client(nodeIndex).callNode(deletion, DeleteTopicsResponseData.class);
         fixture.createTopic(TOPIC);
@@ -396,16 +511,14 @@ class KafkaEndpointFaultTest {
         fixture.runForSeconds(2);
     }
 
-    /** No request fails, since librdkafka's admin client reconnects but retries nothing. */
-    @Test
-    void adminClientsTakeTurnsDeletingAndCommitting() {
+    /** No request fails and no connection closes, since these clients retry nothing. */
+    @ParameterizedTest
+    @EnumSource(names = {"LIBRDKAFKA", "WITHOUT_HANDSHAKE"})
+    void clientsThatStayConnectedTakeTurnsDeletingAndCommitting(ClientKind kind) {
         int nodeIndex = findGroupNode(0);
-        Client[] clients = {new Client(nodeIndex, ClientKind.ADMIN), new Client(nodeIndex, ClientKind.ADMIN)};
+        List<Client> clients = List.of(new Client(nodeIndex, kind), new Client(nodeIndex, kind));
         for (int turn = 0; turn < 4; turn++) {
-            if (clients[turn % 2].closed) {
-                clients[turn % 2] = new Client(nodeIndex, ClientKind.ADMIN);
-            }
-            Client client = clients[turn % 2];
+            Client client = clients.get(turn % 2);
             commitOffset(client, turn);
             assertThat(fetchOffset(client)).isEqualTo(turn);
             assertThat(deleteTopic(client)).isEqualTo(Errors.NONE);
@@ -414,45 +527,51 @@ class KafkaEndpointFaultTest {
         }
     }
 
-    @ParameterizedTest
-    @EnumSource(names = {"CONSUMER", "WITHOUT_HANDSHAKE"})
-    void refusedDeletionSucceedsAtItsFirstRetry(ClientKind kind) {
-        Client client = new Client(2, kind);
-        deleteTopicThroughApi(TOPIC);
-        fixture.createTopic(TOPIC);
+    @Test
+    void resetDirectlyAfterAMembersCommitSucceedsOnAnOlderConnection() {
+        int nodeIndex = findGroupNode(0);
+        Client admin = new Client(nodeIndex, ClientKind.LIBRDKAFKA);
+        Client member = new Client(nodeIndex, ClientKind.LIBRDKAFKA);
+        JoinGroupResponseData joined = joinGroup(member);
+        assertThat(sendCommit(
+                        member,
+                        createCommit(100)
+                                .setMemberId(joined.memberId())
+                                .setGenerationIdOrMemberEpoch(joined.generationId())))
+                .isEqualTo(Errors.NONE);
+        member.callNode(
+                new LeaveGroupRequestData().setGroupId(GROUP).setMemberId(joined.memberId()),
+                LeaveGroupResponseData.class);
 
-        assertThat(deleteTopic(client)).isEqualTo(Errors.NOT_CONTROLLER);
-        fixture.runForSeconds(1);
-        assertThat(client.closed).isEqualTo(kind == ClientKind.CONSUMER);
-        assertThat(deleteTopic(client.closed ? new Client(2, kind) : client)).isEqualTo(Errors.NONE);
+        commitOffset(admin, 4);
     }
 
     @Test
     void commitSucceedsWhileAnotherClientKeepsCommittingItsPartition() {
         int nodeIndex = findGroupNode(0);
+        Client waiting = new Client(nodeIndex);
         Client busy = new Client(nodeIndex);
         commitOffset(busy, 0);
-        Client other = new Client(nodeIndex);
-        for (int offset = 1; offset < 100; offset++) {
+        fixture.runForSeconds(1);
+        waiting.sendRequest(createCommit(1));
+        for (int offset = 2; waiting.response == null; offset++) {
+            assertThat(offset).isLessThan(100_000);
             commitOffset(busy, offset);
         }
 
-        commitOffset(other, 1);
-
-        assertThat(sendCommit(busy, createCommit(100))).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
-        commitOffset(new Client(nodeIndex), 100);
+        assertThat(getError((OffsetCommitResponseData) waiting.response)).isEqualTo(Errors.NONE);
     }
 
     /** The member has continued on another connection. A proxy holds the close of the first, and two commits. */
     @Test
     void abandonedCommitsOfAMemberDoNotReplaceALaterOne() {
         int nodeIndex = findGroupNode(0);
-        Client delayed = new Client(nodeIndex);
+        Client delayed = new Client(nodeIndex, ClientKind.LIBRDKAFKA);
         JoinGroupResponseData joined = joinGroup(delayed);
         LongFunction<OffsetCommitRequestData> commit = offset ->
                 createCommit(offset).setMemberId(joined.memberId()).setGenerationIdOrMemberEpoch(joined.generationId());
         assertThat(sendCommit(delayed, commit.apply(100))).isEqualTo(Errors.NONE);
-        Client next = new Client(nodeIndex);
+        Client next = new Client(nodeIndex, ClientKind.LIBRDKAFKA);
         assertThat(sendCommit(next, commit.apply(300))).isEqualTo(Errors.NONE);
 
         for (long offset : List.of(200L, 250L)) {
@@ -476,7 +595,8 @@ class KafkaEndpointFaultTest {
         commitOffset(next, 200);
         commitOffset(next, 300);
 
-        delayed.abandonRequest(createCommit(200), 20_000);
+        delayed.abandonRequest(createCommit(200), kind == ClientKind.JAVA ? 20_000 : 300);
+        fixture.runForSeconds(2);
 
         assertThat(fetchOffset(next)).isEqualTo(300);
     }
@@ -493,19 +613,21 @@ class KafkaEndpointFaultTest {
         next.callNode(deletion, DeleteGroupsResponseData.class);
         commitOffset(next, 300);
 
-        delayed.abandonRequest(deletion, 20_000);
+        delayed.abandonRequest(deletion, kind == ClientKind.JAVA ? 20_000 : 300);
+        fixture.runForSeconds(2);
 
         assertThat(fetchOffset(next)).isEqualTo(300);
     }
 
     private long fetchOffset(Client client) {
+        return fetchOffsets(client).get(0);
+    }
+
+    private List<Long> fetchOffsets(Client client) {
         var fetch = new OffsetFetchRequestData().setGroupId(GROUP).setTopics(null);
-        return client.callNode(fetch, OffsetFetchResponseData.class)
-                .topics()
-                .get(0)
-                .partitions()
-                .get(0)
-                .committedOffset();
+        return client.callNode(fetch, OffsetFetchResponseData.class).topics().stream()
+                .map(topic -> topic.partitions().get(0).committedOffset())
+                .toList();
     }
 
     @ParameterizedTest(name = "paused={0}")
@@ -765,12 +887,11 @@ class KafkaEndpointFaultTest {
     }
 
     private static Errors sendCommit(Client client, OffsetCommitRequestData commit) {
-        return Errors.forCode(client.callNode(commit, OffsetCommitResponseData.class)
-                .topics()
-                .get(0)
-                .partitions()
-                .get(0)
-                .errorCode());
+        return getError(client.callNode(commit, OffsetCommitResponseData.class));
+    }
+
+    private static Errors getError(OffsetCommitResponseData response) {
+        return Errors.forCode(response.topics().get(0).partitions().get(0).errorCode());
     }
 
     private static void commitOffset(Client client, long offset) {

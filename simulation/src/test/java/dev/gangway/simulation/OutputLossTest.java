@@ -209,7 +209,7 @@ class OutputLossTest {
     private void commitOffsets(List<ConsumerOffset> offsets) {
         long version = fetchOffsets().version();
         assertThat(requestCoordinator(id -> new NodeMessage.CommitOffsets(
-                                id, version, new NodeMessage.Origin(1, 0), "group", "", offsets))
+                                id, version, new NodeMessage.Origin(1, 0, true), "group", "", offsets))
                         .status())
                 .isEqualTo(Reply.Status.OK);
     }

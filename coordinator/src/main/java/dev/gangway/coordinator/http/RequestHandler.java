@@ -89,12 +89,12 @@ final class RequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> 
             String version = request.headers().get(HttpHeaderNames.IF_MATCH);
             HttpMethod method = request.method();
             byte[] body = ByteBufUtil.getBytes(request.content());
-            // The task runs after this read, which also finds a close that has arrived with the request.
             return encodeJson(
                     context,
-                    CompletableFuture.supplyAsync(context.channel()::isActive, context.executor())
-                            .thenCompose(open ->
-                                    open ? api.callEndpoint(method, path, version, body) : new CompletableFuture<>()));
+                    method.equals(HttpMethod.POST)
+                            ? ResponseProbe.confirmClientWaits(context.channel())
+                                    .thenCompose(channel -> api.callEndpoint(method, path, version, body))
+                            : api.callEndpoint(method, path, version, body));
         }
         if (!request.method().equals(HttpMethod.GET)) {
             throw new HttpException(HttpResponseStatus.METHOD_NOT_ALLOWED, "this path accepts only GET");

@@ -2,10 +2,12 @@ package dev.gangway.coordinator.topic;
 
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.protocol.control.CoordinatorMessage.Reply;
+import dev.gangway.protocol.control.NodeMessage.Origin;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The version, time and author of the last change of each subject, in this term. An author is a client connection or a
@@ -14,7 +16,16 @@ import java.util.Map;
 final class ChangeHistory {
     private static final int MAX_SUBJECT_COUNT = 1 << 16;
 
-    private record LastChange(long version, long timeNs, long author) {}
+    /** {@code first} is the first of the author's consecutive changes, or null if this one is. */
+    private record LastChange(
+            long version,
+            long timeNs,
+            long author,
+            @Nullable LastChange first) {
+        LastChange getFirst() {
+            return first == null ? this : first;
+        }
+    }
 
     /** A request is conditional on an outdated version. */
     static final class ConflictException extends RuntimeException {
@@ -44,41 +55,42 @@ final class ChangeHistory {
         this.clock = clock;
         this.conflictStatus = conflictStatus;
         version = firstVersion;
-        unknownChange = new LastChange(version, clock.getNanoTime(), -1);
+        unknownChange = new LastChange(version, clock.getNanoTime(), -1, null);
     }
 
     long getVersion() {
         return version;
     }
 
-    boolean isLastAuthor(Record subject, long author) {
-        return changesBySubject.getOrDefault(subject, unknownChange).author() == author;
-    }
-
     void recordChange(Record subject, long author) {
-        changesBySubject.remove(subject);
-        changesBySubject.put(subject, new LastChange(++version, clock.getNanoTime(), author));
+        LastChange previous = changesBySubject.remove(subject);
+        LastChange first = previous != null && previous.author() == author ? previous.getFirst() : null;
+        changesBySubject.put(subject, new LastChange(++version, clock.getNanoTime(), author, first));
         if (changesBySubject.size() > MAX_SUBJECT_COUNT) {
             Iterator<LastChange> oldestFirst = changesBySubject.values().iterator();
             LastChange evicted = oldestFirst.next();
-            unknownChange = new LastChange(evicted.version(), evicted.timeNs(), -1);
+            unknownChange = new LastChange(evicted.version(), evicted.timeNs(), -1, null);
             oldestFirst.remove();
         }
     }
 
     /**
-     * Throws a {@link ConflictException} if another author has changed one of {@code subjects} after {@code expectedVersion}.
+     * Throws a {@link ConflictException} if another author has changed one of {@code subjects} after the version of
+     * {@code origin}. It names the newest such change.
      *
      * @param strict whether a subject that is not in the history counts as changed at its start
      */
-    void requireUnchanged(List<? extends Record> subjects, long author, long expectedVersion, boolean strict) {
+    void requireUnchanged(List<? extends Record> subjects, Origin origin, boolean strict) {
+        LastChange newest = null;
         for (Record subject : subjects) {
             LastChange last = changesBySubject.getOrDefault(subject, strict ? unknownChange : null);
-            if (last != null
-                    && last.author() != author
-                    && (expectedVersion < last.version() || expectedVersion > version)) {
-                throw new ConflictException(conflictStatus, last.version(), clock.getNanoTime() - last.timeNs());
+            if (last != null && last.author() != origin.connectionId()) {
+                LastChange change = origin.probed() ? last.getFirst() : last;
+                newest = newest == null || change.version() > newest.version() ? change : newest;
             }
+        }
+        if (newest != null && (origin.version() < newest.version() || origin.version() > version)) {
+            throw new ConflictException(conflictStatus, newest.version(), clock.getNanoTime() - newest.timeNs());
         }
     }
 }

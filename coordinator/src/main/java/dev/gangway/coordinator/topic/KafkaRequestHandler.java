@@ -2,7 +2,6 @@ package dev.gangway.coordinator.topic;
 
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.membership.LogSession;
-import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.GroupOffsets;
 import dev.gangway.coordinator.metadata.Job;
@@ -17,7 +16,6 @@ import dev.gangway.protocol.admin.AdminError.Kind;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.control.ConsumerOffset;
-import dev.gangway.protocol.control.CoordinatorMessage.ConnectionsOutdated;
 import dev.gangway.protocol.control.CoordinatorMessage.Reply;
 import dev.gangway.protocol.control.GroupListing;
 import dev.gangway.protocol.control.GroupMembership;
@@ -37,9 +35,6 @@ public final class KafkaRequestHandler {
     private static final Logger LOGGER = LoggerFactory.getLogger(KafkaRequestHandler.class);
     private static final long WARNING_INTERVAL_MS = 10_000;
 
-    /** The next client can then act without a race with the close of its outdated connection. */
-    private static final long CLOSE_DELAY_MS = ConnectionsOutdated.IDLE_TIMEOUT_MS + 30;
-
     private record Group(String name) {}
 
     private final LeaderClock clock;
@@ -49,26 +44,15 @@ public final class KafkaRequestHandler {
     private final ChangeHistory groupHistory;
 
     private final ClientConflicts conflicts;
-    /** For the reply to the request that is being decided. */
-    private long replyDelayMs;
-
     private long nextWarningMs;
 
-    public KafkaRequestHandler(
-            LeaderClock clock,
-            MetadataStore store,
-            Membership membership,
-            RandomGenerator random,
-            TopicLimit topicLimit) {
+    public KafkaRequestHandler(LeaderClock clock, MetadataStore store, RandomGenerator random, TopicLimit topicLimit) {
         this.clock = clock;
         this.store = store;
         this.topicLimit = topicLimit;
         long firstVersion = random.nextLong(1, Long.MAX_VALUE / 2);
         groupHistory = new ChangeHistory(clock, firstVersion, Reply.Status.STALE);
-        conflicts = new ClientConflicts(clock, firstVersion, authorId -> {
-            replyDelayMs = CLOSE_DELAY_MS;
-            membership.getLogNodes().forEach(node -> node.sendMessage(new ConnectionsOutdated(authorId)));
-        });
+        conflicts = new ClientConflicts(clock, firstVersion);
     }
 
     /** For a deletion through the HTTP API. */
@@ -126,7 +110,8 @@ public final class KafkaRequestHandler {
     private void changeGroup(
             LogSession session, long requestId, long groupVersion, String name, Supplier<List<Change>> decision) {
         executeChange(session, requestId, () -> {
-            groupHistory.requireUnchanged(List.of(new Group(name)), session.getIncarnation(), groupVersion, true);
+            var origin = new NodeMessage.Origin(session.getIncarnation(), groupVersion, false);
+            groupHistory.requireUnchanged(List.of(new Group(name)), origin, true);
             List<Change> changes = decision.get();
             if (!changes.isEmpty()) {
                 groupHistory.recordChange(new Group(name), session.getIncarnation());
@@ -141,7 +126,6 @@ public final class KafkaRequestHandler {
 
     private void executeRequest(
             LogSession session, long requestId, Supplier<List<Change>> decision, Supplier<Reply> result) {
-        replyDelayMs = 0;
         try {
             if (store.isBacklogged()) {
                 throw new AdminException(Kind.UNAVAILABLE, "the metadata log is backlogged");
@@ -168,9 +152,7 @@ public final class KafkaRequestHandler {
     }
 
     private void replyAfterCommit(LogSession session, List<Change> changes, Supplier<Reply> result) {
-        long delayMs = replyDelayMs;
-        Runnable reply = () -> session.sendMessage(result.get());
-        store.proposeChanges(changes, delayMs == 0 ? reply : () -> clock.scheduleMs(delayMs, reply));
+        store.proposeChanges(changes, () -> session.sendMessage(result.get()));
     }
 
     private List<Change> createTopic(NodeMessage.CreateTopic request) {
@@ -187,11 +169,7 @@ public final class KafkaRequestHandler {
                 request.retentionBytes() <= 0 ? null : request.retentionBytes());
         topicLimit.checkRequest(store.getProposed(), transaction.getMetadata());
         conflicts.checkCreation(request.origin(), request.name());
-        if (request.validateOnly()) {
-            return List.of();
-        }
-        conflicts.recordCreation(request.origin(), request.name());
-        return transaction.getChanges();
+        return request.validateOnly() ? List.of() : transaction.getChanges();
     }
 
     private List<Change> deleteTopic(NodeMessage.DeleteTopic request) {
@@ -199,10 +177,8 @@ public final class KafkaRequestHandler {
         boolean isKnown = topic != null && topic.info().id() == request.knownTopicId();
         if (request.byId() && !isKnown) {
             throw new AdminException(Kind.NOT_FOUND, "no topic has topicId=" + request.knownTopicId());
-        } else if (topic == null) {
-            conflicts.recordDeletion(request.origin().connectionId(), request.name());
-        } else if (!isKnown) {
-            conflicts.checkDeletion(request.origin(), request.name());
+        } else if (topic != null && !isKnown) {
+            throw new ChangeHistory.ConflictException(Reply.Status.SUPERSEDED, 0, 0);
         }
         Transaction transaction = store.beginTransaction();
         try {
@@ -233,9 +209,6 @@ public final class KafkaRequestHandler {
         checkSize(update.name(), () -> SizeLimits.checkOffsets(store.getProposed(), update));
         GroupOffsets stored = store.getProposed().findConsumerGroup(update.name());
         conflicts.admitCommit(request, stored != null && stored.isRewoundBy(update));
-        if (!request.memberId().isEmpty()) {
-            replyDelayMs = 0; // No admin client can change a group that has members.
-        }
         return List.of(new Change.CommitOffsets(update));
     }
 
@@ -311,11 +284,9 @@ public final class KafkaRequestHandler {
             throw new AdminException(Kind.CONFLICT, "group=" + name + " has members");
         }
         if (store.getProposed().findConsumerGroup(name) == null) {
-            conflicts.recordGroupDeletion(request);
             throw new AdminException(Kind.NOT_FOUND, "group=" + name + " does not exist");
         }
-        conflicts.checkGroupDeletion(request);
-        conflicts.recordGroupDeletion(request);
+        conflicts.admitGroupDeletion(request.origin(), name);
         return List.of(new Change.DeleteConsumerGroup(name));
     }
 }

@@ -3,20 +3,25 @@ package dev.gangway.coordinator.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assumptions.assumeThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.runtime.netty.Transport;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdminHttpServerTest {
     private static final String CANCEL = "POST /api/v1/commands/cancel-job HTTP/1.1\nIf-Match: *\n";
@@ -84,6 +89,31 @@ class AdminHttpServerTest {
 
         assertThat(response).startsWith("HTTP/1.1 400").contains(expectedMessage);
         assertThat(coordinator.calls).isEmpty();
+    }
+
+    /** A closed socket answers that byte with a reset, also if the network has lost its close. */
+    @ParameterizedTest
+    @ValueSource(strings = {"suspend-job", "force-recovery"})
+    void commandWithoutAVersionStartsAfterItsClientHasReceivedAProbe(String command) throws Exception {
+        assumeThat(Transport.selectAvailable()).isEqualTo(Transport.EPOLL);
+        CompletableFuture<Socket> client = new CompletableFuture<>();
+        List<Integer> receivedByteCounts = new CopyOnWriteArrayList<>();
+        coordinator.interceptor = call -> {
+            assertThatCode(() ->
+                            receivedByteCounts.add(client.get().getInputStream().available()))
+                    .doesNotThrowAnyException();
+            return null;
+        };
+        String head = "POST /api/v1/commands/" + command
+                + " HTTP/1.1\nHost: localhost\nContent-Type: application/json\nContent-Length: " + VALID_BODY.length();
+
+        try (Socket socket = coordinator.sendText(head, VALID_BODY)) {
+            client.complete(socket);
+            await().until(() -> !receivedByteCounts.isEmpty());
+
+            assertThat(receivedByteCounts).containsExactly(1);
+            assertThat(socket.getInputStream()).asString(StandardCharsets.UTF_8).startsWith("HTTP/1.1 200");
+        }
     }
 
     @Test

@@ -118,7 +118,9 @@ final class FakeCoordinator implements RecoveryControl, AutoCloseable {
 
     @Override
     public CompletableFuture<Void> giveConsent(Consent consent) {
-        calls.add(new Call("giveConsent", consent.name()));
+        Call call = new Call("giveConsent", consent.name());
+        calls.add(call);
+        var unused = interceptor.apply(call);
         return CompletableFuture.completedFuture(null);
     }
 

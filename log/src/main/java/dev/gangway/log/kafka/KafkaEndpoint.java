@@ -80,7 +80,6 @@ public final class KafkaEndpoint {
         service.setShardListener(fetchHandler::onShardChanged);
         service.setRejoinListener(server::closeConnections);
         service.setIsolationListener(server::closeConnections);
-        service.setOutdatedConnectionsListener(server::closeOutdatedConnections);
         server.startListener(listenAddress);
     }
 }

@@ -25,7 +25,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +35,6 @@ final class LocalPartitionService implements PartitionService {
     private final ShardRegistry shards;
     private final CoordinatorRequests coordinatorRequests;
     private final NavigableSet<Integer> changedShardIds = new TreeSet<>();
-    private LongConsumer outdatedConnectionsListener = authorId -> {};
     private IntConsumer shardListener = shardId -> {};
     private Runnable isolationListener = () -> {};
     private boolean isolated;
@@ -325,15 +323,6 @@ final class LocalPartitionService implements PartitionService {
     @Override
     public void setRejoinListener(Runnable listener) {
         services.faults().setRejoinListener(listener);
-    }
-
-    @Override
-    public void setOutdatedConnectionsListener(LongConsumer listener) {
-        outdatedConnectionsListener = listener;
-    }
-
-    void reportOutdatedConnections(long authorId) {
-        outdatedConnectionsListener.accept(authorId);
     }
 
     @Override

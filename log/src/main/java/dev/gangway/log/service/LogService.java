@@ -123,8 +123,6 @@ public final class LogService implements CoordinatorSession.Listener {
                 !shards.getShards().isEmpty()));
         sendHeartbeat();
         coordinatorRequests.repeatRequests();
-        // A new coordinator does not know which connections have made the earlier changes.
-        partitionService.reportOutdatedConnections(-1);
     }
 
     @Override
@@ -137,8 +135,6 @@ public final class LogService implements CoordinatorSession.Listener {
             services.faults().recordRelocation(relocation.previous());
         } else if (message instanceof CoordinatorMessage.Reply reply) {
             coordinatorRequests.completeRequest(reply);
-        } else if (message instanceof CoordinatorMessage.ConnectionsOutdated outdated) {
-            partitionService.reportOutdatedConnections(outdated.authorId());
         } else if (message instanceof CoordinatorMessage.Refused refusal && refusal.replaced()) {
             shards.closeShards();
             assigned = false;

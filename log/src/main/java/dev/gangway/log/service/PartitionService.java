@@ -10,7 +10,6 @@ import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -84,9 +83,6 @@ public interface PartitionService {
 
     /** {@code listener} runs when this node has returned from a network partition. */
     void setRejoinListener(Runnable listener);
-
-    /** {@code listener} receives the {@code authorId} of each {@link CoordinatorMessage.ConnectionsOutdated}. */
-    void setOutdatedConnectionsListener(LongConsumer listener);
 
     /**
      * Whether this node has no coordinator, leads nothing, and must assume that its topology is outdated. Clients that

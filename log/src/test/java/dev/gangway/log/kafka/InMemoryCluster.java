@@ -29,7 +29,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.MemoryRecords;
@@ -359,9 +358,6 @@ final class InMemoryCluster {
 
         @Override
         public void setIsolationListener(Runnable listener) {}
-
-        @Override
-        public void setOutdatedConnectionsListener(LongConsumer listener) {}
 
         @Override
         public boolean hasSilentPeer() {

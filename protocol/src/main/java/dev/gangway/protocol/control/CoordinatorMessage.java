@@ -31,17 +31,10 @@ public sealed interface CoordinatorMessage {
                     Preload.class,
                     AdvancePreload.class,
                     Reply.class,
-                    ConnectionsOutdated.class,
                     Refused.class,
                     Schemas.class,
                     Relocated.class,
                     DiscardHistory.class));
-
-    /** The client connection {@code authorId} has made a change, after which older connections may get {@code SUPERSEDED}. */
-    record ConnectionsOutdated(long authorId) implements CoordinatorMessage {
-        /** A log node closes an admin client's outdated connection once it has been idle for so long. */
-        public static final long IDLE_TIMEOUT_MS = 70;
-    }
 
     /** Ends the session. */
     record NotLeader(@Nullable Address leaderAddress) implements CoordinatorMessage {}

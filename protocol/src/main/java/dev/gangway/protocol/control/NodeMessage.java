@@ -258,8 +258,9 @@ public sealed interface NodeMessage {
      * The client connection on which a change arrived.
      *
      * @param version of the coordinator's history; the changes up to it precede every request on the connection
+     * @param probed whether the client's host has acknowledged a probe during this request
      */
-    record Origin(long connectionId, long version) {}
+    record Origin(long connectionId, long version, boolean probed) {}
 
     /**
      * From a Kafka admin client. Negative retention values select the defaults.
@@ -280,8 +281,8 @@ public sealed interface NodeMessage {
     /**
      * See {@link CreateTopic}.
      *
-     * @param knownTopicId a topic that is older than the request, so that its deletion needs no {@code origin}; or -1
-     * @param byId whether no other topic may be deleted
+     * @param knownTopicId a topic that the client can have known, or -1. No other topic is deleted
+     * @param byId whether another topic of that name yields {@code NOT_FOUND} instead of {@code SUPERSEDED}
      */
     record DeleteTopic(
             long requestId,
@@ -320,11 +321,6 @@ public sealed interface NodeMessage {
     /** Requests the next {@link GroupListing#PAGE_SIZE} consumer groups after {@code previousName}, ordered by name. */
     record ListGroups(long requestId, String previousName) implements NodeMessage {}
 
-    /**
-     * Deletes the committed offsets of a group without members.
-     *
-     * @param checksCommits whether a client's first commit conflicts with it, and not only another deletion
-     */
-    record DeleteGroup(long requestId, long groupVersion, Origin origin, String consumerGroup, boolean checksCommits)
-            implements NodeMessage {}
+    /** Deletes the committed offsets of a group without members. */
+    record DeleteGroup(long requestId, long groupVersion, Origin origin, String consumerGroup) implements NodeMessage {}
 }

@@ -6,6 +6,7 @@ import dev.gangway.runtime.PeerIdentity;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class NettyConnection implements Connection {
     /** The length of a smaller frame begins with a zero byte. */
-    private final NettyEventLoop loop;
+    private static final int PROBED_FRAME_LIMIT_BYTES = 1 << 24;
 
+    private final NettyEventLoop loop;
     private final FrameEncoder encoder;
     private final Runnable flushTask = this::flushFrames;
     private @Nullable Function<Connection, Listener> acceptor;
@@ -32,6 +34,7 @@ final class NettyConnection implements Connection {
     private PeerIdentity peerIdentity = PeerIdentity.WITHOUT_TLS;
     private long sentBytes;
     private boolean readEnabled = true;
+    private boolean probeSent;
     private boolean closed;
 
     private NettyConnection(NettyEventLoop loop, ByteBufAllocator allocator) {
@@ -70,6 +73,10 @@ final class NettyConnection implements Connection {
             loop.executeTask(flushTask);
         }
         int frameBytes = header.readableBytes() + payload.readableBytes();
+        if (probeSent && socket != null) {
+            completeProbedFrame(socket, Unpooled.wrappedBuffer(header, payload));
+            return;
+        }
         sentBytes += Integer.BYTES + frameBytes;
         if (directWriter != null) {
             if (encoder.isEmpty() && directWriter.tryAddFrame(header, payload, frameBytes)) {
@@ -78,6 +85,36 @@ final class NettyConnection implements Connection {
             directWriter.drainFrames(encoder);
         }
         encoder.addFrame(header, payload);
+    }
+
+    @Override
+    public void probePeer(Runnable onAcknowledged) {
+        if (closed || socket == null) {
+            return;
+        } else if (!socket.reportsAcknowledgements()) {
+            onAcknowledged.run();
+            return;
+        }
+        flushFrames();
+        probeSent = true;
+        sentBytes++;
+        socket.writeProbe(() -> {
+            if (!closed) {
+                onAcknowledged.run();
+            }
+        });
+    }
+
+    private void completeProbedFrame(SocketHandler openSocket, ByteBuf frame) {
+        probeSent = false;
+        int frameBytes = frame.readableBytes();
+        if (frameBytes >= PROBED_FRAME_LIMIT_BYTES) {
+            frame.release();
+            openSocket.close();
+            return;
+        }
+        sentBytes += Integer.BYTES - 1 + frameBytes;
+        openSocket.writeBuffers(List.of(Unpooled.copyMedium(frameBytes), frame));
     }
 
     @Override

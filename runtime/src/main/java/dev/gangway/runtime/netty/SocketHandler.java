@@ -103,6 +103,20 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
         return true;
     }
 
+    boolean reportsAcknowledgements() {
+        return AcknowledgementPoller.isSupported(channel);
+    }
+
+    /** Writes a zero byte. {@code onAcknowledged} runs on the event loop, unless the channel closes first. */
+    void writeProbe(Runnable onAcknowledged) {
+        long startNs = System.nanoTime();
+        writeBuffers(List.of(Unpooled.wrappedBuffer(new byte[1])));
+        loop.executeOn(
+                channel.eventLoop(),
+                () -> AcknowledgementPoller.pollAcknowledgement(
+                        channel, startNs, () -> queuedWriteCount == 0, () -> loop.executeTask(onAcknowledged)));
+    }
+
     long getWrittenBytes() {
         return writtenBytes.get();
     }

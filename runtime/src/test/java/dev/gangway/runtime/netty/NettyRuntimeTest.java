@@ -3,6 +3,7 @@ package dev.gangway.runtime.netty;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.gangway.runtime.Address;
@@ -90,6 +91,56 @@ class NettyRuntimeTest {
                 assertThat(frameCount.get()).isEqualTo(count);
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void probeIsAcknowledgedAndLeavesTheFramesIntact(int ioThreadCount) throws Exception {
+        Environment environment = runtime.createEnvironment("test", ioThreadCount);
+        RecordingListener server = new RecordingListener();
+        Address address = startListener(environment, connection -> server);
+        Connection connection =
+                callOnLoop(environment, () -> environment.network().connect(address, new RecordingListener()));
+        for (int frameBytes : List.of(1, 0, 100_000)) {
+            byte[] frame = new byte[frameBytes];
+            new Random(1).nextBytes(frame);
+            environment.loop().executeTask(() -> connection.sendFrame(Unpooled.wrappedBuffer(frame)));
+            assertThat(server.frames.take()).isEqualTo(frame);
+
+            environment
+                    .loop()
+                    .executeTask(() -> connection.probePeer(() -> {
+                        connection.sendFrame(Unpooled.wrappedBuffer(frame));
+                        connection.sendFrame(Unpooled.wrappedBuffer(frame));
+                    }));
+
+            assertThat(server.frames.take()).isEqualTo(frame);
+            assertThat(server.frames.take()).isEqualTo(frame);
+        }
+        await().until(() -> callOnLoop(environment, connection::getPendingBytes) == 0);
+    }
+
+    @Test
+    void probeOfAClosedSocketIsNotAcknowledged() throws Exception {
+        assumeThat(Transport.selectAvailable()).isEqualTo(Transport.EPOLL);
+        Environment environment = runtime.createEnvironment("test", 0);
+        RecordingListener server = new RecordingListener();
+        CompletableFuture<Connection> accepted = new CompletableFuture<>();
+        Address address = startListener(environment, connection -> {
+            accepted.complete(connection);
+            return server;
+        });
+        CompletableFuture<Void> acknowledged = new CompletableFuture<>();
+        Socket socket = new Socket("localhost", address.port());
+        Connection connection = accepted.get();
+
+        environment.loop().executeTask(() -> {
+            assertThatCode(socket::close).doesNotThrowAnyException();
+            connection.probePeer(() -> acknowledged.complete(null));
+        });
+        server.closed.get();
+
+        assertThat(callOnLoop(environment, acknowledged::isDone)).isFalse();
     }
 
     @Test

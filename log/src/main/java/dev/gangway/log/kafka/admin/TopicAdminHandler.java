@@ -2,6 +2,7 @@ package dev.gangway.log.kafka.admin;
 
 import dev.gangway.log.kafka.topology.ClusterView;
 import dev.gangway.log.kafka.topology.ClusterViewCache;
+import dev.gangway.log.kafka.wire.ChangeSender;
 import dev.gangway.log.kafka.wire.KafkaRequest;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.control.CoordinatorMessage.Reply;
@@ -42,9 +43,6 @@ public final class TopicAdminHandler {
     private static final int MAX_MESSAGE_LENGTH = 1000;
     private static final int DEFAULT_PARTITION_COUNT = 1;
     private static final int MAX_REPLICATION_FACTOR = 3;
-    /** kafka-python 2.3 opens a connection with this request, and its retry of NOT_CONTROLLER fails. */
-    private static final int KAFKA_PYTHON_DELETION_VERSION = 3;
-
     private static final String SUPERSEDED_MESSAGE =
             "another client has changed a topic of this request since the connection was opened; nothing was changed, so repeat the request";
 
@@ -57,7 +55,6 @@ public final class TopicAdminHandler {
     }
 
     public void handleCreateTopics(KafkaRequest<CreateTopicsRequestData> request) {
-        request.getChangeSender().trustAcceptTime();
         CreateTopicsResponseData response = new CreateTopicsResponseData();
         TopicChanges changes = new TopicChanges(request.getChangeSender(), loop, () -> request.sendResponse(response));
         for (CreatableTopic topic : request.getBody().topics()) {
@@ -106,11 +103,9 @@ public final class TopicAdminHandler {
     }
 
     public void handleDeleteTopics(KafkaRequest<DeleteTopicsRequestData> request) {
-        if (request.getVersion() == KAFKA_PYTHON_DELETION_VERSION) {
-            request.getChangeSender().trustAcceptTime();
-        }
         DeleteTopicsResponseData response = new DeleteTopicsResponseData();
-        TopicChanges changes = new TopicChanges(request.getChangeSender(), loop, () -> request.sendResponse(response));
+        ChangeSender sender = request.getChangeSender();
+        TopicChanges changes = new TopicChanges(sender, loop, () -> request.sendResponse(response));
         List<DeleteTopicState> topics = new ArrayList<>(request.getBody().topics());
         request.getBody().topicNames().forEach(name -> topics.add(new DeleteTopicState().setName(name)));
         for (DeleteTopicState requested : new LinkedHashSet<>(topics)) {
@@ -121,8 +116,6 @@ public final class TopicAdminHandler {
                     .setName(topic == null ? requested.name() : name)
                     .setTopicId(requested.topicId());
             response.responses().add(result);
-            int knownId =
-                    topic != null && (byId || request.getChangeSender().isOlderThanRequest(topic)) ? topic.id() : -1;
             addChange(
                     changes,
                     () -> {
@@ -133,8 +126,12 @@ public final class TopicAdminHandler {
                         } else if (topic == null && byId) {
                             throw Errors.UNKNOWN_TOPIC_ID.exception();
                         }
-                        return (requestId, changeId, origin, validateOnly) -> new NodeMessage.DeleteTopic(
-                                requestId, changeId, origin, name, knownId, byId, validateOnly);
+                        return (requestId, changeId, origin, validateOnly) -> {
+                            TopicInfo current = byId ? topic : views.getView().findTopic(name);
+                            int knownId = current != null && (byId || sender.isKnownTopic(current)) ? current.id() : -1;
+                            return new NodeMessage.DeleteTopic(
+                                    requestId, changeId, origin, name, knownId, byId, validateOnly);
+                        };
                     },
                     () -> views.getView().findTopic(name, requested.topicId()) == null,
                     error -> {

@@ -81,6 +81,7 @@ final class TopicChanges {
     private void sendChange(Change change, boolean validateOnly, Consumer<Reply> callback) {
         sender.sendChange(
                 (requestId, origin) -> change.factory.createMessage(requestId, change.id, origin, validateOnly),
+                () -> sendChange(change, validateOnly, callback),
                 reply -> {
                     if (reply.status() == Reply.Status.UNAVAILABLE && loop.getNanoTime() - deadlineNs < 0) {
                         loop.scheduleTask(RETRY_DELAY_NS, () -> sendChange(change, validateOnly, callback));

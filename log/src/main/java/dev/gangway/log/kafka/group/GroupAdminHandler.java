@@ -155,9 +155,6 @@ public final class GroupAdminHandler {
     }
 
     public void handleDeleteGroups(KafkaRequest<DeleteGroupsRequestData> request) {
-        // Without a handshake the connection is not closed when it is outdated, and no such client retries.
-        boolean checksCommits = request.getChangeSender().hasHandshake();
-        request.getChangeSender().trustAcceptTime();
         DeleteGroupsResponseData response = new DeleteGroupsResponseData();
         Countdown countdown = new Countdown(() -> request.sendResponse(response));
         for (String groupId :
@@ -169,27 +166,20 @@ public final class GroupAdminHandler {
                 countdown.completePart();
             };
             groups.findGroupToChange(
-                    request,
-                    groupId,
-                    (group, sender) -> deleteGroup(groupId, checksCommits, group, sender, complete),
-                    complete);
+                    request, groupId, (group, sender) -> deleteGroup(groupId, group, sender, complete), complete);
         }
         countdown.completePart();
     }
 
     private static void deleteGroup(
-            String groupId,
-            boolean checksCommits,
-            ConsumerGroup group,
-            GroupRegistry.GroupChangeSender sender,
-            Consumer<Errors> callback) {
+            String groupId, ConsumerGroup group, GroupRegistry.GroupChangeSender sender, Consumer<Errors> callback) {
         if (group.getState() != GroupState.EMPTY) {
             callback.accept(Errors.NON_EMPTY_GROUP);
             return;
         }
         sender.sendChange(
                 (requestId, groupVersion, origin) ->
-                        new NodeMessage.DeleteGroup(requestId, groupVersion, origin, groupId, checksCommits),
+                        new NodeMessage.DeleteGroup(requestId, groupVersion, origin, groupId),
                 reply -> callback.accept(convertStatus(reply.status())));
     }
 

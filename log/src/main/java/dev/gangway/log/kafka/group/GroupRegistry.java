@@ -101,12 +101,13 @@ public final class GroupRegistry {
         lookUpGroup(request, groupId, new Lookup(loaded -> onGroup.accept(loaded.group), onError));
     }
 
-    /** Like {@link #findGroup}, but {@code onGroup} runs once more whenever the group was changed through another node. */
+    /** Like {@link #findGroup}, but {@code onGroup} runs again whenever its change must be sent again. */
     void findGroupToChange(
             KafkaRequest<?> request,
             String groupId,
             BiConsumer<ConsumerGroup, GroupChangeSender> onGroup,
             Consumer<Errors> onError) {
+        Runnable retry = () -> findGroupToChange(request, groupId, onGroup, onError);
         Consumer<LoadedGroup> change = loaded -> {
             loaded.group.startDeferredSessions();
             onGroup.accept(
@@ -114,10 +115,11 @@ public final class GroupRegistry {
                     (factory, callback) -> request.getChangeSender()
                             .sendChange(
                                     (requestId, origin) -> factory.createMessage(requestId, loaded.version, origin),
+                                    retry,
                                     reply -> {
                                         if (reply.status() == Reply.Status.STALE) {
                                             dropGroup(loaded);
-                                            findGroupToChange(request, groupId, onGroup, onError);
+                                            retry.run();
                                         } else {
                                             callback.accept(reply);
                                         }
@@ -173,7 +175,7 @@ public final class GroupRegistry {
     private void validateGroup(LoadedGroup loaded) {
         ClusterView view = views.getView();
         LongFunction<NodeMessage> check = requestId -> new NodeMessage.CommitOffsets(
-                requestId, loaded.version, new NodeMessage.Origin(0, 0), loaded.id, "", List.of());
+                requestId, loaded.version, new NodeMessage.Origin(0, 0, false), loaded.id, "", List.of());
         service.requestCoordinator(check, reply -> {
             if (reply.status() == Reply.Status.STALE || loaded.group.getState() == GroupState.DEAD) {
                 dropGroup(loaded);

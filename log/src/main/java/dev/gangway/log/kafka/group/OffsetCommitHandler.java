@@ -115,6 +115,9 @@ public final class OffsetCommitHandler {
             return;
         }
         String groupId = request.getBody().groupId();
+        if (!memberId.isEmpty()) {
+            request.getChangeSender().recordMemberCommit();
+        }
         sender.sendChange(
                 (requestId, groupVersion, origin) ->
                         new NodeMessage.CommitOffsets(requestId, groupVersion, origin, groupId, memberId, offsets),

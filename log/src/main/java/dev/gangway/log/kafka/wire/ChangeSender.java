@@ -6,79 +6,78 @@ import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.control.CoordinatorMessage.Reply;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.control.NodeMessage.Origin;
+import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.EventLoop;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.protocol.ApiMessage;
 
 /**
- * Forwards the changes of one client connection. Each is conditional on the state at a time that precedes its sending.
+ * Forwards the changes of one client connection. Each is conditional on the state at the reference time, at which the
+ * client had not yet abandoned the request.
  *
- * <p>A proxy may delay any part of a connection, even its start. But a client that sends ApiVersions waits for the
- * response, so its requests are newer than that. Such a connection is closed after a refusal, since more delayed
- * requests may follow. kafka-python and kafkajs open most connections without that handshake, and do not always recover
- * from a close. Their requests count as newer than the last response behind which no request has waited.
+ * <p>A client waits for the ApiVersions response, so that is the first reference time. After a conflict, the client's
+ * host must acknowledge the first byte of the response, which a closed socket does not. The time of that probe is the
+ * new reference time. A proxy acknowledges too, so a client that retries gets a refusal and a new connection instead.
  */
 public final class ChangeSender {
-    /** Further requests that were delayed with a refused one arrive meanwhile, and so do not pass for its retry. */
-    private static final long REFUSAL_DELAY_NS = 100_000_000;
+    /** Before a probe, so that a close has several round trips to pass a proxy. */
+    private static final long CLOSE_TIMEOUT_NS = 750_000_000;
 
     private final long connectionId;
+    private final Connection connection;
     private final PartitionService service;
     private final EventLoop loop;
-    private final long acceptedNs;
     private final Set<Integer> createdTopicIds = new HashSet<>();
-    /** The time that precedes the requests, and the topology and the coordinator's version by then. */
+    private final List<Runnable> retriesAwaitingProbe = new ArrayList<>();
+    /** The reference time, and the last topic and a version of the coordinator's history that precede it. */
     private long referenceNs;
 
-    private long topologyVersion = -1;
     private int maxTopicId = -1;
     private long version;
     private boolean hasHandshake;
+    private boolean clientRetries;
+    private boolean probed;
     private boolean refused;
     private boolean closed;
 
-    ChangeSender(long connectionId, PartitionService service, EventLoop loop) {
+    ChangeSender(long connectionId, Connection connection, PartitionService service, EventLoop loop) {
         this.connectionId = connectionId;
+        this.connection = connection;
         this.service = service;
         this.loop = loop;
-        acceptedNs = loop.getNanoTime();
-        referenceNs = acceptedNs - Long.MAX_VALUE / 2;
+        // The accept is no reference time: the network may have delayed the whole connection.
+        referenceNs = loop.getNanoTime() - Long.MAX_VALUE / 2;
     }
 
-    /** For a response behind which no request has waited. */
-    void recordResponse(boolean isHandshake) {
-        LogTopology topology = service.getTopology();
-        if (hasHandshake || topology == null) {
-            return;
+    void recordResponse(ApiMessage requestBody, boolean hasPendingRequests) {
+        probed = false;
+        if (requestBody instanceof ApiVersionsRequestData handshake && !hasHandshake && !hasPendingRequests) {
+            hasHandshake = true;
+            clientRetries = handshake.clientSoftwareName().equals("apache-kafka-java");
+            referenceNs = loop.getNanoTime();
+            maxTopicId = findMaxTopicId();
         }
-        hasHandshake = isHandshake;
-        referenceNs = loop.getNanoTime();
-        if (topology.version() != topologyVersion) {
-            topologyVersion = topology.version();
-            maxTopicId =
-                    topology.topics().stream().mapToInt(TopicInfo::id).max().orElse(-1);
-        }
+    }
+
+    /** Every consumer retries a refused commit, but only a handshake gives its next connection a reference time. */
+    public void recordMemberCommit() {
+        clientRetries = hasHandshake;
     }
 
     void recordClose() {
         closed = true;
+        runRetries();
     }
 
     boolean mustClose() {
-        return refused && hasHandshake;
-    }
-
-    public boolean hasHandshake() {
-        return hasHandshake;
-    }
-
-    /** For a request that may be the first on its connection, and that its client would not retry. */
-    public void trustAcceptTime() {
-        referenceNs += Math.max(0, acceptedNs - referenceNs);
+        return refused && clientRetries;
     }
 
     public void recordCreation(int topicId, Predicate<Integer> exists) {
@@ -86,33 +85,69 @@ public final class ChangeSender {
         createdTopicIds.add(topicId);
     }
 
-    /** Whether the topic was created before the running request was sent. */
-    public boolean isOlderThanRequest(TopicInfo topic) {
+    /** Whether the topic was created before the reference time, or through this connection. */
+    public boolean isKnownTopic(TopicInfo topic) {
         return topic.id() <= maxTopicId || createdTopicIds.contains(topic.id());
     }
 
     /**
-     * Yields {@code SUPERSEDED} if a conflicting change may be newer than the request, or if the client has left.
+     * Calls exactly one of {@code retry} and {@code callback}. The reply is {@code SUPERSEDED} if a conflict remains after
+     * the probe, or if the client has left.
      *
      * @param messageFactory receives the request id
      */
-    public void sendChange(BiFunction<Long, Origin, NodeMessage> messageFactory, Consumer<Reply> callback) {
+    public void sendChange(
+            BiFunction<Long, Origin, NodeMessage> messageFactory, Runnable retry, Consumer<Reply> callback) {
         if (closed) {
             callback.accept(new Reply(0, Reply.Status.SUPERSEDED, "", List.of()));
             return;
         }
-        service.requestCoordinator(
-                requestId -> messageFactory.apply(requestId, new Origin(connectionId, version)), reply -> {
-                    boolean conflicts = reply.status() == Reply.Status.SUPERSEDED;
-                    if (conflicts && reply.ageNs() > loop.getNanoTime() - referenceNs) {
-                        version = reply.version();
-                        sendChange(messageFactory, callback);
-                    } else if (conflicts) {
-                        refused = true;
-                        loop.scheduleTask(REFUSAL_DELAY_NS, () -> callback.accept(reply));
-                    } else {
-                        callback.accept(reply);
-                    }
-                });
+        Origin origin = new Origin(connectionId, version, probed);
+        long sentNs = loop.getNanoTime();
+        service.requestCoordinator(requestId -> messageFactory.apply(requestId, origin), reply -> {
+            if (reply.status() != Reply.Status.SUPERSEDED || closed) {
+                callback.accept(reply);
+            } else if (reply.ageNs() > loop.getNanoTime() - referenceNs) {
+                version = reply.version();
+                retry.run();
+            } else if (origin.probed() && loop.getNanoTime() - sentNs < CLOSE_TIMEOUT_NS) {
+                // A slower reply is requested again, since its delay makes a change before the probe seem newer.
+                refused = true;
+                callback.accept(reply);
+            } else if (probed) {
+                retry.run();
+            } else {
+                retriesAwaitingProbe.add(retry);
+                if (retriesAwaitingProbe.size() == 1) {
+                    loop.scheduleTask(CLOSE_TIMEOUT_NS, this::probeClient);
+                }
+            }
+        });
+    }
+
+    private void probeClient() {
+        long probeNs = loop.getNanoTime();
+        int probeTopicId = findMaxTopicId();
+        connection.probePeer(() -> {
+            probed = true;
+            if (!clientRetries) {
+                referenceNs = probeNs;
+                maxTopicId = probeTopicId;
+            }
+            runRetries();
+        });
+    }
+
+    private void runRetries() {
+        List<Runnable> retries = List.copyOf(retriesAwaitingProbe);
+        retriesAwaitingProbe.clear();
+        retries.forEach(Runnable::run);
+    }
+
+    private int findMaxTopicId() {
+        LogTopology topology = service.getTopology();
+        return topology == null
+                ? -1
+                : topology.topics().stream().mapToInt(TopicInfo::id).max().orElse(-1);
     }
 }

@@ -2,7 +2,6 @@ package dev.gangway.log.kafka.wire;
 
 import dev.gangway.log.fault.ClientQueue;
 import dev.gangway.log.kafka.topology.ClientView;
-import dev.gangway.protocol.control.CoordinatorMessage.ConnectionsOutdated;
 import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.ConnectionBudget;
 import dev.gangway.runtime.Environment;
@@ -12,11 +11,7 @@ import dev.gangway.runtime.Permissions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
-import java.util.EnumSet;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -40,16 +35,6 @@ final class KafkaConnection implements Connection.Listener {
     private static final int MAX_UNSENT_BYTES = 1 << 20;
 
     private static final long UNSENT_POLL_INTERVAL_NS = 2_000_000;
-    private static final long IDLE_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(ConnectionsOutdated.IDLE_TIMEOUT_MS);
-    private static final Set<ApiKeys> RECORD_APIS =
-            EnumSet.of(ApiKeys.INIT_PRODUCER_ID, ApiKeys.FETCH, ApiKeys.JOIN_GROUP, ApiKeys.HEARTBEAT);
-    private static final Set<ApiKeys> ADMIN_APIS = EnumSet.of(
-            ApiKeys.CREATE_TOPICS,
-            ApiKeys.DELETE_TOPICS,
-            ApiKeys.DESCRIBE_CONFIGS,
-            ApiKeys.LIST_GROUPS,
-            ApiKeys.DESCRIBE_GROUPS,
-            ApiKeys.DELETE_GROUPS);
 
     /** Is called once, after the last request has started. */
     interface CloseListener {
@@ -75,14 +60,10 @@ final class KafkaConnection implements Connection.Listener {
     private EventLoop.@Nullable Timer releaseTimer;
     private long waitingBytes;
     private long runningBytes;
-    private long lastResponseNs;
     private boolean hasHigherRequestLimit;
     private boolean processing;
     private boolean pollScheduled;
     private boolean produced;
-    private boolean usesRecords;
-    private boolean administers;
-    private boolean closeScheduled;
     private boolean closed;
     private boolean closedOrderly;
     private boolean closeReported;
@@ -146,24 +127,6 @@ final class KafkaConnection implements Connection.Listener {
         changeSender.recordClose();
         interruptRunningRequest();
         processRequests();
-    }
-
-    /** Closes the connection once it is idle, unless a producer or a consumer may depend on it. */
-    void closeIdleAdminConnection() {
-        if (closed || closeScheduled || produced || !changeSender.hasHandshake() || (usesRecords && !administers)) {
-            return;
-        }
-        long remainingNs = IDLE_TIMEOUT_NS
-                - (runningRequests.isEmpty() ? environment.loop().getNanoTime() - lastResponseNs : 0);
-        if (remainingNs <= 0) {
-            abortConnection();
-            return;
-        }
-        closeScheduled = true;
-        environment.loop().scheduleTask(remainingNs, () -> {
-            closeScheduled = false;
-            closeIdleAdminConnection();
-        });
     }
 
     private boolean canRead() {
@@ -257,12 +220,10 @@ final class KafkaConnection implements Connection.Listener {
             ByteBuf response = request.getEncodedResponse();
             if (response != null) {
                 connection.sendFrame(response);
-                lastResponseNs = environment.loop().getNanoTime();
             }
+            changeSender.recordResponse(request.getBody(), !waitingFrames.isEmpty());
             if (changeSender.mustClose()) {
                 abortConnection();
-            } else if (waitingFrames.isEmpty() && runningRequests.isEmpty()) {
-                changeSender.recordResponse(request.getApiKey() == ApiKeys.API_VERSIONS);
             }
         }
     }
@@ -325,11 +286,6 @@ final class KafkaConnection implements Connection.Listener {
                 : reader.readMessage(key.messageType.newRequest(), version);
         KafkaRequest<?> request = new KafkaRequest<>(this, header, body, reader);
         produced |= key == ApiKeys.PRODUCE;
-        administers |= ADMIN_APIS.contains(key);
-        usesRecords |= RECORD_APIS.contains(key)
-                || (body instanceof MetadataRequestData metadata
-                        && metadata.topics() != null
-                        && !metadata.topics().isEmpty());
         runningRequests.add(request);
         runningBytes += request.getSizeInBytes();
         apis.dispatchRequest(key, request);

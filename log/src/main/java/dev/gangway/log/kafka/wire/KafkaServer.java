@@ -40,13 +40,6 @@ public final class KafkaServer {
         List.copyOf(connectionsById.values()).forEach(KafkaConnection::abortConnection);
     }
 
-    /** Most admin clients reconnect unnoticed after such a close, but librdkafka's retries no refused request. */
-    public void closeOutdatedConnections(long authorId) {
-        List.copyOf(connectionsById.values()).stream()
-                .filter(connection -> connection.getId() != authorId)
-                .forEach(KafkaConnection::closeIdleAdminConnection);
-    }
-
     private Connection.Listener acceptConnection(Connection connection) {
         // Random, since connection ids must differ between nodes and between restarts.
         long connectionId = environment.loop().getRandom().nextLong(Long.MAX_VALUE);
@@ -59,7 +52,7 @@ public final class KafkaServer {
                 responses,
                 service::addBlockedProducer,
                 service.createClientQueue(),
-                new ChangeSender(connectionId, service, environment.loop()),
+                new ChangeSender(connectionId, connection, service, environment.loop()),
                 (produced, orderly) -> {
                     connectionsById.remove(connectionId);
                     if (produced) {
