@@ -68,6 +68,18 @@ The example job with 2 workers, 1 log node, 32 key groups for each stage and `ma
 
 Up to 1 s of that delay is the wait for the end of the round.
 
+With 10,000 and 250 events/s the cores had some idle time. One worker was killed after 35 s of the late producer, which left all 64 key groups to one member.
+`gangway verify` checked the first of these runs: rows plus 125,409 corrections equalled the plain recount.
+
+| runs of a member at once | row P99 before the late producer | with it, for 30 s | row to deletion, P50 | maximum | maximum 5 to 15 s after the kill |
+|---|---|---|---|---|---|
+| 2 | 234 to 235 | 266 to 385 | 664 to 881 | 1,569 | 2,590 |
+| **4**, while other work shared the cores | 252 to 303 | 378 to 1,060 | 574 to 1,300 | 2,534 | 1,693 |
+| **4**, likewise | 255 to 281 | 290 to 483 | 644 to 875 | 1,673 | 2,077 |
+
+With two runs, the single member missed 2 s at 0.6 cores, so it was waiting for its reads. I chose four for that case. Their effect on the rows is not separated from that of the other work.
+[Performance](../docs/performance.md#corrections) has the cost without late records, which includes the release's other changes.
+
 - **A late trickle doubles the workers' CPU while it lasts**, because each second rereads 70 s. A round that takes longer than 1 s shares its reads with the next, so the cost does not grow further.
 - **The first late records cost about 20 CPU-seconds of compilation** on the two workers, against 3 in 0.5.0. One worker's log showed over 50 deoptimized methods, and no compilation above 0.6 s.
   I expected corrections in the warm-up to remove that. They did not: 17 CPU-seconds, and the same latency, in one run. It was not kept, since it would also put their branches into the profile of the main path.

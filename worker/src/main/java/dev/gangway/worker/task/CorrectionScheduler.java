@@ -22,7 +22,7 @@ import java.util.function.LongSupplier;
  * of a busy loop. Only a few run at once, which bounds their memory and their reads, and they keep few bytes in flight.
  */
 final class CorrectionScheduler {
-    private static final int MAX_RUNNING_COUNT = 2;
+    private static final int MAX_RUNNING_COUNT = 4;
 
     /** Rows share the append windows and the appender's buffer with these bytes. */
     private static final long MAX_PENDING_BYTES = 256 << 10;
