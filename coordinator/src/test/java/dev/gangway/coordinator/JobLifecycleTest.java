@@ -12,6 +12,8 @@ import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.admin.ShardStatus;
+import dev.gangway.protocol.admin.TopicStatus;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.EmitPosition;
 import dev.gangway.protocol.cluster.RetentionPin;
@@ -301,8 +303,23 @@ class JobLifecycleTest {
             snapshotBytes.add(cluster.consensus.getSnapshotBytes());
         }
         assertThat(snapshotBytes.get(599)).isLessThan(snapshotBytes.get(300) * 11 / 10);
-        // Each submission has deleted the previous job's corrections.
-        cluster.callAdmin(admin -> admin.deleteTopic(new AdminRequest.DeleteTopic("last", "job1599-corrections")));
-        assertThat(cluster.getClusterStatus().shards()).allMatch(shard -> shard.kind() == TopicKind.INPUT);
+        assertThat(listTopicNames()).containsExactlyInAnyOrder(JobSpecs.INPUT_TOPIC, "job1599-corrections");
+
+        // A submission deletes the corrections topic of an ended job without row topics, and its shards.
+        List<Integer> obsoleteShardIds = cluster.getClusterStatus().shards().stream()
+                .filter(shard -> shard.kind() != TopicKind.INPUT)
+                .map(ShardStatus::id)
+                .toList();
+        // Only those of the last job's corrections topic remain.
+        assertThat(obsoleteShardIds).hasSize(3);
+        cluster.submitJob("next", 1);
+        assertThat(listTopicNames()).filteredOn(name -> !name.startsWith("next-")).containsExactly(JobSpecs.INPUT_TOPIC);
+        assertThat(cluster.getClusterStatus().shards())
+                .extracting(ShardStatus::id)
+                .doesNotContainAnyElementsOf(obsoleteShardIds);
+    }
+
+    private List<String> listTopicNames() {
+        return cluster.callAdmin(AdminService::listTopics).stream().map(TopicStatus::name).toList();
     }
 }
