@@ -4,6 +4,7 @@ import static dev.gangway.simulation.RecoveryFixture.JOB;
 import static dev.gangway.simulation.RecoveryFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.ClusterStatus;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.ShardStatus;
@@ -190,7 +191,6 @@ class ColdCopyTest {
         RecoveryFixture restored = new RecoveryFixture(original.simulator, 3, "restored-");
         restored.history.addRecords(copy.history);
         restored.cluster.getConsensus().restoreBackup(backup);
-        restored.assignClusterId(copy.getStatus().clusterId(), List.of());
         restored.cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
         restored.cluster.getWorkers().forEach(SimulatedHost::restartProcess);
         for (int index = 0; index < 3; index++) {
@@ -199,10 +199,18 @@ class ColdCopyTest {
             host.getDisk().restoreSnapshot(copy.getLogNode(index).getDisk().takeSnapshot());
             host.restartProcess();
         }
+        String clusterId = copy.getStatus().clusterId();
+        assertLogNodesAreRefused(restored, 3, clusterId);
+
+        restoreBackupWithClusterId(restored, clusterId);
         restored.waitUntil(status -> status.waitingFor() != null);
         restored.acceptDataLoss();
 
         restored.awaitReplication();
+        // The workers have joined under the cluster id of the first restore.
+        restored.waitUntil(status -> status.warnings().stream()
+                .anyMatch(warning -> warning.startsWith("node restored-worker-") && warning.endsWith("restart it")));
+        restored.cluster.getWorkers().forEach(SimulatedHost::restartProcess);
         restored.awaitJobProgress();
         restored.verifyRecords();
     }
@@ -226,10 +234,12 @@ class ColdCopyTest {
                 .forEach(index -> original.getLogNode(index)
                         .getDisk()
                         .restoreSnapshot(copy.getLogNode(index).getDisk().takeSnapshot()));
-        original.assignClusterId(clusterId, List.of());
         original.cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
         original.cluster.getWorkers().forEach(SimulatedHost::restartProcess);
         original.cluster.getLogNodes().subList(0, 2).forEach(SimulatedHost::restartProcess);
+        assertLogNodesAreRefused(original, 2, clusterId);
+
+        restoreBackupWithClusterId(original, clusterId);
         original.waitUntil(status -> status.waitingFor() != null);
         original.getLogNode(2).restartProcess();
         original.runForSeconds(3);
@@ -238,6 +248,57 @@ class ColdCopyTest {
         original.awaitReplication();
         original.awaitJobProgress();
         original.verifyRecords();
+    }
+
+    /** The log nodes run through the loss of the coordinators, and have newer topics than the backup. */
+    @Test
+    void backupIsRestoredTwiceOnNewAddresses() {
+        copy.cluster.getLogNodes().forEach(SimulatedHost::restartProcess);
+        String clusterId = copy.awaitReplication().clusterId();
+        for (int index = 0; index < 2; index++) {
+            copy.createTopic("topic-" + index);
+            copy.produceRecords("topic-" + index, 1);
+            copy.produceRecords(TOPIC, 1);
+            List<String> expectedNames = copy.listTopicNames();
+
+            restoreBackupWithClusterId(copy, clusterId);
+            copy.waitUntil(status -> status.waitingFor() != null);
+            copy.runForSeconds(3);
+            copy.acceptDataLoss();
+
+            assertThat(copy.awaitReplication().clusterId()).isEqualTo(clusterId);
+            assertThat(copy.listTopicNames()).isEqualTo(expectedNames);
+            copy.awaitJobProgress();
+        }
+        copy.verifyRecords();
+    }
+
+    /** Each warning names the option and its value. No file is deleted, even if the operator tries to accept a loss. */
+    private static void assertLogNodesAreRefused(RecoveryFixture fixture, int nodeCount, String clusterId) {
+        List<List<String>> files = IntStream.range(0, nodeCount)
+                .mapToObj(index -> fixture.getLogNode(index).getDisk().listFiles())
+                .toList();
+        fixture.runForSeconds(30);
+        assertThat(fixture.readRefusal((service, id) -> service.acceptDataLoss(new AdminRequest.AcceptDataLoss(id))))
+                .contains("nothing waits");
+        fixture.runForSeconds(3);
+
+        ClusterStatus status = fixture.getStatus();
+        assertThat(status.warnings())
+                .filteredOn(warning -> warning.contains("clusterId=" + clusterId) && warning.startsWith("node log-"))
+                .hasSize(nodeCount)
+                .allMatch(warning -> warning.contains("is refused") && warning.contains("--cluster-id"));
+        assertThat(status.shards()).isNotEmpty().noneMatch(ShardStatus::available);
+        for (int index = 0; index < nodeCount; index++) {
+            assertThat(fixture.getLogNode(index).getDisk().listFiles()).containsAll(files.get(index));
+        }
+    }
+
+    /** Runs {@code cluster restore --cluster-id ID BACKUP}. The other nodes keep running. */
+    private void restoreBackupWithClusterId(RecoveryFixture fixture, String clusterId) {
+        fixture.cluster.getConsensus().restoreBackup(backup);
+        fixture.assignClusterId(clusterId, List.of());
+        fixture.cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
     }
 
     private static List<Long> listLeaderEpochs(ClusterStatus status) {

@@ -812,6 +812,41 @@ class MetadataRollbackTest {
         fixture.verifyRecords();
     }
 
+    /** The node runs and is refused, since {@code cluster restore} or {@code --keep-history}, before the metadata restore. */
+    @ParameterizedTest(name = "backupHasNewTopic={0}, usesRestoreCommand={1}")
+    @CsvSource({"true, true", "false, true", "true, false", "false, false"})
+    void metadataRestoreAdoptsNothingFromARefusedLogNode(boolean backupHasNewTopic, boolean usesRestoreCommand) {
+        this.usesRestoreCommand = usesRestoreCommand;
+        fixture.produceRecords(TOPIC, 1);
+        SimulatedHost abandonedNode = restoreColdCopy(false, false, () -> {});
+        abandonedNode.restartProcess();
+        if (!usesRestoreCommand) {
+            awaitFork();
+            fixture.keepHistory(OWN_HISTORY);
+        }
+        fixture.waitUntil(status -> status.warnings().stream()
+                .anyMatch(warning -> warning.contains("node log-4") && warning.contains("is refused")));
+        fixture.awaitReplication();
+        ConsensusGroup.Backup backup = cluster.getConsensus().takeBackup();
+        fixture.createTopic(NEW_TOPIC);
+        fixture.produceRecords(NEW_TOPIC, 1);
+        if (backupHasNewTopic) {
+            backup = cluster.getConsensus().takeBackup();
+        }
+        fixture.createTopic("after-backup");
+        List<String> expectedNames = fixture.listTopicNames();
+        fixture.runForSeconds(3);
+
+        restoreCoordinators(backup);
+        awaitRollback();
+        fixture.runForSeconds(6);
+        fixture.acceptDataLoss();
+
+        assertRefusedUntilEmpty(abandonedNode);
+        assertThat(fixture.listTopicNames()).isEqualTo(expectedNames);
+        fixture.verifyRecords();
+    }
+
     @Test
     void missingLogNodeOfAnAbandonedHistoryIsRefusedWhenItReturns() {
         SimulatedHost abandonedNode = forkHistory(false, false, false);
