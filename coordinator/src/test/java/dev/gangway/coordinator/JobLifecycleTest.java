@@ -313,13 +313,17 @@ class JobLifecycleTest {
         // Only those of the last job's corrections topic remain.
         assertThat(obsoleteShardIds).hasSize(3);
         cluster.submitJob("next", 1);
-        assertThat(listTopicNames()).filteredOn(name -> !name.startsWith("next-")).containsExactly(JobSpecs.INPUT_TOPIC);
+        assertThat(listTopicNames())
+                .filteredOn(name -> !name.startsWith("next-"))
+                .containsExactly(JobSpecs.INPUT_TOPIC);
         assertThat(cluster.getClusterStatus().shards())
                 .extracting(ShardStatus::id)
                 .doesNotContainAnyElementsOf(obsoleteShardIds);
     }
 
     private List<String> listTopicNames() {
-        return cluster.callAdmin(AdminService::listTopics).stream().map(TopicStatus::name).toList();
+        return cluster.callAdmin(AdminService::listTopics).stream()
+                .map(TopicStatus::name)
+                .toList();
     }
 }

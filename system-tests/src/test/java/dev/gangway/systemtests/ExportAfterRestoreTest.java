@@ -31,7 +31,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** After the restore of a cold copy, new records have offsets that an export has already passed. */
+/**
+ * After the restore of a cold copy, new records have offsets that an export has already passed. Without {@code cluster
+ * restore}, as after the restore of machine snapshots, the cluster id and the topic ids do not change either.
+ */
 class ExportAfterRestoreTest {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster("--workers=1 --log-nodes=1 --coordinators=1");
@@ -41,11 +44,13 @@ class ExportAfterRestoreTest {
     private String sourceTopic = TOPIC;
     private int sentCount;
 
-    @Test
-    void reportsReusedOffsetsAndSkipsNoNewRecord(@TempDir Path directory) throws Exception {
+    @ParameterizedTest(name = "usesRestoreCommand={0}")
+    @ValueSource(booleans = {false, true})
+    void reportsReusedOffsetsAndSkipsNoNewRecord(boolean usesRestoreCommand, @TempDir Path directory) throws Exception {
         try (KafkaBroker broker = new KafkaBroker(directory, TestPorts.getBasePort() + 990)) {
             Path kafkaConfig = broker.writeClientConfig("secret");
-            CLUSTER.getClients().createTopic(TOPIC, 2);
+            sourceTopic = "reused-offsets-" + usesRestoreCommand;
+            CLUSTER.getClients().createTopic(sourceTopic, 2);
             try (Command export = startExport("", kafkaConfig)) {
                 sendRecords(10, 10);
                 takeColdCopy(directory);
@@ -53,7 +58,7 @@ class ExportAfterRestoreTest {
                 assertExportedRecords(broker, export);
 
                 export.sendSignal("STOP");
-                restoreColdCopy(directory);
+                restoreColdCopy(directory, usesRestoreCommand);
                 sendRecords(20, 10);
                 export.sendSignal("CONT");
                 assertLossReport(export);
@@ -90,7 +95,7 @@ class ExportAfterRestoreTest {
             try (Command export = startExport("", kafkaConfig)) {
                 waitForRecords(broker, export, 3);
             }
-            restoreColdCopy(directory);
+            restoreColdCopy(directory, false);
             try (Command export = startExport(" --accept-data-loss", kafkaConfig)) {
                 Waiting.waitUntil(
                         () -> export.requireRunning().readStderr(), text -> text.contains("accepted data loss"));
@@ -105,10 +110,11 @@ class ExportAfterRestoreTest {
         }
     }
 
-    @ParameterizedTest(name = "killedAtConsent={0}")
-    @ValueSource(booleans = {false, true})
+    @ParameterizedTest(name = "killedAtConsent={0}, usesRestoreCommand={1}")
+    @CsvSource({"false, true", "true, false"})
     void reportsSecondRestoreAfterAcceptedLoss(
-            boolean killedAtConsent, @TempDir Path directory, @TempDir Path olderDirectory) throws Exception {
+            boolean killedAtConsent, boolean usesRestoreCommand, @TempDir Path directory, @TempDir Path olderDirectory)
+            throws Exception {
         try (KafkaBroker broker = new KafkaBroker(directory, TestPorts.getBasePort() + 990)) {
             Path kafkaConfig = broker.writeClientConfig("secret");
             sourceTopic = "restored-twice-" + killedAtConsent;
@@ -121,7 +127,7 @@ class ExportAfterRestoreTest {
             try (Command export = startExport("", kafkaConfig)) {
                 assertExportedRecords(broker, export);
             }
-            restoreColdCopy(directory);
+            restoreColdCopy(directory, usesRestoreCommand);
             // The session's marker, its initial position, the accepted loss and the new fingerprint.
             int expectedCount = countPositionRecords(broker) + 4;
             try (Command export = startExport(" --accept-data-loss", kafkaConfig)) {
@@ -131,7 +137,7 @@ class ExportAfterRestoreTest {
             if (killedAtConsent) {
                 revertPosition(broker, expectedCount - 2);
             }
-            restoreColdCopy(olderDirectory);
+            restoreColdCopy(olderDirectory, usesRestoreCommand);
             sendRecords(30);
             try (Command export = startExport("", kafkaConfig)) {
                 assertLossReport(export);
@@ -142,10 +148,11 @@ class ExportAfterRestoreTest {
         }
     }
 
-    @ParameterizedTest(name = "fromLatest={0}, retentionDeletesRecords={1}")
-    @CsvSource({"true, false", "true, true", "false, true"})
+    @ParameterizedTest(name = "fromLatest={0}, retentionDeletesRecords={1}, usesRestoreCommand={2}")
+    @CsvSource({"true, false, false", "true, true, true", "false, true, false"})
     void reportsRestoreWithoutRetainedCopiedRecord(
-            boolean fromLatest, boolean retentionDeletesRecords, @TempDir Path directory) throws Exception {
+            boolean fromLatest, boolean retentionDeletesRecords, boolean usesRestoreCommand, @TempDir Path directory)
+            throws Exception {
         try (KafkaBroker broker = new KafkaBroker(directory, TestPorts.getBasePort() + 990)) {
             Path kafkaConfig = broker.writeClientConfig("secret");
             sourceTopic = "latest-" + fromLatest + "-deleted-" + retentionDeletesRecords;
@@ -163,7 +170,7 @@ class ExportAfterRestoreTest {
             }
             assertExportRun(" --from=latest", broker, kafkaConfig);
 
-            restoreColdCopy(directory);
+            restoreColdCopy(directory, usesRestoreCommand);
             sendRecords(30);
             try (Command export = startExport("", kafkaConfig)) {
                 assertLossReport(export);
@@ -215,12 +222,14 @@ class ExportAfterRestoreTest {
         CLUSTER.startCluster("");
     }
 
-    private static void restoreColdCopy(Path directory) throws IOException {
+    private static void restoreColdCopy(Path directory, boolean usesRestoreCommand) throws IOException {
         Path dataDirectory = CLUSTER.getDirectory().resolve("data");
         CLUSTER.stopCluster();
         TestCluster.deleteDirectory(dataDirectory);
         TestCluster.copyDirectory(directory.resolve("cold-copy"), dataDirectory);
-        CLUSTER.runSuccessfully("cluster restore");
+        if (usesRestoreCommand) {
+            CLUSTER.runSuccessfully("cluster restore");
+        }
         CLUSTER.startCluster("");
     }
 
