@@ -63,3 +63,17 @@ The cost falls also on topics that bootstrap through a load balancer, which the 
 |---|---|
 | librdkafka 2.13.2 and 2.6.1, idempotent or not | 4.5 to 5.3, most of it the failover itself |
 | 2.0.2, idempotent; not idempotent | 4.9; 60.3 |
+| 2.3.0, idempotent; not idempotent | 4.0 to 5.3; 5.4, by chance, since in another run it waited for the node's return |
+| aiokafka; kafka-python | 40.1; 30.2, their request timeouts |
+
+With the node's return after 10 s, the redirected clients took 1.6 to 2.4 s, and all others, kafkajs included, under 14 s. No client lost or repeated a record in either run. kafkajs did not finish the first one within 160 s, and overload spoiled the control run.
+
+The fault matrix, with 40 producers. Late records are those after the fault:
+
+| load | 0.5.0: stall, s; late records | now | without the rule for Java producers that start |
+|---|---|---|---|
+| librdkafka 2.13.2 | 75; 13, 4, 10 | 5 to 12; 2, 2, 0, 2 | |
+| Java, keyed | 75; 12 | 75; 656 | 49; 191 |
+| Java, keyless | 75; 452, 480 | 75; 351 | 61; 600, on overloaded cores |
+
+Java's counts depend on which restarts draw the silent host, so these few runs compare nothing: with 100 producers, 0.5.0 had 141 to 1,228. The case for that rule is the argument above.
