@@ -1,5 +1,8 @@
 package dev.gangway.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.job.Corrections;
 import static dev.gangway.simulation.RecoveryFixture.JOB;
 import static dev.gangway.simulation.RecoveryFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -129,7 +132,7 @@ class ShardLossTest {
         var settings = new ProducerSettings(999, TOPIC, ProducerSettings.Traffic.IRREGULAR, 1_000);
         new PartitionWriter(cluster, history, settings, 0)
                 .addBatch(IntStream.range(0, eventCount)
-                        .mapToObj(index -> "{\"event_id\":\"new-%d\",\"event_time\":%d}"
+                        .mapToObj(index -> "{\"event_id\":\"new-%d\",\"merchant_id\":0,\"event_time\":%d}"
                                 .formatted(index, firstTimeMs + 100L * index))
                         .map(value -> new EventSource.Value(value.getBytes(StandardCharsets.UTF_8), false))
                         .toList());
@@ -373,6 +376,39 @@ class ShardLossTest {
 
         fixture.verifyRecords();
         new OutputCheck(spec, fixture.history).checkRecount();
+    }
+
+    /** Counts without the deleted events would replace rows that have them. */
+    @Test
+    void rowsWhoseInputIsDeletedGetNoCorrectionAfterLostState() {
+        JobSpec spec = RecoveryFixture.createSpec(JOB, List.of(RecoveryFixture.createWindow(1, "merchant_id")));
+        fixture.submitJob(spec.replaceStages(JOB, null, spec.windows()).replaceCorrections(Corrections.createDefault(JOB, null)));
+        fixture.callAdmin((service, id) -> service.alterTopic(new AdminRequest.AlterTopic(id, TOPIC, 2_000L, null, null)));
+        fixture.produceRecords(TOPIC, 8);
+        Runnable restoreOldChangelogs = fixture.saveShards(TopicKind.CHANGELOG);
+        fixture.produceRecords(TOPIC, 2);
+        fixture.runForSeconds(3);
+        fixture.verifyRecords();
+        List<LogRecord> earlierCorrections = fixture.history.listRecords(JOB + "-corrections");
+        cluster.getWorkers().forEach(SimulatedHost::restartProcess);
+        restoreOldChangelogs.run();
+        long lossMs = fixture.simulator.getCurrentTimeMs();
+        fixture.runForSeconds(5);
+        fixture.acceptDataLoss();
+        fixture.awaitJobProgress();
+        // These are late for windows whose other events are deleted.
+        appendEvents(lossMs - 4_000, 10);
+        fixture.produceRecords(TOPIC, 3);
+        fixture.runForSeconds(3);
+        fixture.verifyRecords();
+
+        JobStatus job = fixture.getJob(JOB);
+        assertThat(job.coverage()).anyMatch(limit -> limit.detail().contains("get no more corrections"));
+        assertThat(fixture.history.listRecords(JOB + "-corrections"))
+                .filteredOn(row -> row.timestampMs() > lossMs)
+                .isNotEmpty()
+                .allMatch(row -> Long.parseLong(new String(row.value(), UTF_8).replaceAll(".*\"window_end\":(\\d+).*", "$1")) > job.startMs());
+        assertThat(earlierCorrections).isNotEmpty();
     }
 
     /** The previous definition runs until the switch, so it needs the new changelogs too. */

@@ -1,0 +1,40 @@
+# The corrections topic, and its independent checks
+
+[Corrections](corrections.md) has the engine's side. This entry has the topic's life, and the checks that share no code with the engine.
+
+## A topic that old job files do not name
+
+Every job file of 0.5.0 gets one more topic. Scripts and certificates that do not know it must keep working.
+
+| problem | tried | result |
+|---|---|---|
+| the default name is in use, by a user's topic or by an earlier job of the same name | refuse, as for other outputs | breaks "cancel, delete the outputs, submit again" |
+| | a number, as in `NAME-corrections-2` | chosen. `job submit` prints it |
+| a script deletes only the topics that it knows | delete the topic only when a job of the same name needs it | each ended job kept its shards. The test of 600 jobs with unique names did not end in 12 minutes |
+| | delete it with the job's last other topic | a stock client that lists all topics and deletes them got `UNKNOWN_TOPIC` for it |
+| | delete it at the next submission, once its job has ended and its row topics are deleted | chosen. Both scripts work |
+| `consume:card-*` matches `card-velocity-corrections`, which has merchant rows too | grant by the topic's name | leaks rows, and gives existing consumers no access |
+| | require a grant for every row topic | chosen. The topology carries the row topics |
+
+A first design stored a start time for the corrections of an upgraded job. Treating the upgrade as an update of `max_lateness` from 0 replaced it, and made that field updatable.
+
+## Starting again with new changelogs
+
+After lost state, a job starts as if with `start_from`. Corrections reach back further than rows, so the job reads `max_lateness` more. If retention
+has deleted that input, a correction would replace a right count by a partial one. The first commit shows how much is deleted. The coordinator then
+withholds the next commit, raises the stage's `correctionsStart`, and restarts the job.
+
+## Two oracles
+
+| check | method | covers |
+|---|---|---|
+| `verify`, also in the simulation, the fault matrix, `demo` and `chaos` | recounts each affected key before and after a round. The differences must be exactly that round's corrections | all rule kinds, rounds, updates, the `not corrected` notice |
+| the promise check | applies the corrections in order, and knows no rounds. Each must change a value, and the end result must be its own plain recount | counts, both `emit` modes |
+
+The verifier's own tests compare it with a third, brute-force model. It keeps 8 bytes per event and stage for `max_lateness` plus a window, and scans them once per step that has late records.
+
+The checks found one fault. A stage that was removed and added again continued its rows with no gap, but lacked 13 corrections of the round in which it was removed,
+and would have corrected none of its earlier rows. It now inherits the removed stage's `correctionsStart`. A stage with new sizes cannot: its state does not define the former rows.
+
+## Results
+
