@@ -38,3 +38,21 @@ and would have corrected none of its earlier rows. It now inherits the removed s
 
 ## Results
 
+All runs had 4 cores of a VM whose other 28 cores ran builds and clusters, with a load average of 60 to 380. None is a run on idle CPUs. Each line is one run.
+
+| check | corrections | result |
+|---|---|---|
+| simulation, 72 seeds, 1,462 faults | not counted | all pass |
+| promise check `producer-pause`, seed 1 | 67,345 | no violation |
+| promise check `log-failover`, seed 1 | 75,520 | no violation |
+
+The fault matrix ran with `--before 12 --after 15`:
+
+| load and fault | records | differing and missing first rows | corrections | late: sent late, unexplained | verdict |
+|---|---|---|---|---|---|
+| `standard kill --rate 10000` | 557,140 | 0, 0 | 0 | 0, 0 | `EXACT` |
+| `java-keyless kill --rate 4000` | 365,435 | 1,662, 20,856 | 43,478 | 10,641, 4,614 | `LATE_UNEXPLAINED` |
+| `librdkafka-keyless pause-5`, with 8 busy loops on the same cores for its first 150 s | 3,077,374 | 7,193, 122,461 | 252,053 | 85,632, 13,186 | `LATE_UNEXPLAINED` |
+| `java-keyed pause-5`, `librdkafka partition-20` | | | | | no result: stopped after 200 s, which the previous line's run also exceeded |
+
+In the three finished runs, rows plus corrections equalled the plain recount, and no record was beyond `max_lateness`. The unexplained late records were not compared with 0.5.0 under the same overload.

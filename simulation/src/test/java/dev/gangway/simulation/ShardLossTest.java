@@ -1,19 +1,19 @@
 package dev.gangway.simulation;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.gangway.protocol.admin.JobStatus;
-import dev.gangway.protocol.job.Corrections;
 import static dev.gangway.simulation.RecoveryFixture.JOB;
 import static dev.gangway.simulation.RecoveryFixture.TOPIC;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.ClusterStatus;
 import dev.gangway.protocol.admin.DataLossReport;
 import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.ShardStatus;
 import dev.gangway.protocol.cluster.RecoveryReport.Wait;
 import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.job.Corrections;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.simulatedruntime.SimulatedDisk;
 import dev.gangway.simulatedruntime.SimulatedHost;
@@ -382,8 +382,10 @@ class ShardLossTest {
     @Test
     void rowsWhoseInputIsDeletedGetNoCorrectionAfterLostState() {
         JobSpec spec = RecoveryFixture.createSpec(JOB, List.of(RecoveryFixture.createWindow(1, "merchant_id")));
-        fixture.submitJob(spec.replaceStages(JOB, null, spec.windows()).replaceCorrections(Corrections.createDefault(JOB, null)));
-        fixture.callAdmin((service, id) -> service.alterTopic(new AdminRequest.AlterTopic(id, TOPIC, 2_000L, null, null)));
+        fixture.submitJob(
+                spec.replaceStages(JOB, null, spec.windows()).replaceCorrections(Corrections.createDefault(JOB, null)));
+        fixture.callAdmin(
+                (service, id) -> service.alterTopic(new AdminRequest.AlterTopic(id, TOPIC, 2_000L, null, null)));
         fixture.produceRecords(TOPIC, 8);
         Runnable restoreOldChangelogs = fixture.saveShards(TopicKind.CHANGELOG);
         fixture.produceRecords(TOPIC, 2);
@@ -407,7 +409,9 @@ class ShardLossTest {
         assertThat(fixture.history.listRecords(JOB + "-corrections"))
                 .filteredOn(row -> row.timestampMs() > lossMs)
                 .isNotEmpty()
-                .allMatch(row -> Long.parseLong(new String(row.value(), UTF_8).replaceAll(".*\"window_end\":(\\d+).*", "$1")) > job.startMs());
+                .allMatch(row ->
+                        Long.parseLong(new String(row.value(), UTF_8).replaceAll(".*\"window_end\":(\\d+).*", "$1"))
+                                > job.startMs());
         assertThat(earlierCorrections).isNotEmpty();
     }
 

@@ -1,0 +1,72 @@
+package dev.gangway.simulation;
+
+import static dev.gangway.simulation.RecoveryFixture.JOB;
+import static dev.gangway.simulation.RecoveryFixture.TOPIC;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.protocol.admin.AdminRequest;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.simulation.client.EventSource;
+import dev.gangway.simulation.client.PartitionWriter;
+import dev.gangway.simulation.client.ProducerSettings;
+import dev.gangway.testsupport.KnownIssue;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A late record whose rows a stage emitted before an update. */
+class FormerStageCorrectionsTest {
+    private static final JobSpec.Window CARDS = RecoveryFixture.createWindow(1, "card_id");
+    private static final JobSpec.Window MERCHANTS = RecoveryFixture.createWindow(2, "merchant_id");
+
+    private final RecoveryFixture fixture = new RecoveryFixture(3);
+
+    @ParameterizedTest(name = "resizes={0}")
+    @ValueSource(booleans = {false, true})
+    void rowOfARemovedOrResizedStageIsCorrectedOrReported(boolean resizes) throws Exception {
+        JobSpec.Window resized = new JobSpec.Window(
+                2,
+                "merchant_id",
+                List.of(500L),
+                List.of("count_500ms"),
+                MERCHANTS.slideMs(),
+                MERCHANTS.emit(),
+                MERCHANTS.outputTopic());
+        JobSpec update = RecoveryFixture.createSpec(JOB, resizes ? List.of(CARDS, resized) : List.of(CARDS));
+        fixture.submitJob(RecoveryFixture.createSpec(JOB, List.of(CARDS, MERCHANTS)));
+        fixture.runForSeconds(3);
+        long eventTimeMs = fixture.getJob(JOB).committedWatermark() - 100;
+        fixture.callAdmin((service, id) -> service.updateJob(new AdminRequest.UpdateJob(id, update)));
+        String event = "{\"event_id\":\"late\",\"card_id\":1,\"merchant_id\":1,\"event_time\":" + eventTimeMs + "}";
+        new PartitionWriter(
+                        fixture.cluster,
+                        fixture.history,
+                        new ProducerSettings(1, TOPIC, ProducerSettings.Traffic.IRREGULAR, 1_000),
+                        0)
+                .addBatch(List.of(new EventSource.Value(event.getBytes(UTF_8), false)));
+        fixture.runForSeconds(6);
+        fixture.verifyRecords();
+
+        String windowEnd = "\"window_end\":" + (eventTimeMs / CARDS.slideMs() + 1) * CARDS.slideMs();
+        List<String> corrections = listValues(JOB + "-corrections").stream()
+                .filter(value -> value.contains(windowEnd))
+                .toList();
+        List<String> exceptions = listValues(JOB + "-exceptions");
+        assertThat(corrections).anyMatch(value -> value.contains(CARDS.outputTopic()));
+        assertThat(exceptions).singleElement().asString().contains("\"reason\":\"late\"");
+        KnownIssue.expectFailure(
+                "uncorrected-former-stage",
+                "corrected or reported",
+                () -> assertThat(corrections.stream().anyMatch(value -> value.contains(MERCHANTS.outputTopic()))
+                                || exceptions.get(0).contains("not corrected"))
+                        .as("the merchant's row is corrected or reported")
+                        .isTrue());
+    }
+
+    private List<String> listValues(String topic) {
+        return fixture.history.listRecords(topic).stream()
+                .map(row -> new String(row.value(), UTF_8))
+                .toList();
+    }
+}
