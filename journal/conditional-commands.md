@@ -54,6 +54,8 @@ On an idle host the first version had no error with two long-lived clients in tu
 Behind a proxy, an abandoned request and one of a waiting client [are the same packets](bug-request-delayed-past-its-repetition.md#a-close-that-is-delayed-for-longer). So a client that retries nothing
 either fails in ordinary use or is exposed there. `KafkaEndpointFaultTest` has that as expected failures. The probe costs 750 ms per conflict, which for kafka-python and kafkajs is nearly every deletion.
 
+`AdminClientsTest` then passed in 3 of 3 runs on three or two loaded cores, with a kafka-python client that no longer lists the topics first. kafkajs was not run again.
+
 ## Admin responses
 
 `KafkaComparisonTest` sends about 60 requests to Apache Kafka 4.2.1 and to Gangway. It found wrong codes for invalid names, duplicate names, unknown topics in CreatePartitions and unknown endpoint types;
