@@ -408,6 +408,24 @@ class PendingRowsTest {
                 fixture.updateJob(createJob(CARDS, MERCHANTS)).committedWatermark());
     }
 
+    @Test
+    void stageThatIsAddedAgainBeforeItsRemovalEndsCorrectsItsEarlierRows() {
+        throttleStage(2, 4);
+        startJob(MERCHANTS);
+        fixture.updateJob(createJob(MERCHANTS, CARDS));
+        base.runForSeconds(2);
+        long eventTimeMs = fixture.getTimeMs() - 700;
+        fixture.updateJob(createJob(MERCHANTS));
+        fixture.updateJob(createJob(MERCHANTS, CARDS));
+        fixture.sendEvent(99, eventTimeMs);
+        fixture.stopSending("job");
+        base.runForSeconds(3);
+
+        assertThat(fixture.readRows("job-corrections"))
+                .contains("{\"topic\":\"cards\",\"deleted\":false,\"card\":99,\"window_end\":" + (eventTimeMs + 1)
+                        + ",\"count_4s\":1}");
+    }
+
     private void assertCardsHaveRowsThrough(long watermark) {
         List<String> expectedRows = fixture.recountRows("card", EARLIEST).stream()
                 .filter(row -> parseWindowEnd(row) <= watermark)

@@ -178,7 +178,7 @@ final class JobDefinitions {
                     window,
                     removed.outputTopicId(),
                     window.findWindowStart(removed.window().findRowTime(removed.historyStart())));
-            if (JobUpdates.hasSameSizes(removed.window(), window)) {
+            if (removed.window().hasSameSizes(window)) {
                 stage = stage.replaceCorrectionsStart(removed.correctionsStart());
             }
             Topic topic = transaction.getMetadata().getTopic(removed.outputTopicId());

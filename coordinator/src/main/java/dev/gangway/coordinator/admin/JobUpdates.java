@@ -102,7 +102,7 @@ final class JobUpdates {
                     .findFirst();
             String prefix = "windows[" + windows.size() + "].";
             old.ifPresent(window -> requireSameTopicRows(prefix, job.spec(), window, update));
-            if (old.isPresent() && hasSameSizes(old.get(), update)) {
+            if (old.isPresent() && old.get().hasSameSizes(update)) {
                 windows.add(old.get());
             } else if (++lastStageId > JobSpec.MAX_STAGE_ID) {
                 throw new AdminException(
@@ -115,14 +115,10 @@ final class JobUpdates {
         return List.copyOf(windows);
     }
 
-    static boolean hasSameSizes(JobSpec.Window old, JobSpec.Window update) {
-        return old.sizesMs().equals(update.sizesMs()) && old.countFields().equals(update.countFields());
-    }
-
     /** Refuses {@code update} unless its rows may follow those of {@code old} in one topic. */
     static void requireSameTopicRows(String prefix, JobSpec job, JobSpec.Window old, JobSpec.Window update) {
         requireEqual(prefix + "key", old, update, JobSpec.Window::listKeyFields);
-        if (!hasSameSizes(old, update)
+        if (!old.hasSameSizes(update)
                 && job.source().schema() != null
                 && job.source().decoding().registry() == null) {
             throw new AdminException(

@@ -153,9 +153,12 @@ public final class JobSwitches {
                     long historyStart = endWatermark == null
                             ? Watermarks.MIN
                             : old.findWindow(stage.stageId()).findWindowStart(endWatermark);
-                    return stage.replaceHistory(
+                    JobDefinition.Stage next = stage.replaceHistory(
                             Math.max(stage.historyStart(), historyStart),
                             stage.filling() && Job.findFill(completeFills, stage) == null);
+                    return endWatermark != null && keepsSizes(job, old.findWindow(stage.stageId()))
+                            ? next.replaceCorrectionsStart(stage.correctionsStart())
+                            : next;
                 })
                 .toList();
         List<JobDefinition.RemovedStage> removedStages = old.removedStages().stream()
@@ -173,6 +176,13 @@ public final class JobSwitches {
         if (endWatermark != null && !job.fence().defersSwitch()) {
             completeHistory(transaction, job.id(), Math.max(watermark, endWatermark), timeMs);
         }
+    }
+
+    /** Whether the rows that the running stages have written to the topic of {@code window} are rows of that window. */
+    private static boolean keepsSizes(Job job, JobSpec.Window window) {
+        return job.findRunningDefinition().spec().windows().stream()
+                .filter(running -> running.outputTopic().equals(window.outputTopic()))
+                .allMatch(running -> running.hasSameSizes(window));
     }
 
     /** By output topic, the watermark up to which a removed stage has written every row. A later stage begins there. */

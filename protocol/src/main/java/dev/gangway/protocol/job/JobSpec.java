@@ -393,6 +393,10 @@ public record JobSpec(
             return new Window(stageId, keyField, sizesMs, countFields, slideMs, emit, outputTopic, newRules);
         }
 
+        public boolean hasSameSizes(Window other) {
+            return sizesMs.equals(other.sizesMs) && countFields.equals(other.countFields);
+        }
+
         public long findLargestSizeMs() {
             return Collections.max(sizesMs);
         }
