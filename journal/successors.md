@@ -31,6 +31,9 @@ Two commands may accept two losses, the earlier one second. The first successor 
 At first a successor corrected only its own rows, like a job with `start_from`. Once the recount checked corrections, two of four seeds of `RandomLossTest` lacked some: a record that was late after the start
 belonged to an old row. It now inherits the start of its predecessor's corrections, and reads back `max_lateness` further, as a rebuild does.
 
+A backfill's successor first had the consent as its time of submission. A continuation suspends the expiry only from that time on, so records between the inherited end offsets and the consent became `expired`
+if the consent took longer than `retention`. The test had hidden that with a retention of 30 s. The successor now inherits the time with the offsets.
+
 ## What "lost nothing" means
 
 If two of three nodes are abandoned and the third has reached the recorded position, up to 100 ms of entries may still be gone. Ending every job then would punish the common case.
@@ -50,5 +53,6 @@ existing certificates working. Truncating a name of 249 characters would have ha
 ## Open
 
 - A worker that is cut off from the coordinators can write rows of the old job until the output shard's leader has the fence. If that leader is cut off too, the old topic may get rows after `overlap_until_ms`.
+  The splice uses only `overlap_from_ms`, before which the old rows were complete at the consent, so it stays right. The manual and the printed report no longer present the other time as a bound. No test has this partition.
 - An export of an old topic stays idle, and does not name the successor.
 - Leader epochs (KIP-320) could let running consumers detect F11. That was not tried.

@@ -5,31 +5,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.job.Corrections;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.simulatedruntime.SimulatedHost;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An accepted loss of input while the rows of a continued backfill end ahead of the log's clock. */
 class ContinuedBackfillLossTest {
     private static final int LOST_CARD = 77;
     private static final int NEW_CARD = 78;
     private static final JobSpec LIVE_JOB = CountingFixture.createJob(
-                    "job", null, JobSpec.Mode.LIVE, JobSpec.Source.EARLIEST)
-            .replaceStages(
-                    "job",
-                    new JobSpec.Deduplicate("id", 30_000, "job-unique"),
-                    List.of(new JobSpec.Window(
-                            1,
-                            "card",
-                            List.of(45_000L),
-                            List.of("count_45s"),
-                            1_000,
-                            JobSpec.Emit.EVERY_WINDOW,
-                            "cards")));
+            "job",
+            null,
+            JobSpec.Mode.LIVE,
+            JobSpec.Source.EARLIEST,
+            new JobSpec.Window(
+                    0, "card", List.of(45_000L), List.of("count_45s"), 1_000, JobSpec.Emit.EVERY_WINDOW, "cards"));
 
     private final CountingFixture fixture = new CountingFixture(3);
     private final RecoveryFixture base = fixture.base;
@@ -50,7 +49,7 @@ class ContinuedBackfillLossTest {
     void successorOfAContinuedBackfillCountsItsHistoricalInput(TopicKind kind) {
         fixture.sendEventToAllPartitions(fixture.getTimeMs() - 40_000);
         base.runForSeconds(1);
-        submitBackfillWithLostEvent(kind, () -> {
+        submitBackfillWithLostEvent(LIVE_JOB, kind, () -> {
             awaitFinishedState();
             fixture.updateJob(LIVE_JOB);
             base.runForSeconds(2);
@@ -63,34 +62,52 @@ class ContinuedBackfillLossTest {
                 .hasSize(45);
     }
 
+    /** The overlap has the predecessor's rows of the lost event. The successor takes its copy for a new event. */
+    @ParameterizedTest(name = "retentionMs={0}")
+    @ValueSource(longs = {0, 3_000})
+    void copyAndLaterEventAreCountedOnceAfterALossThatFollowsTheContinuation(long retentionMs) {
+        JobSpec job = createLiveJob(retentionMs);
+        fixture.sendEventToAllPartitions(fixture.getTimeMs());
+        base.runForSeconds(1);
+        CountingFixture.Event lostEvent = submitBackfillWithLostEvent(job, TopicKind.INPUT, () -> {
+            awaitFinishedState();
+            fixture.updateJob(job);
+        });
+
+        assertCopyAndLaterEventAreCountedOnce(job, lostEvent);
+    }
+
     /** The successor ends before the lost offsets. Its continuation takes the copy and a later event for new ones. */
-    @Test
-    void laterEventIsCountedAfterALossDuringTheBackfill() {
+    @ParameterizedTest(name = "retentionMs={0}, hasWrongClock={1}")
+    @CsvSource({"0, false", "3000, false", "30000, false", "0, true"})
+    void copyAndLaterEventAreCountedOnceAfterALossDuringTheBackfill(long retentionMs, boolean hasWrongClock) {
+        JobSpec job = createLiveJob(retentionMs);
+        base.setCoordinatorClockError(hasWrongClock ? -60 : 0);
         fixture.sendEventToAllPartitions(fixture.getTimeMs());
         base.runForSeconds(1);
         CountingFixture.Event lostEvent = submitBackfillWithLostEvent(
-                TopicKind.INPUT, () -> base.cluster.getWorkers().forEach(SimulatedHost::killProcess));
+                job, TopicKind.INPUT, () -> base.cluster.getWorkers().forEach(SimulatedHost::killProcess));
         awaitFinishedState();
-        fixture.updateJob(base.renameSpec(LIVE_JOB));
-        fixture.sendCopy(lostEvent);
-        fixture.sendEvent(NEW_CARD, lostEvent.timeMs() + 1);
-        base.runForSeconds(45);
-        fixture.stopSending("job");
+        if (hasWrongClock) {
+            continueWithoutLogNodes(base.renameSpec(job));
+        } else {
+            fixture.updateJob(base.renameSpec(job));
+        }
 
-        assertThat(countUniqueRows(LOST_CARD)).isEqualTo(1);
-        assertThat(countUniqueRows(NEW_CARD)).isEqualTo(1);
-        assertThat(fixture.readRows("job-exceptions.successor-1")).hasSize(2).allMatch(row -> row.contains("\"late\""));
+        assertCopyAndLaterEventAreCountedOnce(job, lostEvent);
     }
 
-    @Test
-    void finishedBackfillWithLostInputCannotContinue() {
+    @ParameterizedTest(name = "retentionMs={0}")
+    @ValueSource(longs = {0, 3_000})
+    void finishedBackfillWithLostInputCannotContinue(long retentionMs) {
+        JobSpec job = createLiveJob(retentionMs);
         fixture.sendEventToAllPartitions(fixture.getTimeMs());
         base.runForSeconds(1);
-        submitBackfillWithLostEvent(TopicKind.INPUT, this::awaitFinishedState);
+        submitBackfillWithLostEvent(job, TopicKind.INPUT, this::awaitFinishedState);
 
         assertThat(base.getStatus().lastDataLoss().successions()).isEmpty();
-        assertThat(countUniqueRows(LOST_CARD)).isEqualTo(1);
-        assertThat(base.readRefusal((service, id) -> service.updateJob(new AdminRequest.UpdateJob(id, LIVE_JOB))))
+        assertCardIsCountedOnce(job, LOST_CARD, 45);
+        assertThat(base.readRefusal((service, id) -> service.updateJob(new AdminRequest.UpdateJob(id, job))))
                 .contains("an accepted loss has taken its input");
     }
 
@@ -98,7 +115,7 @@ class ContinuedBackfillLossTest {
     void lostRowsOfAFinishedBackfillAreComputedAgain() {
         fixture.sendEventToAllPartitions(fixture.getTimeMs());
         List<String> rows = new ArrayList<>();
-        submitBackfillWithLostEvent(TopicKind.OUTPUT, () -> {
+        submitBackfillWithLostEvent(LIVE_JOB, TopicKind.OUTPUT, () -> {
             awaitFinishedState();
             rows.addAll(fixture.readRows("cards"));
             fixture.sendEvent(NEW_CARD, fixture.getTimeMs());
@@ -123,11 +140,60 @@ class ContinuedBackfillLossTest {
         assertThat(countUniqueRows(LOST_CARD)).isEqualTo(1);
     }
 
+    /** The job has no deduplication if {@code retentionMs} is 0. */
+    private static JobSpec createLiveJob(long retentionMs) {
+        JobSpec.Deduplicate deduplicate = retentionMs == 0 ? null : new JobSpec.Deduplicate("id", retentionMs, "job-unique");
+        return LIVE_JOB.replaceStages("job", deduplicate, LIVE_JOB.windows())
+                .replaceCorrections(Corrections.createDefault("job", deduplicate));
+    }
+
+    /** No log node reports its time, so the continuation has only the coordinator's clock. */
+    private void continueWithoutLogNodes(JobSpec job) {
+        for (SimulatedHost host : base.cluster.getLogNodes()) {
+            host.killProcess();
+            base.simulator.scheduleAction(Duration.ofSeconds(5), host::restartProcess);
+        }
+        base.runForSeconds(3);
+        fixture.updateJob(job);
+        base.runForSeconds(6);
+    }
+
+    /** Sends a copy of {@code lostEvent} and a new event that is 1 ms later, and runs until their last windows have ended. */
+    private void assertCopyAndLaterEventAreCountedOnce(JobSpec job, CountingFixture.Event lostEvent) {
+        fixture.sendCopy(lostEvent);
+        fixture.sendEvent(NEW_CARD, lostEvent.timeMs() + 1);
+        base.runForSeconds(45);
+        fixture.stopSending("job");
+
+        List<String> exceptions = fixture.readRows("job-exceptions.successor-1");
+        boolean isCorrected = job.deduplicate() == null;
+        assertThat(exceptions)
+                .hasSize(2)
+                .allMatch(row -> row.contains("\"late\"") && row.contains("not corrected") != isCorrected);
+        long watermark = Long.parseLong(exceptions.get(0).replaceAll(".*\"watermark\":(\\d+).*", "$1"));
+        int windowCount = isCorrected ? 45 : (int) (lostEvent.timeMs() / 1_000 + 45 - watermark / 1_000);
+        assertCardIsCountedOnce(job, LOST_CARD, windowCount);
+        assertCardIsCountedOnce(job, NEW_CARD, windowCount);
+    }
+
+    /** Each window has a row or a correction. An event beyond {@code max_lateness} counts only in the windows that were open. */
+    private void assertCardIsCountedOnce(JobSpec job, int card, int windowCount) {
+        List<String> rows = Stream.of("cards", "job-corrections")
+                .flatMap(topic -> fixture.readSplicedRows(topic).stream())
+                .filter(row -> row.contains("\"card\":" + card))
+                .toList();
+        assertThat(rows).hasSize(windowCount).allMatch(row -> row.endsWith(":1}") && !row.contains("\"deleted\":true"));
+        assertThat(rows).map(row -> row.substring(row.indexOf("window_end"))).doesNotHaveDuplicates();
+        if (job.deduplicate() != null) {
+            assertThat(countUniqueRows(card)).isEqualTo(1);
+        }
+    }
+
     /** The input loses the backfill's last event, or the output all of its rows. */
-    private CountingFixture.Event submitBackfillWithLostEvent(TopicKind kind, Runnable beforeLoss) {
+    private CountingFixture.Event submitBackfillWithLostEvent(JobSpec liveJob, TopicKind kind, Runnable beforeLoss) {
         Runnable restoreInput = base.saveShards(TopicKind.INPUT);
         CountingFixture.Event event = fixture.sendEvent(LOST_CARD, fixture.getTimeMs());
-        submitBackfill(LIVE_JOB);
+        submitBackfill(liveJob);
         List<String> outputDirectories = base.listShardDirectories(TopicKind.OUTPUT);
         beforeLoss.run();
         acceptLoss(

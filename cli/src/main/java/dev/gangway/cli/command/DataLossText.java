@@ -24,12 +24,9 @@ public final class DataLossText {
         String from = succession.overlapFromMs() == Watermarks.MIN
                 ? "the start of the retained input"
                 : Instant.ofEpochMilli(succession.overlapFromMs()).toString();
-        String until = succession.overlapUntilMs() == Watermarks.MAX
-                ? "the end of the old topics"
-                : Instant.ofEpochMilli(succession.overlapUntilMs()).toString();
         return "Job " + succession.successor() + " replaces " + succession.predecessor() + ", because "
                 + succession.cause() + ". New topics: "
                 + String.join(", ", succession.topics().values())
-                + ". They have every row from " + from + " on, so rows from then to " + until + " may be in both.";
+                + ". They have every row from " + from + " on, so rows from then on may be in both.";
     }
 }

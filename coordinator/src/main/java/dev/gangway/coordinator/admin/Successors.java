@@ -187,15 +187,17 @@ public final class Successors {
         JobDefinition definition = JobDefinitions.defineJob(transaction, jobId, spec, startMs)
                 .replaceStages(stage -> inheritCorrections(stage, job));
         topicNames.forEach(this::copySettings);
-        transaction.addChange(new Change.DefineJob(jobId, definition, timeMs));
+        boolean isBackfill = spec.source().mode() == JobSpec.Mode.BACKFILL;
+        // Another input topic has other offsets.
+        boolean inheritsEndOffsets = spec.source().topic().equals(inputTopic)
+                && (isBackfill || spec.source().decoding().updates().liveFromMs() != null);
+        // A continuation suspends the expiry from the submission on, which must precede the records after the end offsets.
+        long submittedAtMs = isBackfill && inheritsEndOffsets ? job.submittedAtMs() : timeMs;
+        transaction.addChange(new Change.DefineJob(jobId, definition, submittedAtMs));
         transaction.addChange(new Change.FenceJob(jobId, null));
-        if (spec.source().mode() == JobSpec.Mode.BACKFILL
-                || spec.source().decoding().updates().liveFromMs() != null) {
-            // Another input topic has other offsets.
-            if (spec.source().topic().equals(inputTopic)) {
-                transaction.addChange(new Change.InheritCheckpoints(
-                        jobId, metadata.findNewestCopy(job).id()));
-            }
+        if (inheritsEndOffsets) {
+            transaction.addChange(new Change.InheritCheckpoints(
+                    jobId, metadata.findNewestCopy(job).id()));
         }
         // A finished job has given up its position in the slot order.
         long orderId = job.state().hasEnded() ? jobId : job.lineage().orderId();

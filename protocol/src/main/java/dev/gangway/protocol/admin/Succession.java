@@ -10,7 +10,7 @@ import java.util.TreeMap;
  *
  * @param topics the successor's output topics, by the predecessor's
  * @param overlapFromMs the successor writes every row from this time on; {@code Watermarks.MIN} for all retained input
- * @param overlapUntilMs the predecessor's rows end by this time
+ * @param overlapUntilMs the predecessor's rows end by this time, unless its output shards' leaders receive the fence later
  */
 public record Succession(
         String predecessor,

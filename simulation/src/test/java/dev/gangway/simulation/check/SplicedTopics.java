@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.Succession;
+import dev.gangway.runtime.SuccessorNames;
 import dev.gangway.simulation.client.History;
 import dev.gangway.verifier.recount.LogRecord;
 import java.util.ArrayList;
@@ -26,7 +27,7 @@ public final class SplicedTopics {
         spliced.addRecords(history);
         List<JobStatus> newestFirst = jobs.stream()
                 .filter(job -> job.successor() != null)
-                .sorted(Comparator.comparingLong(JobStatus::submittedAtMs).reversed())
+                .sorted(Comparator.comparingLong(JobStatus::submittedAtMs).thenComparingInt(job -> SuccessorNames.readNumber(job.name())).reversed())
                 .toList();
         for (JobStatus job : newestFirst) {
             Succession succession = job.successor();
