@@ -142,7 +142,8 @@ class ContinuedBackfillLossTest {
 
     /** The job has no deduplication if {@code retentionMs} is 0. */
     private static JobSpec createLiveJob(long retentionMs) {
-        JobSpec.Deduplicate deduplicate = retentionMs == 0 ? null : new JobSpec.Deduplicate("id", retentionMs, "job-unique");
+        JobSpec.Deduplicate deduplicate =
+                retentionMs == 0 ? null : new JobSpec.Deduplicate("id", retentionMs, "job-unique");
         return LIVE_JOB.replaceStages("job", deduplicate, LIVE_JOB.windows())
                 .replaceCorrections(Corrections.createDefault("job", deduplicate));
     }

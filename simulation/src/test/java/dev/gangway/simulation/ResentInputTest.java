@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** An application sends an event again after an accepted loss. The event's row was visible, but not yet committed. */
 class ResentInputTest {
@@ -173,10 +172,13 @@ class ResentInputTest {
         assertThat(fixture.readRows("cards.successor-1")).doesNotContain(rows.get(0));
     }
 
-    /** Lost batches have held the first job's watermark. Neither its successor nor an added stage has that hold. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void addedStageHasTheEffectiveTimesOfItsJobAfterTheLoss(boolean hasBatchBeforeGap) {
+    /**
+     * Batches with a progress header have held the first job's watermark. Its successor and an added stage have that hold only
+     * if such a batch survives. Without the hold an old event is late, which retains its id until its copy arrives.
+     */
+    @ParameterizedTest(name = "hasBatchBeforeGap={0}, holdSurvives={1}")
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void addedStageHasTheEffectiveTimesOfItsJobAfterTheLoss(boolean hasBatchBeforeGap, boolean holdSurvives) {
         JobSpec.Window window =
                 CountingFixture.createWindow("card", 30, "cards").replaceStageId(1);
         JobSpec job = EVENT_TIME_JOB.replaceStages("job", LONG_RETENTION, List.of(window));
@@ -185,19 +187,21 @@ class ResentInputTest {
             fixture.appendValue(LOST_PARTITION, encodeEvent(78, fixture.getTimeMs()));
         }
         fixture.stopSending("job");
+        if (holdSurvives) {
+            appendProgressHeader();
+            base.runForSeconds(1);
+        }
         Runnable restore = saveShards();
         for (int batchIndex = 0; batchIndex < 8; batchIndex++) {
-            Header[] headers = {
-                new RecordHeader(
-                        ProgressHeader.NAME, Long.toString(fixture.getTimeMs()).getBytes(UTF_8))
-            };
-            fixture.appendRecords(LOST_PARTITION, new SimpleRecord(0, (byte[]) null, null, headers));
+            appendProgressHeader();
             fixture.appendValue(INTACT_PARTITION, encodeEvent(100 + batchIndex, fixture.getTimeMs()));
             base.runForSeconds(1);
         }
         restore.run();
         acceptLoss();
         base.runForSeconds(40);
+        long watermarkLagMs = fixture.getTimeMs() - base.getCurrentJob("job").committedWatermark();
+        assertThat(watermarkLagMs).isBetween(holdSurvives ? 40_000L : 0L, holdSurvives ? 60_000L : 5_000L);
         fixture.appendValue(LOST_PARTITION, encodeEvent(77, fixture.getTimeMs() - 30_000));
         base.runForSeconds(35);
         fixture.appendValue(LOST_PARTITION, encodeEvent(77, fixture.getTimeMs()));
@@ -206,8 +210,17 @@ class ResentInputTest {
         addCardStage(COUNTING_JOB);
 
         List<String> rows = countAnotherEvent();
-        assertThat(rows).hasSize(2).last().asString().endsWith(":2}");
-        assertThat(fixture.readRows("added")).containsExactly(rows.get(1));
+        int eventCount = holdSurvives ? 3 : 2;
+        assertThat(rows).hasSize(eventCount).last().asString().endsWith(":" + eventCount + "}");
+        assertThat(fixture.readRows("added")).containsExactly(rows.get(eventCount - 1));
+    }
+
+    private void appendProgressHeader() {
+        Header[] headers = {
+            new RecordHeader(
+                    ProgressHeader.NAME, Long.toString(fixture.getTimeMs()).getBytes(UTF_8))
+        };
+        fixture.appendRecords(LOST_PARTITION, new SimpleRecord(0, (byte[]) null, null, headers));
     }
 
     private void addCardStage(JobSpec job) {

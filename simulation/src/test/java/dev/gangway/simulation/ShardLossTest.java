@@ -140,9 +140,10 @@ class ShardLossTest {
         return history;
     }
 
-    /** Without heartbeats the coordinators record no position of the shard, but the job still commits. Its workers fail too. */
-    @Test
-    void offsetsThatAJobHasCommittedAreRecordedPositionsToo() {
+    /** Without heartbeats the coordinators record no position of the shard, but the job still commits. */
+    @ParameterizedTest(name = "workersRestart={0}")
+    @ValueSource(booleans = {false, true})
+    void offsetsThatAJobHasCommittedAreRecordedPositionsToo(boolean workersRestart) {
         fixture.submitJob(JOB);
         fixture.produceRecords(TOPIC, 1);
         fixture.runForSeconds(1);
@@ -151,7 +152,9 @@ class ShardLossTest {
         List<SimulatedDisk.Snapshot> oldDisks = takeSnapshots();
         fixture.produceRecords(TOPIC, 2, new History());
         cluster.getLogNodes().forEach(SimulatedHost::cutPower);
-        cluster.getWorkers().forEach(SimulatedHost::restartProcess);
+        if (workersRestart) {
+            cluster.getWorkers().forEach(SimulatedHost::restartProcess);
+        }
         network.healAllLinks();
         for (int index = 0; index < 3; index++) {
             fixture.getLogNode(index).getDisk().restoreSnapshot(oldDisks.get(index));
@@ -164,6 +167,8 @@ class ShardLossTest {
         assertThat(status.shards().get(0).detail()).contains("but job job has read up to offset=");
         assertThat(fixture.acceptDataLoss().successions()).hasSize(1);
         fixture.waitUntil(current -> current.shards().get(0).available());
+        fixture.awaitJobProgress();
+        fixture.checkSuccessors(RecoveryFixture.createSpec(JOB, List.of()));
     }
 
     @ParameterizedTest(name = "coordinatorsRestart={0}")

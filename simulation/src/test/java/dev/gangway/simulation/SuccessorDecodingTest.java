@@ -16,9 +16,11 @@ import dev.gangway.simulatedruntime.Simulator;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A successor decodes the input from its own records, across schema updates and the upgrade of its predecessor. */
 class SuccessorDecodingTest {
@@ -44,18 +46,72 @@ class SuccessorDecodingTest {
         assertThat(fixture.readValues("job-unique.successor-1")).hasSize(1);
     }
 
+    /** The event time precedes the update and the append time follows it, so the new schema reads the new symbol. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void eventWithTwoIdsInOneKeyGroupIsEmittedOnce(boolean precedesUpgrade) {
-        resendEventWithTwoIds(precedesUpgrade);
+    @EnumSource(names = {"INPUT", "OUTPUT"})
+    void eventTimeBeforeTheUpdateHasTheNewSchema(TopicKind lostKind) {
+        String fields =
+                "{'name':'id','type':'long'},{'name':'kind','type':{'type':'enum','name':'Kind','symbols':[%s]}}";
+        String extended = createSchema(fields.formatted("'CARD','WALLET'"));
+        submitJob(createSchema(fields.formatted("'CARD'")));
+        long eventTimeMs = fixture.getTimeMs() - 500;
+        fixture.updateJob(createJob(extended));
+
+        resendAfterLoss(lostKind, extended, eventTimeMs, EVENT_ID, 1);
+
+        assertThat(fixture.readSplicedRows("job-unique")).hasSize(1);
+        assertThat(fixture.readSplicedRows("job-exceptions")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"INPUT", "OUTPUT"})
+    void eventTimeAfterTheUpdateHasTheFormerSchema(TopicKind lostKind) {
+        String extended = createSchema("{'name':'id','type':'long'},{'name':'amount','type':'long'}");
+        submitJob(BASE_SCHEMA);
+        loseShards(lostKind, () -> {
+            appendEvent(base.cluster.schemaRegistry.addSchema(BASE_SCHEMA), fixture.getTimeMs() + 5_000, EVENT_ID);
+            base.runForSeconds(1);
+            fixture.updateJob(createJob(extended));
+        });
+
+        appendEvent(base.cluster.schemaRegistry.addSchema(extended), fixture.getTimeMs(), EVENT_ID, 9);
+        fixture.stopSending("job");
+
+        assertThat(fixture.readSplicedRows("job-unique")).hasSize(1);
+        assertThat(fixture.readSplicedRows("job-exceptions")).isEmpty();
+    }
+
+    /** The first record precedes the registration of its schema id, and the second has the same event time. */
+    @ParameterizedTest
+    @EnumSource(names = {"INPUT", "OUTPUT"})
+    void eventTimeMayPrecedeADenialOfItsSchemaId(TopicKind lostKind) {
+        String writer = createSchema("{'name':'id','type':'int'}");
+        submitJob(BASE_SCHEMA);
+        long eventTimeMs = fixture.getTimeMs() - 500;
+        appendEvent(base.cluster.schemaRegistry.addSchema(BASE_SCHEMA) + 1, eventTimeMs, EVENT_ID);
+        base.runForSeconds(3);
+
+        resendAfterLoss(lostKind, writer, eventTimeMs, EVENT_ID);
+
+        assertThat(fixture.readSplicedRows("job-exceptions"))
+                .singleElement()
+                .asString()
+                .contains("does not exist");
+        assertThat(fixture.readSplicedRows("job-unique")).hasSize(1);
+    }
+
+    @ParameterizedTest(name = "precedesUpgrade={0}, sharesKeyGroup={1}")
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void eventWithTwoIdsIsEmittedOnce(boolean precedesUpgrade, boolean sharesKeyGroup) {
+        resendEventWithTwoIds(precedesUpgrade, sharesKeyGroup);
 
         assertThat(fixture.readSplicedRows("job-unique")).hasSize(1);
     }
 
     /** The id is the writer's field {@code serial} under the former rules, and its field {@code id} under the current ones. */
-    private void resendEventWithTwoIds(boolean precedesUpgrade) {
+    private void resendEventWithTwoIds(boolean precedesUpgrade, boolean sharesKeyGroup) {
         long serial = LongStream.range(EVENT_ID + 1, 100)
-                .filter(id -> computeKeyGroup(id) == computeKeyGroup(EVENT_ID))
+                .filter(id -> (computeKeyGroup(id) == computeKeyGroup(EVENT_ID)) == sharesKeyGroup)
                 .findFirst()
                 .orElseThrow();
         submitJob(createSchema(
@@ -84,8 +140,19 @@ class SuccessorDecodingTest {
         return new Key().setLong(id).computeKeyGroup(KEY_GROUP_COUNT);
     }
 
+    /** The copy has a new event time, so only its id identifies it. */
+    private void resendAfterLoss(TopicKind lostKind, String writerSchema, long eventTimeMs, long... fieldValues) {
+        int schemaId = base.cluster.schemaRegistry.addSchema(writerSchema);
+        loseShards(lostKind, () -> appendEvent(schemaId, eventTimeMs, fieldValues));
+        appendEvent(schemaId, fixture.getTimeMs(), fieldValues);
+        fixture.stopSending("job");
+    }
+
+    /** The shards of {@code kind} and the changelogs lose the entries of the event that {@code producer} appends. */
     private void loseShards(TopicKind kind, Runnable producer) {
-        Runnable restore = base.saveShards(kind);
+        Runnable restore = base.saveDirectories(Stream.of(kind, TopicKind.CHANGELOG)
+                .flatMap(lostKind -> base.listShardDirectories(lostKind).stream())
+                .toList());
         producer.run();
         base.runForSeconds(5);
         fixture.stopSending("job");

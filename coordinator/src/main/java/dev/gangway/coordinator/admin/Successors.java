@@ -191,7 +191,8 @@ public final class Successors {
         // Another input topic has other offsets.
         boolean inheritsEndOffsets = spec.source().topic().equals(inputTopic)
                 && (isBackfill || spec.source().decoding().updates().liveFromMs() != null);
-        // A continuation suspends the expiry from the submission on, which must precede the records after the end offsets.
+        // A continuation suspends the expiry from the submission on, which must precede the records after the end
+        // offsets.
         long submittedAtMs = isBackfill && inheritsEndOffsets ? job.submittedAtMs() : timeMs;
         transaction.addChange(new Change.DefineJob(jobId, definition, submittedAtMs));
         transaction.addChange(new Change.FenceJob(jobId, null));

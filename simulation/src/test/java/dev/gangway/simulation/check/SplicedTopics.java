@@ -27,7 +27,9 @@ public final class SplicedTopics {
         spliced.addRecords(history);
         List<JobStatus> newestFirst = jobs.stream()
                 .filter(job -> job.successor() != null)
-                .sorted(Comparator.comparingLong(JobStatus::submittedAtMs).thenComparingInt(job -> SuccessorNames.readNumber(job.name())).reversed())
+                .sorted(Comparator.comparingLong(JobStatus::submittedAtMs)
+                        .thenComparingInt(job -> SuccessorNames.readNumber(job.name()))
+                        .reversed())
                 .toList();
         for (JobStatus job : newestFirst) {
             Succession succession = job.successor();
