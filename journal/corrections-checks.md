@@ -56,3 +56,8 @@ The fault matrix ran with `--before 12 --after 15`:
 | `java-keyed pause-5`, `librdkafka partition-20` | | | | | no result: stopped after 200 s, which the previous line's run also exceeded |
 
 In the three finished runs, rows plus corrections equalled the plain recount, and no record was beyond `max_lateness`. The unexplained late records were not compared with 0.5.0 under the same overload.
+
+## More seeds
+
+Seeds 101 to about 1,100 ran on the merged code: 1,000 passed, and seed 501 failed. A stage was removed during its fill, and added again before that switch had ended. The switch
+raised the start of its rows, and with it the start of its corrections, although the earlier rows had the same sizes. `PendingRowsTest` has the case, which failed before the fix.
