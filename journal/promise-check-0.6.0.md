@@ -1,0 +1,82 @@
+# The promise check of release 0.6.0
+
+## Problem
+
+This release adds corrections, successors after an accepted loss, and the redirect. The recounts in `verify` and `tools/promise-check` were changed together with
+the engine, so they could share its misreadings. A model that wrote none of this code listed the promises, ran the unchanged scenarios, and wrote a second client and
+recount from the contract and the manual alone. All results are model-run.
+
+The host was overloaded: up to three clusters shared 7 of its 32 CPUs, at a load average of 100 to 390. So the answers count, and the times are upper bounds.
+
+## The scenarios
+
+At `448dff1f`, with seed 1, once each.
+
+| scenario | faults | result | rows plus corrections against the plain recount | corrections | late records of the schedule |
+|---|---|---|---|---|---|
+| `single-faults` | 12 | passed | 0 of 2,474,989 differ | 911,425 | 0 of 1,669,980 |
+| `multiple-faults` | 8 | passed | 0 of 1,596,109 differ | 204,159 | 0 of 1,771,702 |
+
+Each took 10 minutes. `output-failover`, `two-copies` and `upgrade` did not finish or start in this check's time.
+
+## The second client
+
+Python with librdkafka 2.13.2 and idempotent producers; 3 coordinators, 3 log nodes and 3 workers; 143 JSON events/s into 6 partitions. One card had 25% of the events, and one merchant 30%.
+A tenth were sent 0.6 to 50 s late, and 5% were sent again, some with a new event time. `retention` was 40 s. The five stages covered `on_event` with slides of 1, 250 and 300 ms,
+`every_window`, a tumbling window, `where`, four aggregates, `include`, and a `having` that a late record can make true or false. The recount evaluates every window from its events. The scripts are not in the repository.
+
+| run | commit | `max_lateness` | faults | accepted loss |
+|---|---|---|---|---|
+| 1 | `448dff1f` | 8 s | all | 441 acknowledged records at the end of an input shard |
+| 2 | `448dff1f` | 40 s | none | 461 such records |
+| 3 | `448dff1f` | 40 s | none | the end of an output shard, with 8,410 rows that a consumer had read |
+| 4 | `a2ee6d57` | 40 s | all | 441 input records |
+
+"All" is, under load: a kill and a pause of a worker, an input shard's leader (20 s) and the active coordinator; an added stage, with a second kill of a worker just after it; a suspension; parallelism
+2, 3 and 1; and the removal and return of that stage. For a loss, all three replicas of one shard were replaced by copies from about 11 s earlier. A worker was killed 8 s after each successor's submission.
+
+| promise | result |
+|---|---|
+| an acknowledged record is stored | 0 of 70,057 missing in runs 1 and 4 before the loss |
+| a visible row never changes, repeats or leaves an offset gap | no violation, apart from the destroyed rows |
+| each stored id is emitted once, byte for byte; each exception once | no violation |
+| rows equal their definition, in window order for each key | no violation |
+| rows plus corrections equal the plain recount | 0 of 353,488 identities differ |
+| a correction changes its row, is the only one of its round, and equals the recount at that round; a deletion has the deleted values | no violation |
+| exactly the records beyond `max_lateness` say `not corrected`, and count only in open windows | no violation; run 1 had 868 |
+| the cluster waits for lost data, the command names it, and the job ends | in all four runs |
+| old rows before `overlap_from_ms` plus the successor's equal the recount of the surviving log | no violation, once old corrections are dropped by their timestamp (see below) |
+| Gangway makes no record late | 0 of 60,378 prompt records in the faults of runs 1 and 4. Seven were late at a producer's start (see below) |
+| the redirect: results wait a few seconds for librdkafka | the longest gap between rows in a 20 s pause of the log leader was 2.0 s, in both runs |
+| a correction is visible within 2 s of its record's row | **met only without faults**, and missed in one cold start |
+
+The delay of a correction was measured in the 1 ms stage:
+
+| period | late records | median | maximum | over 2 s |
+|---|---|---|---|---|
+| runs 2 and 3 | 1,042 | 0.51 s | 1.9 s | 0 |
+| run 4 before its first fault | 467 | 0.3 to 0.5 s | 1.8 s | 0 |
+| run 1 before its first fault, in which rows stalled for 7.5 s | 151 | 0.47 s | 8.7 s | 14 |
+| runs 1 and 4, during faults and updates | 2,854 | | 10.1 s | 197 |
+
+A round waits for the watermark, so a stall between a row and the end of its round delays the correction too. The longest delays (10.1, 8.7 and 6.7 s) each lie in a period with a
+gap between rows of about that length. Some shorter ones exceed their period's gap by up to 2.7 s; this host could not tell that from a lack of CPU.
+
+## What it found
+
+No wrong row, wrong correction or loss. Two statements of the manual were wrong or incomplete, and are corrected.
+
+**Which old corrections to drop after a loss.** The manual gave a row's time as its timestamp or `window_end - 1`, and did not mention corrections, which have both. With `window_end`, 146 of
+34,411 identities in run 2 kept wrong values: a lost late record had corrected a window before the overlap, and the successor, which never saw that record, has nothing to undo. With the timestamp, none did.
+Run 1 could not show this, since its overlap began more than `max_lateness` before the loss.
+
+**A new producer's first records.** Twice, the first 3 or 4 records of a new idempotent producer were appended 507 to 530 ms after its start, and were late by 2 to 14 ms under the default of 500 ms. They were corrected.
+The first guess was the overloaded host. But against librdkafka's own mock broker, the first record took 505 to 509 ms in 3 of 6 starts with idempotence, and at most 50 ms in 6 without. So the wait is in the client.
+The manual said that the default covers new producers.
+
+## Not checked
+
+- The redirect with a host that stays silent, with dropped packets, TLS, consumer groups, idle producers or Java's default timeouts.
+- Corrections with two copies, after an upgrade, after a resize or a change of `max_lateness`, after lost state, at a high rate, and their permissions and cost.
+- Successors of readers, backfills and earlier releases; a second successor; the loss of an old segment; producers that keep running through the loss.
+- Any commit after `a2ee6d57`.
