@@ -16,8 +16,9 @@ At `448dff1f`, with seed 1, once each.
 |---|---|---|---|---|---|
 | `single-faults` | 12 | passed | 0 of 2,474,989 differ | 911,425 | 0 of 1,669,980 |
 | `multiple-faults` | 8 | passed | 0 of 1,596,109 differ | 204,159 | 0 of 1,771,702 |
+| `output-failover` | 12 | passed | 0 of 1,175,729 differ | 39,148 | 0 of 1,087,565 |
 
-Each took 10 minutes. `output-failover`, `two-copies` and `upgrade` did not finish or start in this check's time.
+They took 6 to 10 minutes each, so `two-copies` and `upgrade` were not run in this check.
 
 ## The second client
 
