@@ -61,3 +61,20 @@ In the three finished runs, rows plus corrections equalled the plain recount, an
 
 Seeds 101 to about 1,100 ran on the merged code: 1,000 passed, and seed 501 failed. A stage was removed during its fill, and added again before that switch had ended. The switch
 raised the start of its rows, and with it the start of its corrections, although the earlier rows had the same sizes. `PendingRowsTest` has the case, which failed before the fix.
+
+## Late records beside 0.5.0
+
+`tools/fault-matrix/run LOAD FAULT --producers 40 --rate 600 --source max_out_of_orderness=150ms`, with `d2927f05` and 0.5.0 at the same time, each on four cores of a busy host.
+The cores were too few for the Java fleet, so most late records left their client late, and all but three runs had unexplained ones. The librdkafka load used 2.0.2, which gives no evidence of a redirect.
+In every run of 0.6.0, rows plus corrections equalled the plain recount.
+
+| load and faults | late records, 0.5.0 | 0.6.0 | stall in s, 0.5.0 | 0.6.0 |
+|---|---|---|---|---|
+| `java-keyed partition-permanent` | 814; 1,104; 1,367 | 277; 544; 1,046 | 75 | 75 to 76 |
+| `java-keyless partition-permanent` | 1,104; 200 | **1,891; 256** | 75 | 75 |
+| `java-keyed pause-5` | 363 | 69 | 7.8 | 8.3 |
+| `java-keyless kill pause-5` | 1,170 | 321 | 7.7 | 9.6 |
+| `librdkafka partition-20` | 16 | 14 | 33 | 32 |
+| `librdkafka-keyless pause-5` | 0 | 0 | 8.0 | 8.7 |
+
+Both keyless runs with a silent host had more late records than 0.5.0. The hold is the same in that case, and one release's runs differ by a factor of five, so these runs cannot show a cause.

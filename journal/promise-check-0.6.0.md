@@ -18,7 +18,7 @@ At `448dff1f`, with seed 1, once each.
 | `multiple-faults` | 8 | passed | 0 of 1,596,109 differ | 204,159 | 0 of 1,771,702 |
 | `output-failover` | 12 | passed | 0 of 1,175,729 differ | 39,148 | 0 of 1,087,565 |
 
-They took 6 to 10 minutes each, so `two-copies` and `upgrade` were not run in this check.
+They took 6 to 10 minutes each, so `two-copies` was not run. `upgrade` from 0.5.0 ran once afterwards, at `fc0c155f`, and passed: 0 of 905,921 rows plus corrections differ.
 
 ## The second client
 
