@@ -2,7 +2,7 @@
 # commands run from an immutable copy of each build under target/launcher/.
 
 launcher_directory=$home_directory/target/launcher
-launcher_modules=(runtime protocol log coordinator shuffle operators worker cli verifier)
+launcher_modules=(runtime protocol log coordinator shuffle operators worker command-support bridge local-run cli verifier)
 
 # Usage: has_newer_source REFERENCE_FILE MODULE...   Also true if REFERENCE_FILE does not exist.
 has_newer_source() {

@@ -9,4 +9,12 @@
   </parent>
   <artifactId>gangway-test-support</artifactId>
   <description>Code that the tests of several modules share</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-clients</artifactId>
+      <scope>provided</scope>
+    </dependency>
+  </dependencies>
 </project>

@@ -2,13 +2,13 @@ package dev.gangway.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.gangway.coordinator.admin.CoordinatorGroup;
 import dev.gangway.coordinator.admin.DispatchingAdminService;
 import dev.gangway.coordinator.consensus.MetadataLog;
 import dev.gangway.coordinator.membership.NodeConnection;
 import dev.gangway.coordinator.membership.NodeRedirector;
 import dev.gangway.coordinator.metadata.MetadataStateMachine;
 import dev.gangway.coordinator.metadata.MetadataStore;
+import dev.gangway.coordinator.status.CoordinatorGroup;
 import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.AdminService;

@@ -1,6 +1,5 @@
 package dev.gangway.coordinator;
 
-import dev.gangway.coordinator.admin.CoordinatorGroup;
 import dev.gangway.coordinator.admin.LeaderAdminService;
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.execution.JobExecutor;
@@ -16,7 +15,6 @@ import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStateMachine;
 import dev.gangway.coordinator.metadata.MetadataStore;
-import dev.gangway.coordinator.scheduling.MetadataRepair;
 import dev.gangway.coordinator.scheduling.MovePlanner;
 import dev.gangway.coordinator.scheduling.Scheduler;
 import dev.gangway.coordinator.scheduling.SwitchSupervisor;
@@ -25,7 +23,9 @@ import dev.gangway.coordinator.shard.ReplicaMover;
 import dev.gangway.coordinator.shard.ReplicaPlanner;
 import dev.gangway.coordinator.shard.ShardLeaderSupervisor;
 import dev.gangway.coordinator.shard.TopologyPublisher;
+import dev.gangway.coordinator.status.CoordinatorGroup;
 import dev.gangway.coordinator.topic.KafkaRequestHandler;
+import dev.gangway.coordinator.upgrade.MetadataRepair;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.registry.SchemaRegistryService;
 import dev.gangway.runtime.EventLoop;
@@ -83,7 +83,7 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
         leaderSupervisor = new ShardLeaderSupervisor(clock, store, membership);
         new ReplicaPlanner(clock, store, membership, config.replicaRebuildDelayMs()).start();
         new ReplicaMover(store, membership).start(clock);
-        positions = new PositionRecorder(store, membership.getWitnesses());
+        positions = new PositionRecorder(store, membership.getRollbackDetector());
         positions.start(clock, membership);
         kafkaRequests = new KafkaRequestHandler(clock, store, loop.getRandom(), config.topicLimit());
         adminService = new LeaderAdminService(
@@ -99,7 +99,7 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
         publishedVersion = store.getCommitted().getTopologyVersion();
         List<Change> originChanges = ClusterOrigin.planChanges(
                 store.getProposed(), coordinators.log().getIdentity());
-        if (membership.getWitnesses().findRollback() != null) {
+        if (membership.getRollbackDetector().findRollback() != null) {
             if (!originChanges.isEmpty()) {
                 // The evidence is of the former cluster id. The next term takes the new one.
                 store.proposeChanges(List.of(new Change.RecordRollback(null)));

@@ -50,8 +50,8 @@ class BlockedMovesTest {
     }
 
     @Test
-    void stalledFillExcludesNoWorker() {
-        cluster.behavior.fillsBusy = true;
+    void stalledBootstrapExcludesNoWorker() {
+        cluster.behavior.bootstrapsBusy = true;
         cluster.updateJob(JobSpecs.createSpec("job", 1));
 
         cluster.runForMs(70_000);
@@ -62,7 +62,7 @@ class BlockedMovesTest {
 
     @Test
     void deferredSwitchBlocksNoDrain() {
-        cluster.behavior.fillsPaused = true;
+        cluster.behavior.bootstrapsPaused = true;
         cluster.updateJob(JobSpecs.createSpec("job", 1));
         cluster.runForMs(5_000);
         cluster.updateJob(ONE_WINDOW);

@@ -70,7 +70,7 @@ class CommandValidationTest {
     }
 
     @Test
-    void stageThatReachesTheTopicLimitIsFilled() {
+    void stageThatReachesTheTopicLimitIsBootstrapped() {
         cluster.submitJob("job", 1);
         cluster.updateJob(JobSpecs.createSpec(
                 "job",

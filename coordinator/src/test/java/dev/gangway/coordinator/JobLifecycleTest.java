@@ -95,9 +95,9 @@ class JobLifecycleTest {
     }
 
     @Test
-    void jobThatStopsDuringAFillSaysThatItsPartitionsEndApart() {
+    void jobThatStopsDuringABootstrapSaysThatItsPartitionsEndApart() {
         cluster.submitJob("job", 2);
-        cluster.behavior.fillsPaused = true;
+        cluster.behavior.bootstrapsPaused = true;
         cluster.updateJob(JobSpecs.createSpec("job", 2, List.of(JobSpecs.createWindow(1, "job-new"))));
         cluster.runForMs(500);
         assertThat(cluster.changeJob("job", AdminService::suspendJob).reason())
@@ -191,7 +191,7 @@ class JobLifecycleTest {
         cluster.runForMs(500);
         List<JobSpec.Window> windows =
                 List.of(JobSpecs.createWindow(1, "job-new"), JobSpecs.createWindow(2, "job-cards"));
-        cluster.behavior.fillsPaused = true;
+        cluster.behavior.bootstrapsPaused = true;
         long updateWatermark =
                 cluster.changeJob("job", AdminService::suspendJob).committedWatermark();
         cluster.updateJob(JobSpecs.createSpec("job", 4, windows));
@@ -206,7 +206,7 @@ class JobLifecycleTest {
         assertThat(job.coverage()).singleElement().returns("job-new", JobStatus.Coverage::outputTopic);
         assertThat(job.committedWatermark()).isEqualTo(updateWatermark);
 
-        cluster.behavior.fillsPaused = false;
+        cluster.behavior.bootstrapsPaused = false;
         cluster.waitUntilRunning("job", status -> status.coverage().isEmpty(), 2);
         Deployment deployment = cluster.checker.getLastDeployment("job");
         assertThat(deployment.stages()).extracting(Deployment.Stage::stageId).containsExactly(0, 3, 1);

@@ -1,8 +1,8 @@
 package dev.gangway.log;
 
-import dev.gangway.log.service.LogNodeConfig;
+import dev.gangway.log.node.LogNodeConfig;
+import dev.gangway.log.node.PartitionService;
 import dev.gangway.log.service.LogService;
-import dev.gangway.log.service.PartitionService;
 import dev.gangway.runtime.Disk;
 import dev.gangway.runtime.Environment;
 import java.io.IOException;

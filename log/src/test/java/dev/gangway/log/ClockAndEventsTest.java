@@ -10,7 +10,7 @@ import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
-import dev.gangway.protocol.log.ProducerGaps;
+import dev.gangway.protocol.log.ProducerIntervals;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.List;
@@ -94,7 +94,7 @@ class ClockAndEventsTest {
         assertThat(events)
                 .extracting(LogEvent::kind)
                 .containsExactly(LogEvent.Kind.PRODUCER_RESUMED, LogEvent.Kind.PRODUCER_PAUSED);
-        assertThat(events.get(1).sinceMs()).isBetween(appendMs, appendMs + ProducerGaps.PAUSE_MS);
+        assertThat(events.get(1).sinceMs()).isBetween(appendMs, appendMs + ProducerIntervals.PAUSE_MS);
     }
 
     @Test

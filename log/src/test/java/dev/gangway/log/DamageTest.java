@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.log.fixture.LogCluster;
 import dev.gangway.log.fixture.TestBatches;
-import dev.gangway.log.service.PartitionService.ProduceResult;
-import dev.gangway.log.service.PartitionService.Status;
+import dev.gangway.log.node.PartitionService.ProduceResult;
+import dev.gangway.log.node.PartitionService.Status;
 import dev.gangway.protocol.cluster.RecoveryReport.Wait;
 import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.protocol.cluster.TopicInfo;
@@ -229,7 +229,7 @@ class DamageTest {
     }
 
     @Test
-    void consentMovesLogStartPastLostSegment() {
+    void approvalMovesLogStartPastLostSegment() {
         produceBatches(150);
         restartCluster(nodeId -> deleteSegment(nodeId, 1));
         awaitWait(Wait.SEALED_SEGMENTS);
@@ -346,7 +346,7 @@ class DamageTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
-    void waitsForConsentIfRecordedEntryIsDamagedOnEveryReplica(int nodeCount) {
+    void waitsForApprovalIfRecordedEntryIsDamagedOnEveryReplica(int nodeCount) {
         createCluster(nodeCount, 1 << 20);
         produceBatches(100);
         String path = listLogFiles("log0").get(0);
@@ -393,7 +393,7 @@ class DamageTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void emptyMajorityWaitsForIntactCopyOrConsent(boolean copyReturns) {
+    void emptyMajorityWaitsForIntactCopyOrApproval(boolean copyReturns) {
         cluster.getCoordinator().stopRecordingPositions();
         produceBatches(10);
         cluster.getSimulator().getNetwork().cutLink(cluster.getHost("log0"), cluster.getHost("log2"));
@@ -422,7 +422,7 @@ class DamageTest {
     }
 
     @Test
-    void oldDisksWaitForConsentWhichCoversOneLoss() {
+    void oldDisksWaitForApprovalWhichCoversOneLoss() {
         produceBatches(10);
         SimulatedDisk.Snapshot oldDisk = getDisk("log0").takeSnapshot();
         for (int lossCount = 0; lossCount < 2; lossCount++) {

@@ -14,7 +14,7 @@ import dev.gangway.log.fixture.FakeCoordinator;
 import dev.gangway.log.fixture.LimitedProducer;
 import dev.gangway.log.fixture.LogCluster;
 import dev.gangway.log.fixture.TestBatches;
-import dev.gangway.log.service.PartitionService;
+import dev.gangway.log.node.PartitionService;
 import dev.gangway.protocol.log.Fault;
 import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.LogEvent;

@@ -11,7 +11,7 @@ import dev.gangway.log.fixture.JobWorkload;
 import dev.gangway.log.fixture.LogCluster;
 import dev.gangway.log.fixture.TestBatches;
 import dev.gangway.log.fixture.WorkerClient;
-import dev.gangway.log.service.PartitionService.Status;
+import dev.gangway.log.node.PartitionService.Status;
 import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;

@@ -127,7 +127,7 @@ class LogDamageSimulationTest {
     private static boolean isServingOrWaiting(ShardReport report) {
         return report != null
                 && (report.state() == ShardReport.State.LEADING
-                        || report.recovery().waitsFor().needsConsent());
+                        || report.recovery().waitsFor().needsApproval());
     }
 
     private ShardReport findLeaderReport(int shardId) {

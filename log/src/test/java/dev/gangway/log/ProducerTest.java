@@ -9,13 +9,13 @@ import dev.gangway.log.fixture.FakeCoordinator;
 import dev.gangway.log.fixture.LimitedProducer;
 import dev.gangway.log.fixture.LogCluster;
 import dev.gangway.log.fixture.TestBatches;
-import dev.gangway.log.service.PartitionService.ProduceResult;
-import dev.gangway.log.service.PartitionService.ProducedBatch;
-import dev.gangway.log.service.PartitionService.Status;
+import dev.gangway.log.node.PartitionService.ProduceResult;
+import dev.gangway.log.node.PartitionService.ProducedBatch;
+import dev.gangway.log.node.PartitionService.Status;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
-import dev.gangway.protocol.log.OffsetGaps;
+import dev.gangway.protocol.log.LostOffsets;
 import dev.gangway.protocol.log.RecordBatches;
 import dev.gangway.simulatedruntime.SimulatedDisk;
 import io.netty.buffer.Unpooled;
@@ -270,7 +270,7 @@ class ProducerTest {
 
     @Test
     void findsTheLastRecordBeforeAnOffsetGapInSealedSegments() {
-        long offsetFloor = OffsetGaps.computeFloor(50);
+        long offsetFloor = LostOffsets.computeFloor(50);
         cluster.produceBatches(0, 50);
         cluster.getCoordinator().acceptDataLoss(1, offsetFloor);
         cluster.runForMs(1_000);

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.log.fixture.LogCluster;
 import dev.gangway.log.fixture.TestBatches;
-import dev.gangway.log.service.PartitionService.Status;
+import dev.gangway.log.node.PartitionService.Status;
 import dev.gangway.protocol.cluster.RetentionPin;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.simulatedruntime.SimulatedDisk;

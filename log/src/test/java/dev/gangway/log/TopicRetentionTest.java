@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.log.fixture.LogCluster;
 import dev.gangway.log.fixture.OutputAppender;
-import dev.gangway.log.service.PartitionService;
-import dev.gangway.log.service.PartitionService.Status;
+import dev.gangway.log.node.PartitionService;
+import dev.gangway.log.node.PartitionService.Status;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.log.RecordBatches;

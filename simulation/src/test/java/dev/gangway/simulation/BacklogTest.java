@@ -3,7 +3,7 @@ package dev.gangway.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.log.service.PartitionService.ProducedBatch;
+import dev.gangway.log.node.PartitionService.ProducedBatch;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;

@@ -154,7 +154,7 @@ class ChainedJobsTest {
 
     /** The rows that the reader has read are gone from all replicas. */
     @Test
-    void readerGetsASuccessorAfterAConsentToLostRows() {
+    void readerGetsASuccessorAfterAnApprovalToLostRows() {
         fixture.submitJob(createWriter(JobSpec.Mode.LIVE, CARDS));
         fixture.submitJob(createReader("writer-unique", "time", "merchant"));
         fixture.startTraffic();

@@ -319,7 +319,7 @@ final class ClusterSimulation {
         awaitRunningJobs();
     }
 
-    /** A stage that is added again lacks the rows whose input is deleted, or whose fill is impossible. */
+    /** A stage that is added again lacks the rows whose input is deleted, or whose bootstrap is impossible. */
     private boolean mayHaveGaps(JobSpec job) {
         return operator.hasRemovedWindow(job) && (job.source().mode() == JobSpec.Mode.BACKFILL || mayDeleteInput());
     }

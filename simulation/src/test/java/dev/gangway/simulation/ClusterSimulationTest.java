@@ -32,7 +32,7 @@ class ClusterSimulationTest {
         assertThat(runSeed(seed)).isEqualTo(runSeed(seed));
     }
 
-    /** A fault delays the fill, which then finds its input deleted. */
+    /** A fault delays the bootstrap, which then finds its input deleted. */
     @Test
     void startsAnAddedStageAtTheAnnouncedWindow() {
         assertThat(runSeed(1_001_275).faultCount()).isPositive();

@@ -219,9 +219,9 @@ class CompleteRowsTest {
         assertThat(base.getJob("job").attempt()).isEqualTo(1);
     }
 
-    /** The job's own state fits the limit, but not beside that of the fill. */
+    /** The job's own state fits the limit, but not beside that of the bootstrap. */
     @Test
-    void fillThatExceedsTheMemoryLimitWaitsAndLeavesNoGap() {
+    void bootstrapThatExceedsTheMemoryLimitWaitsAndLeavesNoGap() {
         startJob(CARDS, MERCHANTS);
         fixture.updateJob(createLiveJob(CARDS));
         base.runForSeconds(6);
@@ -461,7 +461,7 @@ class CompleteRowsTest {
     }
 
     @Test
-    void addedStageReportsMissingKeysWhileItIsFilled() {
+    void addedStageReportsMissingKeysWhileItIsBootstrapped() {
         startJob(CARDS);
         base.callAdmin((service, requestId) -> service.suspendJob(new AdminRequest.ChangeJob(requestId, "job")));
         fixture.updateJob(createLiveJob(CARDS, MERCHANTS));

@@ -3,7 +3,7 @@ package dev.gangway.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.log.service.PartitionService.ProducedBatch;
+import dev.gangway.log.node.PartitionService.ProducedBatch;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.cluster.TopicInfo;
@@ -182,7 +182,7 @@ final class CountingFixture {
         });
     }
 
-    /** Returns when {@code job} has emitted the rows of all input, and fills no stage. */
+    /** Returns when {@code job} has emitted the rows of all input, and bootstraps no stage. */
     void stopSending(String job) {
         sending = false;
         long endMs = getTimeMs();

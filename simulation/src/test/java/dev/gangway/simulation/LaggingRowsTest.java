@@ -3,7 +3,7 @@ package dev.gangway.simulation;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.log.service.PartitionService;
+import dev.gangway.log.node.PartitionService;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;

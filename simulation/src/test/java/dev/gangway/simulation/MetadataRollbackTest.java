@@ -118,7 +118,7 @@ class MetadataRollbackTest {
     }
 
     @Test
-    void consentKeepsNewerTopicsRepeatsDeletionsAndReusesNoId() {
+    void approvalKeepsNewerTopicsRepeatsDeletionsAndReusesNoId() {
         fixture.createTopic("deleted");
         fixture.submitJob("canceled");
         ConsensusGroup.Backup backup = cluster.getConsensus().takeBackup();
@@ -286,7 +286,7 @@ class MetadataRollbackTest {
         cluster.getLogNodes().forEach(SimulatedHost::restartProcess);
         fixture.produceRecords(TOPIC, 2, new History());
         fixture.awaitJobProgress();
-        // An idle job's workers learn of a commit with the next request. Otherwise the log waits for consent.
+        // An idle job's workers learn of a commit with the next request. Otherwise the log waits for approval.
         fixture.runForSeconds(1);
 
         cluster.getLogNodes().forEach(SimulatedHost::killProcess);
@@ -392,7 +392,7 @@ class MetadataRollbackTest {
     }
 
     @Test
-    void consentIsRefusedUntilTheLogNodesWithNewerCopiesHaveRegistered() {
+    void approvalIsRefusedUntilTheLogNodesWithNewerCopiesHaveRegistered() {
         JobSpec.Window cards = createWindow(1, "card_id");
         JobSpec updated = RecoveryFixture.createSpec(JOB, List.of(cards, createWindow(2, "merchant_id")));
         fixture.callAdmin((service, id) ->
@@ -469,7 +469,7 @@ class MetadataRollbackTest {
     }
 
     @Test
-    void consentKeepsADeclaredSchemaAndTheDeletionOfAnOutputTopic() {
+    void approvalKeepsADeclaredSchemaAndTheDeletionOfAnOutputTopic() {
         String schema = """
 {"type": "record", "name": "Event", "fields": [{"name": "id", "type": "long"}, {"name": "card", "type": "long"}]}""";
         fixture.callAdmin((service, id) -> service.createTopic(new AdminRequest.CreateTopic(
@@ -502,7 +502,7 @@ class MetadataRollbackTest {
     }
 
     @Test
-    void consentDoesNotStoreTheSchemaOfAnUnchangedTopicAgain() {
+    void approvalDoesNotStoreTheSchemaOfAnUnchangedTopicAgain() {
         String schema = """
 {"type": "record", "name": "Event", "fields": [{"name": "note", "type": "string", "default": "%s"}]}""".formatted(
                         new Random(1).longs(5_000).mapToObj(Long::toHexString).collect(Collectors.joining()));
@@ -925,7 +925,7 @@ class MetadataRollbackTest {
         }
     }
 
-    /** Returns the status of a fork, once a consent that names no history has been refused. */
+    /** Returns the status of a fork, once an approval that names no history has been refused. */
     private String awaitFork() {
         awaitRollback();
         fixture.runForSeconds(4);

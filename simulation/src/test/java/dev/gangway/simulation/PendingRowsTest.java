@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An update drops no row of a stage that lags or is being filled, and switches all partitions at one watermark. */
+/** An update drops no row of a stage that lags or is being bootstrapped, and switches all partitions at one watermark. */
 class PendingRowsTest {
     private static final JobSpec.Window CARDS = createWindow("card", "cards");
     private static final JobSpec.Window MERCHANTS = createWindow("merchant", "merchants");
@@ -95,7 +95,7 @@ class PendingRowsTest {
     /** The second update changes a duration, adds a stage, or does both. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})
-    void secondUpdateKeepsTheFillAfterItsInputIsDeleted(int changeMask) {
+    void secondUpdateKeepsTheBootstrapAfterItsInputIsDeleted(int changeMask) {
         throttleStage(3, 10);
         startJob(CARDS, MERCHANTS);
         fixture.updateJob(createJob(MERCHANTS));
@@ -137,7 +137,7 @@ class PendingRowsTest {
     }
 
     @Test
-    void resizeDuringAFillSwitchesAtOneWatermarkAndStallsNoOtherStage() {
+    void resizeDuringABootstrapSwitchesAtOneWatermarkAndStallsNoOtherStage() {
         throttleStage(3, 20);
         startJob(SHORT_CARDS, MERCHANTS);
         fixture.updateJob(createJob(MERCHANTS));
@@ -156,9 +156,9 @@ class PendingRowsTest {
         assertCardsSwitchTogether();
     }
 
-    /** The fence finds rows 6 s beyond the commit, and the fill is less than 1 s behind that commit. */
+    /** The fence finds rows 6 s beyond the commit, and the bootstrap is less than 1 s behind that commit. */
     @Test
-    void resizeDuringAFillCompletesIfRowsAreFarAheadOfTheCommit() {
+    void resizeDuringABootstrapCompletesIfRowsAreFarAheadOfTheCommit() {
         startJob(SHORT_CARDS, MERCHANTS);
         fixture.updateJob(createJob(createCards(2), MERCHANTS));
         while (base.getJob("job").coverage().stream()
@@ -217,9 +217,9 @@ class PendingRowsTest {
         assertThat(rows).noneMatch(row -> row.contains("count_1s") && parseWindowEnd(row) > switchMs);
     }
 
-    /** The fill stays slower than its input, so it never catches up with the job. */
+    /** The bootstrap stays slower than its input, so it never catches up with the job. */
     @Test
-    void removalOfAFillThatIsSlowerThanItsInputStallsNoOtherStage() {
+    void removalOfABootstrapThatIsSlowerThanItsInputStallsNoOtherStage() {
         throttleStage(2, 4);
         startJob(MERCHANTS);
         fixture.updateJob(createJob(MERCHANTS, CARDS));
@@ -253,9 +253,9 @@ class PendingRowsTest {
         return lastRowMs;
     }
 
-    /** One key group of the fill lags when large keys exceed the memory limit. The other stage has no key in those events. */
+    /** One key group of the bootstrap lags when large keys exceed the memory limit. The other stage has no key in those events. */
     @Test
-    void stageThatIsRemovedWhileItsFillHasFailedGetsItsOtherRowsWhenAddedAgain() {
+    void stageThatIsRemovedWhileItsBootstrapHasFailedGetsItsOtherRowsWhenAddedAgain() {
         base.cluster.setMemoryLimit(256 << 10);
         throttleStage(2, 1);
         base.runForSeconds(3);
@@ -289,7 +289,7 @@ class PendingRowsTest {
         assertThat(shortRows).isEqualTo(fixture.recountRows("card", findFirstRowTime(shortRows)));
     }
 
-    /** The second update comes before the fill has any row. With recurring ids, that fill must then read all input. */
+    /** The second update comes before the bootstrap has any row. With recurring ids, that bootstrap must then read all input. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void stageThatIsRemovedDuringItsReadBackWritesItsRowsUpToTheSwitch(boolean hasRecurringId) {
@@ -314,10 +314,10 @@ class PendingRowsTest {
         assertThat(base.getJob("job").coverage()).isEmpty();
     }
 
-    /** If the update that adds the stage also removes the one that is being filled, its switch is still deferred. */
+    /** If the update that adds the stage also removes the one that is being bootstrapped, its switch is still deferred. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void stageThatIsRemovedWhileItWaitsForAnotherFillWritesItsRowsUpToTheSwitch(boolean isDeferred) {
+    void stageThatIsRemovedWhileItWaitsForAnotherBootstrapWritesItsRowsUpToTheSwitch(boolean isDeferred) {
         JobSpec.Window added = createWindow("card", "added");
         throttleStage(2, 4);
         startJob(MERCHANTS);
@@ -342,13 +342,13 @@ class PendingRowsTest {
         assertThat(base.getJob("job").coverage()).isEmpty();
     }
 
-    /** One key group of the first size lags when the job loses its state, in its own stage or in a fill. */
+    /** One key group of the first size lags when the job loses its state, in its own stage or in a bootstrap. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void resizeAfterARebuildSwitchesAtOneWatermark(boolean isFilling) {
-        throttleStage(isFilling ? 3 : 1, 4);
+    void resizeAfterARebuildSwitchesAtOneWatermark(boolean isBootstrapping) {
+        throttleStage(isBootstrapping ? 3 : 1, 4);
         startJob(SHORT_CARDS, MERCHANTS);
-        if (isFilling) {
+        if (isBootstrapping) {
             fixture.updateJob(createJob(createCards(2), MERCHANTS));
             base.runForSeconds(6);
         }
@@ -365,7 +365,7 @@ class PendingRowsTest {
     }
 
     @Test
-    void secondRemovalDuringAFillKeepsTheRowsUpToItsOwnTime() {
+    void secondRemovalDuringABootstrapKeepsTheRowsUpToItsOwnTime() {
         throttleStage(2, 4);
         startJob(MERCHANTS);
         fixture.updateJob(createJob(MERCHANTS, CARDS, createWindow("card", "added")));
@@ -383,7 +383,7 @@ class PendingRowsTest {
     }
 
     @Test
-    void stageThatSharesTheFillOfARemovedOneHasAllRows() {
+    void stageThatSharesTheBootstrapOfARemovedOneHasAllRows() {
         throttleStage(2, 4);
         startJob(MERCHANTS);
         long updateMs = fixture.getTimeMs();
@@ -437,7 +437,7 @@ class PendingRowsTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    void jobThatIsCanceledDuringAFillHasItsRowsUpToTheCommittedWatermark(int replicaCount) {
+    void jobThatIsCanceledDuringABootstrapHasItsRowsUpToTheCommittedWatermark(int replicaCount) {
         throttleStage(3, 4);
         startJob(CARDS, MERCHANTS);
         fixture.updateJob(createJob(MERCHANTS));
@@ -478,7 +478,7 @@ class PendingRowsTest {
     }
 
     @Test
-    void topicOfARemovedStageHasNoReaderUntilItsFillEnds() {
+    void topicOfARemovedStageHasNoReaderUntilItsBootstrapEnds() {
         throttleStage(2, 4);
         startJob(MERCHANTS);
         fixture.updateJob(createJob(MERCHANTS, CARDS));
@@ -493,7 +493,7 @@ class PendingRowsTest {
 
     /** Three keys leave a partition of the reader's input idle. */
     @Test
-    void slowFillDelaysNoReaderOfAnotherOutput() {
+    void slowBootstrapDelaysNoReaderOfAnotherOutput() {
         throttleStage(2, 4);
         startJob(MERCHANTS);
         fixture.submitJob(ChainedJobsTest.createReader("merchants", "window_end", "merchant"));
@@ -528,7 +528,7 @@ class PendingRowsTest {
     }
 
     @Test
-    void backfillDoesNotContinueWhileItsInputIsBeingFilled() {
+    void backfillDoesNotContinueWhileItsInputIsBeingBootstrapped() {
         startJob(CARDS, MERCHANTS);
         JobSpec reader = ChainedJobsTest.createReader("cards", "window_end", "card");
         fixture.submitJob(reader.replaceSource(

@@ -2,7 +2,7 @@ package dev.gangway.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.gangway.operators.format.ByteWriter;
+import dev.gangway.operators.format.bytes.ByteWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -77,7 +77,7 @@ class RandomLossTest {
         restore.run();
         fixture.runForSeconds(5);
         if (fixture.getStatus().shards().stream()
-                .anyMatch(shard -> shard.waitsFor().needsConsent())) {
+                .anyMatch(shard -> shard.waitsFor().needsApproval())) {
             fixture.acceptDataLoss();
         }
         if (random.nextBoolean()) {

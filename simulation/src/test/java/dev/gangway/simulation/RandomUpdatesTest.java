@@ -20,7 +20,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Stages are added, resized and removed in random order, during slow fills, suspensions and crashes. */
+/** Stages are added, resized and removed in random order, during slow bootstraps, suspensions and crashes. */
 class RandomUpdatesTest {
     private static final int STEP_COUNT = 14;
     private static final int TOPIC_COUNT = 3;
@@ -81,7 +81,7 @@ class RandomUpdatesTest {
         historiesByTopic.forEach(this::assertRows);
     }
 
-    /** A fill that starts near this copy reads all input. */
+    /** A bootstrap that starts near this copy reads all input. */
     private void sendRecurringId() {
         CountingFixture.Event event = fixture.getLastEvent();
         base.simulator.runFor(Duration.ofMillis(700));

@@ -2,7 +2,7 @@ package dev.gangway.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.log.service.PartitionService;
+import dev.gangway.log.node.PartitionService;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.AdminService;

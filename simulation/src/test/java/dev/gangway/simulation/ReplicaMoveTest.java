@@ -354,7 +354,7 @@ class ReplicaMoveTest {
     }
 
     @Test
-    void abandoningTwoNodesIsConsentToContinueFromASurvivorThatLags() {
+    void abandoningTwoNodesIsApprovalToContinueFromASurvivorThatLags() {
         LogWorkload log = new LogWorkload(5);
         String survivorId = makeFollowerLag(log, Lag.BROKEN_LINK);
         List<String> lostIds =

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.operators.BatchSink;
-import dev.gangway.operators.format.RecordBatchWriter;
+import dev.gangway.operators.format.encoder.RecordBatchWriter;
 import dev.gangway.operators.plan.JobPlan;
 import dev.gangway.operators.plan.LocalExecutor;
 import dev.gangway.operators.source.PartitionReader;

@@ -3,8 +3,8 @@ package dev.gangway.simulation;
 import static dev.gangway.simulation.CountingFixture.createWindow;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.operators.format.ByteReader;
-import dev.gangway.operators.format.ByteWriter;
+import dev.gangway.operators.format.bytes.ByteReader;
+import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.TopicSchema;

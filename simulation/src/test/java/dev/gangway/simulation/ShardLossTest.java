@@ -80,7 +80,7 @@ class ShardLossTest {
             fixture.getLogNode(index).getDisk().deletePath("shards/" + shardId);
             fixture.getLogNode(index).restartProcess();
         }
-        fixture.waitUntil(status -> status.shards().get(0).waitsFor().needsConsent());
+        fixture.waitUntil(status -> status.shards().get(0).waitsFor().needsApproval());
 
         DataLossReport report = fixture.acceptDataLoss();
 
@@ -117,7 +117,7 @@ class ShardLossTest {
             fixture.getLogNode(index).getDisk().deletePath("shards/" + shardId);
         }
         fixture.simulator.getHosts().forEach(SimulatedHost::restartProcess);
-        fixture.waitUntil(status -> status.shards().get(0).waitsFor().needsConsent());
+        fixture.waitUntil(status -> status.shards().get(0).waitsFor().needsApproval());
 
         fixture.acceptDataLoss();
 
@@ -162,7 +162,7 @@ class ShardLossTest {
         }
 
         ClusterStatus status =
-                fixture.waitUntil(current -> current.shards().get(0).waitsFor().needsConsent());
+                fixture.waitUntil(current -> current.shards().get(0).waitsFor().needsApproval());
 
         assertThat(status.shards().get(0).detail()).contains("but job job has read up to offset=");
         assertThat(fixture.acceptDataLoss().successions()).hasSize(1);

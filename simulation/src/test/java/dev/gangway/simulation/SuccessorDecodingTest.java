@@ -3,8 +3,8 @@ package dev.gangway.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.coordinator.metadata.FormerRules;
-import dev.gangway.operators.format.ByteWriter;
-import dev.gangway.operators.format.Key;
+import dev.gangway.operators.format.bytes.ByteWriter;
+import dev.gangway.operators.format.value.Key;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.cluster.TopicKind;

@@ -150,7 +150,7 @@ class UpdatedSettingsTest {
                         .toList());
     }
 
-    /** The fill of the added stage reads across all of the updates. */
+    /** The bootstrap of the added stage reads across all of the updates. */
     @Test
     void rowsEqualThePlainRecountThroughUpdatesAndRestarts() {
         fixture.submitJob(createJob(3_000, 300, CARDS));

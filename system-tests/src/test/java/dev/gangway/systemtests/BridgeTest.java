@@ -91,7 +91,7 @@ class BridgeTest {
             Command.Result refused = CLUSTER.runCommand(
                     "bridge import", "--kafka-config=" + broker.writeClientConfig("wrong"), SOURCE, "other");
             assertThat(refused.requireExitCode(1).stderr()).contains("Authentication failed");
-            assertDeletedRecordsNeedConsent(job, kafka);
+            assertDeletedRecordsNeedApproval(job, kafka);
         } finally {
             for (Command bridge : bridges) {
                 System.err.print(bridge.readStderr());
@@ -143,7 +143,7 @@ class BridgeTest {
                         .collect(bySourcePartition));
     }
 
-    private void assertDeletedRecordsNeedConsent(TestJob job, KafkaClients kafka) throws Exception {
+    private void assertDeletedRecordsNeedApproval(TestJob job, KafkaClients kafka) throws Exception {
         bridges.get(0).sendSignal("KILL");
         try (var producer = kafka.createProducer(Map.of());
                 Admin admin = kafka.createAdmin()) {

@@ -77,7 +77,7 @@ class ExportAfterRestoreTest {
     }
 
     @Test
-    void repeatsNoRowThatTheRestoredJobWritesAfterTheConsent(@TempDir Path directory) throws Exception {
+    void repeatsNoRowThatTheRestoredJobWritesAfterTheApproval(@TempDir Path directory) throws Exception {
         try (KafkaBroker broker = new KafkaBroker(directory, TestPorts.getBasePort() + 990)) {
             Path kafkaConfig = broker.writeClientConfig("secret");
             TestJob job = CLUSTER.createJob("job", 1)
@@ -110,14 +110,14 @@ class ExportAfterRestoreTest {
         }
     }
 
-    @ParameterizedTest(name = "killedAtConsent={0}, usesRestoreCommand={1}")
+    @ParameterizedTest(name = "killedAtApproval={0}, usesRestoreCommand={1}")
     @CsvSource({"false, true", "true, false"})
     void reportsSecondRestoreAfterAcceptedLoss(
-            boolean killedAtConsent, boolean usesRestoreCommand, @TempDir Path directory, @TempDir Path olderDirectory)
+            boolean killedAtApproval, boolean usesRestoreCommand, @TempDir Path directory, @TempDir Path olderDirectory)
             throws Exception {
         try (KafkaBroker broker = new KafkaBroker(directory, TestPorts.getBasePort() + 990)) {
             Path kafkaConfig = broker.writeClientConfig("secret");
-            sourceTopic = "restored-twice-" + killedAtConsent;
+            sourceTopic = "restored-twice-" + killedAtApproval;
             CLUSTER.getClients().createTopic(sourceTopic, 1);
             sendRecords(10);
             takeColdCopy(olderDirectory);
@@ -134,7 +134,7 @@ class ExportAfterRestoreTest {
                 Waiting.waitUntil(() -> countPositionRecords(broker), count -> count >= expectedCount);
                 assertThat(export.requireRunning().readStderr()).contains("accepted data loss");
             }
-            if (killedAtConsent) {
+            if (killedAtApproval) {
                 revertPosition(broker, expectedCount - 2);
             }
             restoreColdCopy(olderDirectory, usesRestoreCommand);

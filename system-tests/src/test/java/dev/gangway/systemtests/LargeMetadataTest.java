@@ -54,7 +54,7 @@ class LargeMetadataTest {
             }
 
             cluster.runSuccessfully("cluster restore", backupFile);
-            // The log nodes may know of later commits, and the start then fails until the consent.
+            // The log nodes may know of later commits, and the start then fails until the approval.
             if (cluster.runCommand("cluster start").exitCode() != 0) {
                 cluster.runSuccessfully("cluster force-recovery --accept-data-loss");
             }

@@ -135,7 +135,7 @@ final class DataLoop {
         }
     }
 
-    /** Drops copies first. If owned state alone is too large, a fill or else the job that grew fails and keeps its changelog. */
+    /** Drops copies first. If owned state alone is too large, a bootstrap or else the job that grew fails and keeps its changelog. */
     private void enforceMemoryLimit() {
         memoryCheckScheduled = false;
         for (JobHost host : hostsByJobId.values()) {
@@ -156,11 +156,11 @@ final class DataLoop {
 
     private void failGrowingJob(long usedBytes) {
         Map<Long, Long> bytesByJobId = readOwnedBytes();
-        if (hostsByJobId.values().stream().anyMatch(JobHost::runsFill)) {
+        if (hostsByJobId.values().stream().anyMatch(JobHost::runsBootstrap)) {
             bytesByJobId
                     .keySet()
                     .removeIf(jobId ->
-                            !Objects.requireNonNull(hostsByJobId.get(jobId)).runsFill());
+                            !Objects.requireNonNull(hostsByJobId.get(jobId)).runsBootstrap());
         }
         long jobId = memoryGrowth.findGrowingJob(bytesByJobId);
         long ownBytes = bytesByJobId.getOrDefault(jobId, 0L);

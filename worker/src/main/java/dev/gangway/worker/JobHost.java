@@ -3,8 +3,8 @@ package dev.gangway.worker;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.worker.state.KeyGroupId;
-import dev.gangway.worker.state.KeyGroupReplica;
-import dev.gangway.worker.state.ReplicaStore;
+import dev.gangway.worker.state.KeyGroupStore;
+import dev.gangway.worker.state.VersionedKeyGroup;
 import dev.gangway.worker.task.GroupMember;
 import dev.gangway.worker.task.LoopServices;
 import java.util.HashSet;
@@ -23,7 +23,7 @@ final class JobHost {
     private final Consumer<NodeMessage.AttemptReport> reports;
     private final boolean keepsStandbyCopies;
 
-    private final ReplicaStore state;
+    private final KeyGroupStore state;
 
     /** Its loop passes exceptions to {@link #handleException}. Each attempt has its own. */
     private LoopServices services;
@@ -46,7 +46,7 @@ final class JobHost {
         this.reports = reports;
         services = loopServices;
         this.keepsStandbyCopies = keepsStandbyCopies;
-        state = new ReplicaStore(loopServices.memory());
+        state = new KeyGroupStore(loopServices.memory());
     }
 
     @Nullable
@@ -109,7 +109,7 @@ final class JobHost {
                     deployment.spec().name(),
                     deployment.attempt());
         }
-        List<KeyGroupReplica> replicas = state.acquireReplicas(deployment, memberIndex, new HashSet<>(standbyIds));
+        List<VersionedKeyGroup> replicas = state.acquireReplicas(deployment, memberIndex, new HashSet<>(standbyIds));
         if (memberIndex >= 0) {
             member = new GroupMember(services, deployment, memberIndex, replicas, reports);
             member.startReading();
@@ -182,8 +182,8 @@ final class JobHost {
         state.close();
     }
 
-    boolean runsFill() {
-        return member != null && member.getDeployment().bounds().fill();
+    boolean runsBootstrap() {
+        return member != null && member.getDeployment().bounds().bootstrap();
     }
 
     long getMemoryBytes() {

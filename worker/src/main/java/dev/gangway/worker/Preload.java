@@ -1,26 +1,26 @@
 package dev.gangway.worker;
 
 import dev.gangway.protocol.cluster.Deployment;
-import dev.gangway.worker.state.CopyFollower;
+import dev.gangway.worker.state.ChangelogFollower;
 import dev.gangway.worker.state.KeyGroupId;
-import dev.gangway.worker.state.KeyGroupReplica;
-import dev.gangway.worker.state.ReplicaStore;
+import dev.gangway.worker.state.KeyGroupStore;
+import dev.gangway.worker.state.VersionedKeyGroup;
 import dev.gangway.worker.task.LoopServices;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** The copies that one data loop loads before a planned move makes it their owner. */
-final class Preload implements CopyFollower.Policy {
+final class Preload implements ChangelogFollower.Policy {
     /** The first pass may be long, so its first key groups are stale at its end. */
     private static final int REQUIRED_PASS_COUNT = 2;
 
     /** The passes that a move waits for have no delay. */
     private static final long CAUGHT_UP_PASS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private final ReplicaStore store;
+    private final KeyGroupStore store;
     private final Deployment deployment;
     private final Runnable completionListener;
-    private final CopyFollower follower;
+    private final ChangelogFollower follower;
     private final boolean sharesLoop;
     private long committedWatermark;
     private int passCount;
@@ -28,7 +28,7 @@ final class Preload implements CopyFollower.Policy {
     /** {@code ids} is not empty. {@code completionListener} runs once, when the move need not wait any longer. */
     Preload(
             LoopServices services,
-            ReplicaStore store,
+            KeyGroupStore store,
             Deployment deployment,
             List<KeyGroupId> ids,
             boolean sharesLoop,
@@ -38,17 +38,17 @@ final class Preload implements CopyFollower.Policy {
         this.deployment = deployment;
         committedWatermark = deployment.base().watermark();
         this.completionListener = completionListener;
-        follower = new CopyFollower(services.loop(), services.log(), store, deployment, ids, this);
+        follower = new ChangelogFollower(services.loop(), services.log(), store, deployment, ids, this);
         follower.start();
     }
 
     @Override
-    public KeyGroupReplica openCopy(KeyGroupId id) {
+    public VersionedKeyGroup openCopy(KeyGroupId id) {
         return store.openCopy(deployment, id, deployment.base().watermark());
     }
 
     @Override
-    public long getMaxStoredBytes(KeyGroupReplica copy) {
+    public long getMaxStoredBytes(VersionedKeyGroup copy) {
         return 0;
     }
 

@@ -1,10 +1,10 @@
 package dev.gangway.worker;
 
 import dev.gangway.protocol.cluster.Deployment;
-import dev.gangway.worker.state.CopyFollower;
+import dev.gangway.worker.state.ChangelogFollower;
 import dev.gangway.worker.state.KeyGroupId;
-import dev.gangway.worker.state.KeyGroupReplica;
-import dev.gangway.worker.state.ReplicaStore;
+import dev.gangway.worker.state.KeyGroupStore;
+import dev.gangway.worker.state.VersionedKeyGroup;
 import dev.gangway.worker.task.GroupMember;
 import dev.gangway.worker.task.LoopServices;
 import java.util.ArrayList;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * One member's standby copies. They only shorten a restart, so they use only the time and memory that tasks leave: the
  * member that lacks a copy restores the key group from the changelog instead.
  */
-final class Standbys implements CopyFollower.Policy {
+final class Standbys implements ChangelogFollower.Policy {
     /** Above this share of the memory limit, copies are dropped. */
     static final double MAX_MEMORY_SHARE = 0.85;
 
@@ -32,24 +32,24 @@ final class Standbys implements CopyFollower.Policy {
     private static final long IDLE_PASS_INTERVAL_NS = TimeUnit.SECONDS.toNanos(8);
 
     private final LoopServices services;
-    private final ReplicaStore store;
+    private final KeyGroupStore store;
     private final GroupMember member;
     private final List<KeyGroupId> ids;
 
     private final long startNs;
-    private final CopyFollower follower;
+    private final ChangelogFollower follower;
     private long passStartNs = Long.MIN_VALUE;
     private long previousPassStartNs = Long.MIN_VALUE;
 
     /** {@code ids} is not empty. */
-    Standbys(LoopServices services, ReplicaStore store, GroupMember member, List<KeyGroupId> ids) {
+    Standbys(LoopServices services, KeyGroupStore store, GroupMember member, List<KeyGroupId> ids) {
         this.services = services;
         this.ids = ids;
         this.store = store;
         this.member = member;
 
         startNs = services.loop().getNanoTime();
-        follower = new CopyFollower(services.loop(), services.log(), store, member.getDeployment(), ids, this);
+        follower = new ChangelogFollower(services.loop(), services.log(), store, member.getDeployment(), ids, this);
         follower.start();
     }
 
@@ -67,7 +67,7 @@ final class Standbys implements CopyFollower.Policy {
     }
 
     @Override
-    public @Nullable KeyGroupReplica openCopy(KeyGroupId id) {
+    public @Nullable VersionedKeyGroup openCopy(KeyGroupId id) {
         if (!store.hasReplica(id) && canAddCopy(id)) {
             // The other passes have not read this copy's changelog.
             passStartNs = Long.MIN_VALUE;
@@ -81,7 +81,7 @@ final class Standbys implements CopyFollower.Policy {
     }
 
     @Override
-    public long getMaxStoredBytes(KeyGroupReplica copy) {
+    public long getMaxStoredBytes(VersionedKeyGroup copy) {
         return copy.getState().getMaxPromotedBytes() / countPromotedTogether(copy.getId());
     }
 

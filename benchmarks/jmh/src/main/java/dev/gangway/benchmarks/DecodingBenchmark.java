@@ -1,8 +1,8 @@
 package dev.gangway.benchmarks;
 
-import dev.gangway.operators.format.ByteWriter;
-import dev.gangway.operators.format.DecodedEvent;
-import dev.gangway.operators.format.Key;
+import dev.gangway.operators.format.bytes.ByteWriter;
+import dev.gangway.operators.format.value.DecodedEvent;
+import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.source.EventSink;
 import dev.gangway.operators.source.PartitionReader;
 import dev.gangway.operators.source.SourceOperator;

@@ -3,7 +3,7 @@ package dev.gangway.benchmarks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.gangway.benchmarks.Workload.Option;
-import dev.gangway.operators.format.ByteWriter;
+import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.protocol.log.RecordBatches;
 import dev.gangway.protocol.registry.SchemaPrefix;
 import io.netty.buffer.ByteBuf;

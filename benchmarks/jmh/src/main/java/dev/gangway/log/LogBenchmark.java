@@ -6,9 +6,9 @@ import static dev.gangway.log.fixture.FakeCoordinator.OUTPUT_TOPIC;
 
 import dev.gangway.log.fixture.FakeCoordinator;
 import dev.gangway.log.fixture.TestBatches;
-import dev.gangway.log.service.LogNodeConfig;
-import dev.gangway.log.service.PartitionService;
-import dev.gangway.log.service.PartitionService.Status;
+import dev.gangway.log.node.LogNodeConfig;
+import dev.gangway.log.node.PartitionService;
+import dev.gangway.log.node.PartitionService.Status;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.protocol.log.OutputPosition;

@@ -1,7 +1,11 @@
 package dev.gangway.cli.bridge;
 
-import dev.gangway.cli.command.CommandException;
+import dev.gangway.bridge.Endpoint;
+import dev.gangway.bridge.Exporter;
+import dev.gangway.bridge.Importer;
+import dev.gangway.bridge.SourceMonitor;
 import dev.gangway.cli.command.Help;
+import dev.gangway.commandsupport.CommandException;
 import java.io.IOException;
 import java.time.Duration;
 import picocli.CommandLine.Command;
@@ -44,7 +48,7 @@ public final class BridgeCommand {
         try (Endpoint source = options.openKafka(options.sourceTopic);
                 Endpoint target = options.openGangway(options.targetTopic);
                 SourceMonitor monitor = new SourceMonitor(source, progressInterval, retryTimeout)) {
-            options.runSessions(target, () -> Importer.runSession(source, target, monitor, options));
+            options.runSessions(target, () -> Importer.runSession(source, target, monitor, options.createSettings()));
         }
     }
 
@@ -56,7 +60,7 @@ public final class BridgeCommand {
     static void exportTopic(@Mixin BridgeOptions options) throws IOException, InterruptedException {
         try (Endpoint target = options.openKafka(options.targetTopic);
                 Endpoint source = options.openGangway(options.sourceTopic)) {
-            Exporter exporter = new Exporter(source, target, options);
+            Exporter exporter = new Exporter(source, target, options.createSettings());
             options.runSessions(source, exporter::runSession);
         }
     }

@@ -1,7 +1,10 @@
 package dev.gangway.cli.bridge;
 
+import dev.gangway.bridge.BridgeSettings;
+import dev.gangway.bridge.Endpoint;
+import dev.gangway.bridge.Sessions;
 import dev.gangway.cli.cluster.ClusterTarget;
-import dev.gangway.cli.command.CommandException;
+import dev.gangway.commandsupport.CommandException;
 import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminException;
 import java.io.IOException;
@@ -25,11 +28,6 @@ final class BridgeOptions {
     private static final int GANGWAY_API_TIMEOUT_MS = 10_000;
     private static final long COORDINATOR_RETRY_DELAY_MS = 1_000;
 
-    enum StartPosition {
-        EARLIEST,
-        LATEST
-    }
-
     @Parameters(index = "0", paramLabel = "SOURCE", description = "The topic to read.")
     String sourceTopic;
 
@@ -47,15 +45,19 @@ final class BridgeOptions {
             names = "--from",
             paramLabel = "POSITION",
             description = "Where the first run starts: earliest (default) or latest.")
-    StartPosition startPosition = StartPosition.EARLIEST;
+    private BridgeSettings.StartPosition startPosition = BridgeSettings.StartPosition.EARLIEST;
 
     @Option(
             names = "--accept-data-loss",
             description = "Continue although source records, or the stored position, were deleted.")
-    boolean acceptDataLoss;
+    private boolean acceptDataLoss;
 
     @Mixin
     private ClusterTarget cluster;
+
+    BridgeSettings createSettings() {
+        return new BridgeSettings(startPosition, acceptDataLoss);
+    }
 
     Endpoint openKafka(String topic) throws IOException {
         Map<String, Object> config =

@@ -2,9 +2,9 @@ package dev.gangway.cli.chaos;
 
 import dev.gangway.cli.cluster.ClusterLayout;
 import dev.gangway.cli.cluster.ClusterSettings;
-import dev.gangway.cli.command.CommandException;
 import dev.gangway.cli.command.Help;
 import dev.gangway.cli.demo.VerifiedRun;
+import dev.gangway.commandsupport.CommandException;
 import dev.gangway.protocol.admin.NodeStatus.NodeRole;
 import dev.gangway.protocol.job.JobFileException;
 import java.io.IOException;

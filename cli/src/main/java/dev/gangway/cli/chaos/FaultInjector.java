@@ -2,9 +2,9 @@ package dev.gangway.cli.chaos;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.gangway.cli.command.CommandException;
 import dev.gangway.cli.command.Polling;
 import dev.gangway.cli.demo.VerifiedRun;
+import dev.gangway.commandsupport.CommandException;
 import dev.gangway.protocol.admin.ClusterStatus;
 import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.protocol.admin.NodeStatus.NodeRole;

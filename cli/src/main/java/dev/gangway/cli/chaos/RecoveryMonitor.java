@@ -1,8 +1,8 @@
 package dev.gangway.cli.chaos;
 
-import dev.gangway.cli.command.CommandException;
 import dev.gangway.cli.command.Polling;
 import dev.gangway.cli.demo.ExampleJob;
+import dev.gangway.commandsupport.CommandException;
 import dev.gangway.protocol.admin.AdminClient;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.ClusterStatus;

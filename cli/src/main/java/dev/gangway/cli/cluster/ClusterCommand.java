@@ -92,7 +92,7 @@ public final class ClusterCommand {
             footer = EXAMPLE + "cluster force-recovery --connect host-1:7000,host-2:7000 --accept-data-loss")
     void forceRecovery(
             @Mixin ClusterTarget target,
-            @Mixin DataLossOption consent,
+            @Mixin DataLossOption approval,
             @Option(
                             names = "--missing-nodes",
                             split = ",",

@@ -80,7 +80,7 @@ final class ClusterReadiness {
         }
         return Optional.ofNullable(status.waitingFor())
                 .or(() -> status.shards().stream()
-                        .filter(shard -> !shard.available() && shard.waitsFor().needsConsent())
+                        .filter(shard -> !shard.available() && shard.waitsFor().needsApproval())
                         .findFirst()
                         .map(shard -> "shard " + shard.id() + " waits for lost data: " + shard.detail()));
     }

@@ -1,7 +1,7 @@
 package dev.gangway.cli.cluster;
 
-import dev.gangway.cli.command.CommandException;
 import dev.gangway.cli.node.NodeConfig;
+import dev.gangway.commandsupport.CommandException;
 import dev.gangway.protocol.job.ByteSize;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

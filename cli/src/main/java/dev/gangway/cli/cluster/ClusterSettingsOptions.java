@@ -2,7 +2,7 @@ package dev.gangway.cli.cluster;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.gangway.cli.command.CommandException;
+import dev.gangway.commandsupport.CommandException;
 import dev.gangway.protocol.job.ByteSize;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package dev.gangway.cli.cluster;
 
-import dev.gangway.cli.command.CommandException;
 import dev.gangway.cli.tls.TlsFiles;
 import dev.gangway.cli.tls.TlsOptions;
+import dev.gangway.commandsupport.CommandException;
 import dev.gangway.protocol.admin.AdminClient;
 import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminException;

@@ -1,8 +1,8 @@
 package dev.gangway.cli.cluster;
 
-import dev.gangway.cli.command.CommandException;
 import dev.gangway.cli.command.Output;
 import dev.gangway.cli.command.Polling;
+import dev.gangway.commandsupport.CommandException;
 import dev.gangway.protocol.admin.AdminClient;
 import dev.gangway.protocol.admin.NodeStatus;
 import java.time.Duration;

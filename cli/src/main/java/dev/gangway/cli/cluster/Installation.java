@@ -1,6 +1,6 @@
 package dev.gangway.cli.cluster;
 
-import dev.gangway.cli.command.CommandException;
+import dev.gangway.commandsupport.CommandException;
 import dev.gangway.protocol.admin.NodeStatus.NodeRole;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -2,10 +2,10 @@ package dev.gangway.cli.cluster;
 
 import dev.gangway.cli.cluster.ClusterReadiness.CoordinatorProbe;
 import dev.gangway.cli.cluster.NodeProcesses.StartedNode;
-import dev.gangway.cli.command.CommandException;
 import dev.gangway.cli.command.Polling;
 import dev.gangway.cli.node.NodeConfig;
 import dev.gangway.cli.tls.TlsFiles;
+import dev.gangway.commandsupport.CommandException;
 import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.runtime.Role;
 import java.io.Closeable;

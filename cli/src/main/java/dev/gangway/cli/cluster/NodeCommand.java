@@ -95,7 +95,7 @@ public final class NodeCommand {
             name = "abandon",
             description = "Stop waiting for a log node that will not return. Records that only it holds are lost.",
             footer = EXAMPLE + "node abandon --dir /tmp/gangway log-2 --accept-data-loss")
-    void abandonNode(@Mixin NodeTarget node, @Mixin DataLossOption consent, @Mixin Output output) throws IOException {
+    void abandonNode(@Mixin NodeTarget node, @Mixin DataLossOption approval, @Mixin Output output) throws IOException {
         AdminClient client = node.cluster.createClient();
         DataLossReport previous = client.getClusterStatus().lastDataLoss();
         NodeStatus status = client.abandonReplicas(node.createRequest());

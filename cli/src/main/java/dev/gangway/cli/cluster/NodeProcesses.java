@@ -2,10 +2,10 @@ package dev.gangway.cli.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.gangway.cli.command.CommandException;
 import dev.gangway.cli.node.NodeConfig;
 import dev.gangway.cli.node.NodeConfigFile;
 import dev.gangway.cli.node.NodeMain;
+import dev.gangway.commandsupport.CommandException;
 import dev.gangway.protocol.admin.NodeStatus.NodeRole;
 import dev.gangway.runtime.file.PrivateFiles;
 import java.io.File;

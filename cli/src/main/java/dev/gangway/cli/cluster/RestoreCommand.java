@@ -3,12 +3,12 @@ package dev.gangway.cli.cluster;
 import static dev.gangway.cli.command.Help.EXAMPLE;
 import static java.util.Objects.requireNonNull;
 
-import dev.gangway.cli.command.CommandException;
 import dev.gangway.cli.command.Output;
 import dev.gangway.cli.node.NodeConfig;
 import dev.gangway.cli.node.NodeConfigFile;
+import dev.gangway.commandsupport.CommandException;
 import dev.gangway.coordinator.consensus.MetadataBackup;
-import dev.gangway.log.storage.MetadataCopyFile;
+import dev.gangway.log.storage.MetadataExcerptFile;
 import dev.gangway.protocol.admin.NodeStatus.NodeRole;
 import dev.gangway.runtime.Disk;
 import dev.gangway.runtime.EventLoop;
@@ -123,7 +123,7 @@ final class RestoreCommand implements Callable<Void> {
             EventLoop loop = runtime.createEnvironment("restore", 0).loop();
             Disk disk = runtime.openDisk(directory, loop);
             return CompletableFuture.completedFuture(disk)
-                    .thenComposeAsync(opened -> MetadataCopyFile.assignClusterId(opened, newId), loop::executeTask)
+                    .thenComposeAsync(opened -> MetadataExcerptFile.assignClusterId(opened, newId), loop::executeTask)
                     .get();
         } catch (ExecutionException error) {
             throw new IOException("cannot restore " + directory + ": " + error.getCause(), error);

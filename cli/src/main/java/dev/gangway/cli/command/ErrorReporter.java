@@ -1,9 +1,10 @@
 package dev.gangway.cli.command;
 
-import static dev.gangway.cli.command.CommandException.EXIT_FAILURE;
-import static dev.gangway.cli.command.CommandException.EXIT_REFUSED_FOR_SLOTS;
-import static dev.gangway.cli.command.CommandException.EXIT_USAGE;
+import static dev.gangway.commandsupport.CommandException.EXIT_FAILURE;
+import static dev.gangway.commandsupport.CommandException.EXIT_REFUSED_FOR_SLOTS;
+import static dev.gangway.commandsupport.CommandException.EXIT_USAGE;
 
+import dev.gangway.commandsupport.CommandException;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.job.JobFileException;
 import java.io.IOException;

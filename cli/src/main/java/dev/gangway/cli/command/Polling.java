@@ -1,5 +1,6 @@
 package dev.gangway.cli.command;
 
+import dev.gangway.commandsupport.CommandException;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 

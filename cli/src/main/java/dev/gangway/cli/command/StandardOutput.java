@@ -2,7 +2,8 @@ package dev.gangway.cli.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.gangway.operators.format.ByteWriter;
+import dev.gangway.commandsupport.CommandException;
+import dev.gangway.operators.format.bytes.ByteWriter;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package dev.gangway.cli.demo;
 
-import dev.gangway.cli.command.CommandException;
 import dev.gangway.cli.command.Polling;
+import dev.gangway.commandsupport.CommandException;
 import dev.gangway.protocol.admin.JobMetrics;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.job.JobFileException;

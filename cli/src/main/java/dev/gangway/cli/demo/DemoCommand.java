@@ -2,8 +2,8 @@ package dev.gangway.cli.demo;
 
 import dev.gangway.cli.cluster.ClusterLayout;
 import dev.gangway.cli.cluster.ClusterSettings;
-import dev.gangway.cli.command.CommandException;
 import dev.gangway.cli.command.Help;
+import dev.gangway.commandsupport.CommandException;
 import dev.gangway.protocol.job.JobFileException;
 import java.io.IOException;
 import java.time.Duration;

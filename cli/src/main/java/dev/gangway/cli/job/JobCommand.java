@@ -6,7 +6,6 @@ import static dev.gangway.protocol.admin.AdminClient.createRequestId;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.gangway.cli.cluster.ClusterTarget;
 import dev.gangway.cli.command.Output;
-import dev.gangway.cli.run.RunCommand;
 import dev.gangway.protocol.admin.AdminClient;
 import dev.gangway.protocol.admin.AdminJson;
 import dev.gangway.protocol.admin.AdminRequest;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import dev.gangway.cli.command.CommandException;
+import dev.gangway.commandsupport.CommandException;
 import dev.gangway.runtime.Address;
 import java.io.IOException;
 import java.net.HttpURLConnection;

@@ -3,8 +3,8 @@ package dev.gangway.cli.node;
 import static dev.gangway.cli.node.NodeConfig.addPortOffset;
 import static java.util.Objects.requireNonNull;
 
-import dev.gangway.cli.command.CommandException;
 import dev.gangway.cli.command.NativeLibraries;
+import dev.gangway.commandsupport.CommandException;
 import dev.gangway.coordinator.Coordinator;
 import dev.gangway.coordinator.CoordinatorConfig;
 import dev.gangway.coordinator.consensus.ConsensusConfig;
@@ -13,7 +13,7 @@ import dev.gangway.coordinator.http.AdminHttpConfig;
 import dev.gangway.coordinator.http.AdminHttpServer;
 import dev.gangway.log.LogNode;
 import dev.gangway.log.kafka.KafkaEndpoint;
-import dev.gangway.log.service.LogNodeConfig;
+import dev.gangway.log.node.LogNodeConfig;
 import dev.gangway.protocol.job.ByteSize;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Environment;

@@ -1,8 +1,8 @@
 package dev.gangway.cli.node;
 
-import dev.gangway.cli.command.CommandException;
 import dev.gangway.cli.command.ErrorReporter;
 import dev.gangway.cli.tls.TlsFiles;
+import dev.gangway.commandsupport.CommandException;
 import dev.gangway.runtime.Role;
 import dev.gangway.runtime.tls.TlsCredentials;
 import java.io.IOException;

@@ -5,7 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.gangway.cli.command.CommandException;
+import dev.gangway.commandsupport.CommandException;
 import dev.gangway.runtime.Role;
 import dev.gangway.runtime.file.PrivateFiles;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package dev.gangway.cli.tls;
 
-import dev.gangway.cli.command.CommandException;
+import dev.gangway.commandsupport.CommandException;
 import dev.gangway.runtime.Role;
 import dev.gangway.runtime.tls.TlsCredentials;
 import java.io.IOException;

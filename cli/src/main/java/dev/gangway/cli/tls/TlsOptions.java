@@ -1,6 +1,6 @@
 package dev.gangway.cli.tls;
 
-import dev.gangway.cli.command.CommandException;
+import dev.gangway.commandsupport.CommandException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

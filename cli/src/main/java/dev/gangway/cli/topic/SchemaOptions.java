@@ -2,7 +2,8 @@ package dev.gangway.cli.topic;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.gangway.cli.command.CommandException;
+import dev.gangway.commandsupport.CommandException;
+import dev.gangway.commandsupport.codec.ValueCodec;
 import dev.gangway.protocol.admin.AdminClient;
 import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminException;

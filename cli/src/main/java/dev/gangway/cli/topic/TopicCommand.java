@@ -4,8 +4,9 @@ import static dev.gangway.cli.command.Help.EXAMPLE;
 import static dev.gangway.protocol.admin.AdminClient.createRequestId;
 
 import dev.gangway.cli.cluster.ClusterTarget;
-import dev.gangway.cli.command.CommandException;
 import dev.gangway.cli.command.Output;
+import dev.gangway.commandsupport.CommandException;
+import dev.gangway.commandsupport.codec.ValueCodec;
 import dev.gangway.protocol.admin.AdminClient;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.TopicSchema;

@@ -1,7 +1,8 @@
 package dev.gangway.cli.topic;
 
-import dev.gangway.cli.command.CommandException;
-import dev.gangway.cli.command.TextInput;
+import dev.gangway.commandsupport.CommandException;
+import dev.gangway.commandsupport.TextInput;
+import dev.gangway.commandsupport.codec.ValueCodec;
 import dev.gangway.protocol.log.RecordBatches;
 import java.io.IOException;
 import java.io.InputStream;

@@ -3,7 +3,7 @@ package dev.gangway.cli.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.gangway.cli.command.CommandException;
+import dev.gangway.commandsupport.CommandException;
 import dev.gangway.protocol.job.ByteSize;
 import dev.gangway.runtime.Address;
 import java.io.IOException;

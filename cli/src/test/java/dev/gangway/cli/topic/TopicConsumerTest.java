@@ -2,10 +2,11 @@ package dev.gangway.cli.topic;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.gangway.cli.bridge.FakeKafkaBroker;
-import dev.gangway.cli.command.CommandException;
+import dev.gangway.commandsupport.CommandException;
+import dev.gangway.commandsupport.codec.ValueCodec;
 import dev.gangway.protocol.admin.TopicSchema;
 import dev.gangway.protocol.job.JobSpec.Format;
+import dev.gangway.testsupport.FakeKafkaBroker;
 import java.io.IOException;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,11 @@
 package dev.gangway.coordinator.admin;
 
 import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.coordinator.lifecycle.JobSwitches;
+import dev.gangway.coordinator.lifecycle.JobTransitions;
+import dev.gangway.coordinator.lifecycle.RowSchemas;
+import dev.gangway.coordinator.lifecycle.RowTimes;
+import dev.gangway.coordinator.lifecycle.StageBootstraps;
 import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Job;
@@ -14,14 +19,14 @@ import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.coordinator.placement.SlotAllocator;
 import dev.gangway.coordinator.placement.WorkerSlots;
-import dev.gangway.coordinator.scheduling.Fills;
-import dev.gangway.coordinator.scheduling.JobSwitches;
-import dev.gangway.coordinator.scheduling.JobTransitions;
-import dev.gangway.coordinator.scheduling.RowSchemas;
-import dev.gangway.coordinator.scheduling.RowTimes;
 import dev.gangway.coordinator.scheduling.Scheduler;
 import dev.gangway.coordinator.scheduling.WorkerPool;
 import dev.gangway.coordinator.topic.TopicOperations;
+import dev.gangway.coordinator.update.ChainedJobs;
+import dev.gangway.coordinator.update.JobDefinitions;
+import dev.gangway.coordinator.update.JobSchemas;
+import dev.gangway.coordinator.update.JobUpdates;
+import dev.gangway.coordinator.update.LiveContinuation;
 import dev.gangway.protocol.admin.AdminError.Kind;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.AdminRequest;
@@ -239,10 +244,10 @@ final class JobOperations {
         // The order of the windows is that of the fields in a missing_key exception.
         boolean changesRows = rulesChanged || !spec.windows().equals(job.spec().windows());
         if (changesRows) {
-            // A fill with rows continues, since retention may have deleted the input that it has read.
-            for (Job fill : metadata.listFills(job)) {
-                if (!(Fills.mayHaveRows(fill) && JobSwitches.hasStarted(job))) {
-                    Fills.deleteFill(transaction, fill);
+            // A bootstrap with rows continues, since retention may have deleted the input that it has read.
+            for (Job bootstrap : metadata.listBootstraps(job)) {
+                if (!(StageBootstraps.mayHaveRows(bootstrap) && JobSwitches.hasStarted(job))) {
+                    StageBootstraps.deleteBootstrap(transaction, bootstrap);
                 }
             }
             if (JobSwitches.mayHaveRows(job)) {
@@ -333,7 +338,7 @@ final class JobOperations {
             JobTransitions.stopJob(transaction, job, JobState.WAITING_FOR_SLOTS, "resumed");
             scheduler.deployJob(transaction, job.id(), new Scheduler.Trigger(null, "resumed", false));
         } else {
-            Fills.resumeFill(transaction, job);
+            StageBootstraps.resumeBootstrap(transaction, job);
         }
     }
 

@@ -2,6 +2,7 @@ package dev.gangway.coordinator.admin;
 
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.execution.JobExecutor;
+import dev.gangway.coordinator.lifecycle.StageBootstraps;
 import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Fence;
@@ -9,11 +10,19 @@ import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.NodeMode;
 import dev.gangway.coordinator.metadata.Transaction;
-import dev.gangway.coordinator.scheduling.Fills;
+import dev.gangway.coordinator.recovery.DataLossOperations;
 import dev.gangway.coordinator.scheduling.MovePlanner;
+import dev.gangway.coordinator.scheduling.ReadBackSupervisor;
 import dev.gangway.coordinator.scheduling.Scheduler;
+import dev.gangway.coordinator.status.ClusterStatusReader;
+import dev.gangway.coordinator.status.CoordinatorGroup;
+import dev.gangway.coordinator.status.IncidentRecorder;
+import dev.gangway.coordinator.status.JobStatusReader;
 import dev.gangway.coordinator.topic.TopicLimit;
 import dev.gangway.coordinator.topic.TopicOperations;
+import dev.gangway.coordinator.update.JobDefinitions;
+import dev.gangway.coordinator.update.UpdateChanges;
+import dev.gangway.coordinator.upgrade.JobUpgrades;
 import dev.gangway.protocol.admin.AdminEndpoint;
 import dev.gangway.protocol.admin.AdminError.Kind;
 import dev.gangway.protocol.admin.AdminException;
@@ -364,14 +373,15 @@ public final class LeaderAdminService implements AdminService {
         };
     }
 
-    /** The status must say when an added stage has its first row, which its fill's first commit decides. */
+    /** The status must say when an added stage has its first row, which its bootstrap's first commit decides. */
     private Optional<JobStatus> findUpdatedJob(String name) {
         Job job = JobOperations.requireJob(store.getCommitted(), name);
         boolean undecided = job.fence().boundsAttempts()
                 || movePlanner.isRescaling(job)
-                || (!job.definition().listFillingStages().isEmpty()
-                        && store.getCommitted().listFills(job).stream()
-                                .noneMatch(fill -> Fills.hasStarted(fill) || fill.state() == JobState.FAILED));
+                || (!job.definition().listBootstrappingStages().isEmpty()
+                        && store.getCommitted().listBootstraps(job).stream()
+                                .noneMatch(bootstrap ->
+                                        StageBootstraps.hasStarted(bootstrap) || bootstrap.state() == JobState.FAILED));
         return Optional.of(describeJob(name))
                 .filter(status -> status.state() != JobState.RECOVERING
                         && !(undecided && status.state().occupiesSlots()));

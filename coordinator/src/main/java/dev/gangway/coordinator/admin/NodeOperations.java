@@ -9,6 +9,7 @@ import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.coordinator.metadata.WorkerRecord;
 import dev.gangway.coordinator.shard.ReplicaSpace;
 import dev.gangway.coordinator.shard.ShardChanges;
+import dev.gangway.coordinator.status.CoordinatorGroup;
 import dev.gangway.protocol.admin.AdminError.Kind;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.cluster.ShardInfo;

@@ -9,6 +9,7 @@ import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.RequestRecord;
 import dev.gangway.coordinator.metadata.SizeLimits;
 import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.coordinator.recovery.DataLossOperations;
 import dev.gangway.coordinator.request.RequestFailures;
 import dev.gangway.coordinator.topic.TopicLimit;
 import dev.gangway.protocol.admin.AdminEndpoint;
@@ -97,13 +98,13 @@ final class RequestExecutor {
     }
 
     private boolean hasRollback() {
-        return membership.getWitnesses().findRollback() != null;
+        return membership.getRollbackDetector().findRollback() != null;
     }
 
     private <T> CompletableFuture<T> refuseForRollback() {
         requireCapacity();
         return deferRefusal(new AdminException(
-                Kind.CONFLICT, requireNonNull(membership.getWitnesses().describeWait())));
+                Kind.CONFLICT, requireNonNull(membership.getRollbackDetector().describeWait())));
     }
 
     /** Throws {@code refusal} at once if it is retriable. */

@@ -48,7 +48,7 @@ final class Incarnation implements AutoCloseable {
     private final ConsensusConfig config;
     private final ReplicaDirectory store;
     private final StateMachineRelay relay;
-    private final Set<Consent> consents;
+    private final Set<DataLossApproval> approvals;
     private final List<StoredLog> storedLogs;
     private final List<StoredLog.Summary> storedLogSummaries;
     /** See {@link RaftRequestFilter}. */
@@ -64,12 +64,13 @@ final class Incarnation implements AutoCloseable {
     private CompletableFuture<?> pendingSnapshot = CompletableFuture.completedFuture(null);
     private long nextCallId;
 
-    Incarnation(ConsensusConfig config, ReplicaDirectory store, StateMachineRelay relay, Set<Consent> consents)
+    Incarnation(
+            ConsensusConfig config, ReplicaDirectory store, StateMachineRelay relay, Set<DataLossApproval> approvals)
             throws IOException {
         this.config = config;
         this.store = store;
         this.relay = relay;
-        this.consents = consents;
+        this.approvals = approvals;
         storedLogs = store.readStoredLogs();
         storedLogSummaries = storedLogs.stream().map(StoredLog::createSummary).toList();
         peerId = PeerIds.createPeerId(config.nodeId(), id);
@@ -124,7 +125,7 @@ final class Incarnation implements AutoCloseable {
                 position,
                 store.getHighestGeneration(),
                 storedLogSummaries,
-                Set.copyOf(consents),
+                Set.copyOf(approvals),
                 reason);
     }
 
@@ -167,7 +168,7 @@ final class Incarnation implements AutoCloseable {
         startDivision(newGroup, newGroup.founders());
     }
 
-    void acceptFounding(GroupIdentity newGroup, PeerStatusPoller monitor, String sourceNodeId) throws IOException {
+    void acceptBootstrap(GroupIdentity newGroup, PeerStatusPoller monitor, String sourceNodeId) throws IOException {
         // The incarnation stops being unused before it fetches anything; RecoveryPolicy relies on that.
         group = newGroup;
         StoredContent snapshot = monitor.fetchInitialSnapshot(sourceNodeId, newGroup);

@@ -37,8 +37,8 @@ record LogSelection(
         boolean anyAtConfiguredAddresses = clusters.stream().anyMatch(LogSelection::hasConfiguredAddresses);
         return clusters.stream()
                 .filter(cluster -> cluster.hasConfiguredAddresses() || !anyAtConfiguredAddresses)
-                .max(Comparator.comparing(LogSelection::hasWitnessMajority)
-                        .thenComparingInt(cluster -> cluster.hasWitnessMajority()
+                .max(Comparator.comparing(LogSelection::hasCommitCoverageMajority)
+                        .thenComparingInt(cluster -> cluster.hasCommitCoverageMajority()
                                 ? 0
                                 : cluster.logsByNodeId().size())
                         .thenComparing(LogSelection::findNewestPosition))
@@ -81,20 +81,20 @@ record LogSelection(
         return log.cluster() != null ? log.cluster() : identitiesByGroup.get(log.groupId());
     }
 
-    /** Returns why the logs must not be continued with only {@code consents}, or null. */
+    /** Returns why the logs must not be continued with only {@code approvals}, or null. */
     @Nullable
-    String findWaitReason(Set<Consent> consents) {
+    String findWaitReason(Set<DataLossApproval> approvals) {
         if (logsByNodeId.isEmpty()) {
             return null;
         }
-        if (!hasWitnessMajority() && !consents.contains(Consent.DATA_LOSS)) {
+        if (!hasCommitCoverageMajority() && !approvals.contains(DataLossApproval.DATA_LOSS)) {
             return "the data directory is empty, damaged or another cluster's on "
-                    + String.join(", ", listNonWitnesses()) + ", so the others may lack commits; "
+                    + String.join(", ", listNodesWithoutCommitCoverage()) + ", so the others may lack commits; "
                     + RecoveryPolicy.DATA_LOSS_ADVICE;
         }
         if (!hasConfiguredAddresses()
                 && findRetainedClusterId() != null
-                && !consents.contains(Consent.COORDINATOR_CHANGE)) {
+                && !approvals.contains(DataLossApproval.COORDINATOR_CHANGE)) {
             return "the node files list other coordinators than the data directories do; correct the files, or run"
                     + " `cluster accept-coordinators` if coordinators were moved or added";
         }
@@ -147,14 +147,14 @@ record LogSelection(
         return stored != null && getStoredAddresses().equals(config.replicas());
     }
 
-    private boolean hasWitnessMajority() {
-        return 2 * listNonWitnesses().size() < listStoredNodeIds().size();
+    private boolean hasCommitCoverageMajority() {
+        return 2 * listNodesWithoutCommitCoverage().size() < listStoredNodeIds().size();
     }
 
-    private Set<String> listNonWitnesses() {
+    private Set<String> listNodesWithoutCommitCoverage() {
         Set<String> nodeIds = new TreeSet<>(listStoredNodeIds());
-        nodeIds.removeIf(
-                nodeId -> logsByNodeId.getOrDefault(nodeId, List.of()).stream().anyMatch(StoredLog.Summary::witness));
+        nodeIds.removeIf(nodeId ->
+                logsByNodeId.getOrDefault(nodeId, List.of()).stream().anyMatch(StoredLog.Summary::coversCommits));
         return nodeIds;
     }
 

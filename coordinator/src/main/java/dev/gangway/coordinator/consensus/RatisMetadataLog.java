@@ -102,8 +102,8 @@ public final class RatisMetadataLog implements MetadataLog, RecoveryControl, Aut
     }
 
     @Override
-    public CompletableFuture<Void> giveConsent(Consent consent) {
-        return callSupervisor(started -> started.giveConsent(consent));
+    public CompletableFuture<Void> approveDataLoss(DataLossApproval approval) {
+        return callSupervisor(started -> started.approveDataLoss(approval));
     }
 
     @Override

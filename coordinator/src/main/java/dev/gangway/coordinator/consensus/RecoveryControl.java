@@ -12,10 +12,10 @@ public interface RecoveryControl {
     String getRecoveryStatus();
 
     /**
-     * Applies {@code consent} to a recovery that begins within 30 s. Fails with an {@link AdminException} if there is a
+     * Applies {@code approval} to a recovery that begins within 30 s. Fails with an {@link AdminException} if there is a
      * leader or no reachable majority.
      */
-    CompletableFuture<Void> giveConsent(Consent consent);
+    CompletableFuture<Void> approveDataLoss(DataLossApproval approval);
 
     /** Returns the content of a {@link MetadataBackup} file, which the caller closes. Fails with an {@link AdminException} on a follower. */
     CompletableFuture<InputStream> createBackup();

@@ -58,7 +58,7 @@ final class RecoveryPolicy {
                 implements Decision {}
 
         /** Fetch the initial snapshot from {@code sourceNodeId} and start as one of the group's founders. */
-        record AcceptFounding(GroupIdentity group, String sourceNodeId) implements Decision {}
+        record AcceptBootstrap(GroupIdentity group, String sourceNodeId) implements Decision {}
 
         record Retire(String reason) implements Decision {}
     }
@@ -93,10 +93,10 @@ final class RecoveryPolicy {
                         && canServeInitialSnapshot(peer, group)
                         && group.founders().contains(self.peerId())
                         && (ledGroup == null || ledGroup.equals(group))) {
-                    return new Decision.AcceptFounding(group, peer.status().findNodeId());
+                    return new Decision.AcceptBootstrap(group, peer.status().findNodeId());
                 }
             }
-            return ledGroup == null ? decideFounding(self, replicas, peers) : new Decision.Join(ledGroup);
+            return ledGroup == null ? decideBootstrap(self, replicas, peers) : new Decision.Join(ledGroup);
         }
         if (ledGroup == null) {
             lastJoinPosition = null;
@@ -147,7 +147,7 @@ final class RecoveryPolicy {
                 .orElse(null);
     }
 
-    private Decision decideFounding(ReplicaStatus self, List<ReplicaStatus> replicas, List<PeerObservation> peers) {
+    private Decision decideBootstrap(ReplicaStatus self, List<ReplicaStatus> replicas, List<PeerObservation> peers) {
         if (!hasRequiredReplicas(replicas)) {
             return describeMissingReplicas(replicas);
         }
@@ -155,7 +155,7 @@ final class RecoveryPolicy {
             return new Decision.Wait("waiting for a leader, or for every coordinator to report its stored log");
         }
         LogSelection selection = LogSelection.selectLogs(config, replicas);
-        String waitReason = selection.findWaitReason(collectConsents(replicas));
+        String waitReason = selection.findWaitReason(collectApprovals(replicas));
         if (waitReason != null) {
             return new Decision.Wait(waitReason);
         }
@@ -208,11 +208,11 @@ final class RecoveryPolicy {
     }
 
     private static boolean isForced(List<ReplicaStatus> replicas) {
-        return collectConsents(replicas).contains(Consent.DATA_LOSS);
+        return collectApprovals(replicas).contains(DataLossApproval.DATA_LOSS);
     }
 
-    private static Set<Consent> collectConsents(List<ReplicaStatus> replicas) {
-        return replicas.stream().flatMap(status -> status.consents().stream()).collect(Collectors.toSet());
+    private static Set<DataLossApproval> collectApprovals(List<ReplicaStatus> replicas) {
+        return replicas.stream().flatMap(status -> status.approvals().stream()).collect(Collectors.toSet());
     }
 
     private Decision describeMissingReplicas(List<ReplicaStatus> replicas) {

@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.consensus;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param position of the running log; empty until there is one
  * @param highestGeneration of any group that this data directory has been used for
  * @param storedLogs those of earlier incarnations
- * @param consents that the operator has given to this replica; they apply to all
+ * @param approvals that the operator has given to this replica; they apply to all
  * @param waitReason why this replica could not found a group from the stored logs, or cannot store the entries of its group
  */
 record ReplicaStatus(
@@ -21,7 +22,7 @@ record ReplicaStatus(
         RaftPosition position,
         long highestGeneration,
         List<StoredLog.Summary> storedLogs,
-        Set<Consent> consents,
+        @JsonProperty("consents") Set<DataLossApproval> approvals,
         @Nullable String waitReason) {
     enum Role {
         /** Has not applied a configuration that names it. */

@@ -25,8 +25,8 @@ final class ReplicaSupervisor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaSupervisor.class);
     private static final long POLL_INTERVAL_MS = 100;
 
-    /** A consent that has not taken effect by then must not apply to a later, unrelated outage. */
-    private static final long CONSENT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
+    /** An approval that has not taken effect by then must not apply to a later, unrelated outage. */
+    private static final long APPROVAL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
 
     private final ConsensusConfig config;
     private final ReplicaDirectory store;
@@ -34,9 +34,9 @@ final class ReplicaSupervisor implements AutoCloseable {
     private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
             1, task -> new Thread(task, "consensus-supervisor"), new ThreadPoolExecutor.DiscardPolicy());
     private final PeerStatusPoller monitor;
-    private final Set<Consent> consents = new CopyOnWriteArraySet<>();
+    private final Set<DataLossApproval> approvals = new CopyOnWriteArraySet<>();
     private final RestartBackoff backoff = new RestartBackoff();
-    private long consentNs;
+    private long approvalNs;
     private @Nullable Running running;
     private ReplicaStatus.Role role = ReplicaStatus.Role.RECOVERING;
     private volatile @Nullable String recoveryStatus = "starting";
@@ -50,7 +50,7 @@ final class ReplicaSupervisor implements AutoCloseable {
         this.config = config;
         this.store = store;
         this.relay = relay;
-        Incarnation first = new Incarnation(config, store, relay, consents);
+        Incarnation first = new Incarnation(config, store, relay, approvals);
         monitor = new PeerStatusPoller(config, thread, this::superviseReplica);
         running = superviseIncarnation(first);
         var unused = thread.scheduleWithFixedDelay(
@@ -78,7 +78,7 @@ final class ReplicaSupervisor implements AutoCloseable {
         try {
             if (running == null && backoff.isRestartDue(System.nanoTime(), hasLeadingPeer())) {
                 monitor.resetObservations();
-                Incarnation next = new Incarnation(config, store, relay, consents);
+                Incarnation next = new Incarnation(config, store, relay, approvals);
                 running = superviseIncarnation(next);
             }
             if (running != null) {
@@ -100,8 +100,8 @@ final class ReplicaSupervisor implements AutoCloseable {
         if (incarnation.hasFailed()) {
             throw new IOException("the Raft server has closed itself; check the disk of " + config.dataDirectory());
         }
-        if (hasLeader(incarnation) || System.nanoTime() - consentNs > CONSENT_TIMEOUT_NS) {
-            consents.clear();
+        if (hasLeader(incarnation) || System.nanoTime() - approvalNs > APPROVAL_TIMEOUT_NS) {
+            approvals.clear();
         }
         incarnation.requestSnapshotIfDue();
         ReplicaStatus self = incarnation.getStatus();
@@ -112,8 +112,8 @@ final class ReplicaSupervisor implements AutoCloseable {
             retireIncarnation("restarting the replica, because " + retire.reason());
         } else if (decision instanceof RecoveryPolicy.Decision.Join join) {
             incarnation.joinGroup(join.group());
-        } else if (decision instanceof RecoveryPolicy.Decision.AcceptFounding accept) {
-            incarnation.acceptFounding(accept.group(), monitor, accept.sourceNodeId());
+        } else if (decision instanceof RecoveryPolicy.Decision.AcceptBootstrap accept) {
+            incarnation.acceptBootstrap(accept.group(), monitor, accept.sourceNodeId());
         } else if (decision instanceof RecoveryPolicy.Decision.Found found) {
             current.recovery().foundGroup(found);
             String waitReason = incarnation.getStatus().waitReason();
@@ -238,11 +238,11 @@ final class ReplicaSupervisor implements AutoCloseable {
         return new AdminException(AdminError.Kind.UNAVAILABLE, "the backup failed: " + cause.getMessage());
     }
 
-    CompletableFuture<Void> giveConsent(Consent consent) {
-        return CompletableFuture.runAsync(() -> checkAndRecordConsent(consent), thread);
+    CompletableFuture<Void> approveDataLoss(DataLossApproval approval) {
+        return CompletableFuture.runAsync(() -> checkAndRecordApproval(approval), thread);
     }
 
-    private void checkAndRecordConsent(Consent consent) {
+    private void checkAndRecordApproval(DataLossApproval approval) {
         if (running != null && hasLeader(running.incarnation())) {
             throw new AdminException(AdminError.Kind.CONFLICT, "the coordinators have a leader and need no recovery");
         }
@@ -254,9 +254,9 @@ final class ReplicaSupervisor implements AutoCloseable {
                             + config.replicas().size() + " coordinators, but reachableCount=" + reachableCount
                             + "; start more, with empty data directories if theirs are lost");
         }
-        LOG.warn("The operator has accepted {} with reachableCount={} coordinators", consent, reachableCount);
-        consentNs = System.nanoTime();
-        consents.add(consent);
+        LOG.warn("The operator has accepted {} with reachableCount={} coordinators", approval, reachableCount);
+        approvalNs = System.nanoTime();
+        approvals.add(approval);
     }
 
     @Override

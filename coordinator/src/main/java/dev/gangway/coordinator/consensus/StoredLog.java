@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.consensus;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -28,14 +29,14 @@ record StoredLog(
      * What other replicas need to know of a stored log.
      *
      * @param requiredPosition a recovery that does not reach it may lose a commit
-     * @param witness whether a commit of this replica is either readable or covered by {@code requiredPosition}
+     * @param coversCommits whether a commit of this replica is either readable or covered by {@code requiredPosition}
      */
     record Summary(
             UUID groupId,
             @Nullable ClusterIdentity cluster,
             RaftPosition lastPosition,
             RaftPosition requiredPosition,
-            boolean witness) {}
+            @JsonProperty("witness") boolean coversCommits) {}
 
     Stream<StoredContent> listContents() {
         return Stream.concat(Stream.ofNullable(snapshot), entries.stream())
@@ -50,8 +51,8 @@ record StoredLog(
 
     Summary createSummary() {
         boolean recordsCommit = recordedCommit != null && !recordedCommit.equals(RaftPosition.EMPTY);
-        boolean witness = recordsCommit || (snapshot != null && checkIntact());
-        return new Summary(groupId, cluster, lastPosition, findRequiredPosition(), witness);
+        boolean coversCommits = recordsCommit || (snapshot != null && checkIntact());
+        return new Summary(groupId, cluster, lastPosition, findRequiredPosition(), coversCommits);
     }
 
     /** Without a record, every entry may have been committed. */

@@ -34,7 +34,7 @@ final class Deployments {
         }
         JobDefinition definition = job.findRunningDefinition();
         List<Deployment.Stage> stages = definition.stages().stream()
-                .filter(stage -> !stage.filling())
+                .filter(stage -> !stage.bootstrapping())
                 .map(stage -> buildStage(stage, group))
                 .toList();
         JobSpec spec = definition.buildTaskSpec();
@@ -70,7 +70,7 @@ final class Deployments {
                         definition.findCheckUntilMs(),
                         findEndWatermark(job, fence),
                         definition.parentId() != 0),
-                job.committed());
+                job.findCommittedEpoch());
     }
 
     static boolean awaitsUpgrade(Metadata metadata, Job job) {
@@ -82,20 +82,20 @@ final class Deployments {
                 || parent.dependsOnFormerLoss();
     }
 
-    /** A fill and the definition before a pending switch have only copies of the job's rules. */
+    /** A bootstrap and the definition before a pending switch have only copies of the job's rules. */
     private static Job findParent(Metadata metadata, Job job) {
         long parentId = job.definition().parentId();
         return parentId == 0 ? job : metadata.getJob(parentId);
     }
 
-    /** A fill's stages start only when its first commit has shown how much input is retained. */
+    /** A bootstrap's stages start only when its first commit has shown how much input is retained. */
     private static long findEndWatermark(Job job, Fence fence) {
         if (job.definition().parentId() != 0
-                && !job.definition().listFillingStages().isEmpty()) {
+                && !job.definition().listBootstrappingStages().isEmpty()) {
             return Watermarks.MIN;
         }
         return Math.min(
-                job.findFillEndWatermark(),
+                job.findBootstrapEndWatermark(),
                 !fence.boundsAttempts() || fence.endWatermark() == null ? Watermarks.MAX : fence.endWatermark());
     }
 

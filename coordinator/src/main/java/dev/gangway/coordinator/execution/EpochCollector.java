@@ -94,7 +94,7 @@ final class EpochCollector {
             absentFields.retainAll(report.absentFields());
             inputDeletedThroughMs = Math.max(inputDeletedThroughMs, report.inputDeletedThroughMs());
         }
-        if (job.committed().epoch() == 0
+        if (job.findCommittedEpoch().epoch() == 0
                 && checkpoints.stream()
                                 .map(SourceCheckpoint::partition)
                                 .distinct()

@@ -55,8 +55,8 @@ final class EpochCommitter {
 
     private EpochCollector createFirstCollector(Job job) {
         return new EpochCollector(
-                job.committed().epoch() + 1,
-                job.committed().watermark(),
+                job.findCommittedEpoch().epoch() + 1,
+                job.findCommittedEpoch().watermark(),
                 driver.getGroup().members().size());
     }
 
@@ -70,7 +70,7 @@ final class EpochCommitter {
     CoordinatorMessage.PrepareEpoch buildRequest() {
         Metadata metadata = store.getCommitted();
         Job job = metadata.getJob(driver.getJobId());
-        Deployment.CommittedEpoch committed = job.committed();
+        Deployment.CommittedEpoch committed = job.findCommittedEpoch();
         Topic input = metadata.findTopic(job.definition().inputTopicId());
         Job writer = input == null ? null : metadata.findJob(input.jobId());
         return new CoordinatorMessage.PrepareEpoch(
@@ -111,7 +111,8 @@ final class EpochCommitter {
         }
         Change.CommitEpoch commit = collector.buildCommit(job, clock.getWallClockMs());
         // The first commit only fixes the offsets, which a backfill keeps when it reads its input again.
-        ambiguousStart |= collector.hasAmbiguousStart() && job.committed().epoch() > 0 && job.checksStart();
+        ambiguousStart |=
+                collector.hasAmbiguousStart() && job.findCommittedEpoch().epoch() > 0 && job.checksStart();
         if (commit != null && !ambiguousStart && !job.lacksCorrectionInput()) {
             driver.getMetrics()
                     .recordEmittedWatermark(
@@ -144,17 +145,17 @@ final class EpochCommitter {
 
     /** A job's first commit records where it starts to read, before any row depends on that. */
     private boolean isWorthCommitting(Job job, Change.CommitEpoch commit) {
-        return job.committed().epoch() == 0
-                || commit.watermark() > job.committed().watermark()
+        return job.findCommittedEpoch().epoch() == 0
+                || commit.watermark() > job.findCommittedEpoch().watermark()
                 || !Set.copyOf(commit.emitPositions())
-                        .equals(Set.copyOf(job.committed().emitPositions()))
+                        .equals(Set.copyOf(job.findCommittedEpoch().emitPositions()))
                 || (job.state() == JobState.RECOVERING && clock.getTimeMs() - notAwaitingInputMs >= INPUT_WAIT_MS);
     }
 
     private void proposeCommit(Job job, Change.CommitEpoch commit) {
         long visibleWatermark = EmitPosition.findLowestTime(commit.emitPositions(), commit.watermark(), true);
-        visibleWatermark =
-                job.limitToFilledRows(visibleWatermark, store.getProposed().listFills(job));
+        visibleWatermark = job.limitToBootstrappedRows(
+                visibleWatermark, store.getProposed().listBootstraps(job));
         pendingCommitCount++;
         store.proposeChanges(
                 List.of(commit, new Change.PublishWatermark(job.id(), visibleWatermark)), () -> pendingCommitCount--);

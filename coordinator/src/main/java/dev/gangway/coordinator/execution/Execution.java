@@ -193,7 +193,7 @@ public final class Execution {
         Job job = store.getCommitted().findJob(driver.getJobId());
         if (job != null && !crashed) {
             crashed = true;
-            long watermark = job.committed().watermark();
+            long watermark = job.findCommittedEpoch().watermark();
             boolean repeated = crashWatermark != null && crashWatermark == watermark;
             crashWatermark = watermark;
             String cause = describeCause(session, "internal error: " + crash.exception());

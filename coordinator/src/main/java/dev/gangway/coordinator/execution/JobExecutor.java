@@ -64,7 +64,7 @@ public final class JobExecutor {
                 requireNonNull(executionsByJobId.remove(jobId)).stop();
             }
         }
-        for (Job job : store.getCommitted().getCopiesAndFills()) {
+        for (Job job : store.getCommitted().getCopiesAndBootstraps()) {
             Execution current = findExecution(job);
             if (current != null) {
                 current.getDriver().startIfFenced();

@@ -52,7 +52,8 @@ final class RestartTimer {
         }
         long commitMs = job.progress().commitTimeMs();
         firstCommitMs = firstCommitMs == 0 ? commitMs : firstCommitMs;
-        if (job.findRowWatermark() < job.committed().watermark() && commitMs - firstCommitMs < MAX_WINDOW_RESTORE_MS) {
+        if (job.findRowWatermark() < job.findCommittedEpoch().watermark()
+                && commitMs - firstCommitMs < MAX_WINDOW_RESTORE_MS) {
             return null;
         }
         // The old attempt may have committed once more while a planned move was proposed.

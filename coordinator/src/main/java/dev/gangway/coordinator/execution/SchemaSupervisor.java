@@ -110,7 +110,7 @@ public final class SchemaSupervisor {
 
     /** Answers with committed entries, at once or when the registry has answered. */
     public void handleRequest(WorkerSession session, NodeMessage.NeedSchemas message) {
-        Job job = store.getCommitted().getCopiesAndFills().stream()
+        Job job = store.getCommitted().getCopiesAndBootstraps().stream()
                 .filter(candidate -> candidate.attempt().number() == message.attempt())
                 .findFirst()
                 .orElse(null);
@@ -254,7 +254,7 @@ public final class SchemaSupervisor {
 
     /** A live job has read every record that was appended before its committed watermark. The range begins at its first denial. */
     private static List<WriterSchema> extendCheckedRange(Job job, SchemaRegistry registry) {
-        long watermark = job.committed().watermark();
+        long watermark = job.findCommittedEpoch().watermark();
         if (job.spec().source().mode() == JobSpec.Mode.BACKFILL || watermark <= Watermarks.MIN) {
             return List.of();
         }
@@ -291,7 +291,7 @@ public final class SchemaSupervisor {
                 .filter(entry -> entry.schema() == null && entry.id() != WriterSchema.OTHER_IDS)
                 .sorted(Comparator.comparingLong(WriterSchema::findDecidedThroughMs))
                 .toList();
-        long passedMs = job.committed().watermark() - job.spec().computeReadBackMs();
+        long passedMs = job.findCommittedEpoch().watermark() - job.spec().computeReadBackMs();
         return Stream.concat(
                         missing.stream()
                                 .filter(entry -> others.coversRecord(entry.missingFromMs())

@@ -30,8 +30,8 @@ final class StallDetector {
     private static final long STALL_TIMEOUT_MS = 3_000;
     /** Also for {@code Prepare}, and the upper bound of the other timeouts. A new attempt may run on cold code. */
     private static final long START_TIMEOUT_MS = 15_000;
-    /** A fill that stalls for this long restarts on the same workers. */
-    private static final long FILL_TIMEOUT_MS = 60_000;
+    /** A bootstrap that stalls for this long restarts on the same workers. */
+    private static final long BOOTSTRAP_TIMEOUT_MS = 60_000;
     /** Above two consecutive retransmission timeouts of TCP and one epoch. */
     private static final long LINK_TIMEOUT_MS = 1_000;
     /** Reports and operations are current within this time. */
@@ -122,8 +122,8 @@ final class StallDetector {
         } else if (blocked.stream()
                 .anyMatch(member -> !listAwaitedLogNodes(member).isEmpty())) {
             return handleLogWait(blocked, stallMs);
-        } else if (isFill()) {
-            return stallMs < FILL_TIMEOUT_MS
+        } else if (isBootstrap()) {
+            return stallMs < BOOTSTRAP_TIMEOUT_MS
                     ? null
                     : new AttemptFailure(null, "the fill has not advanced for " + stallMs + " ms", false);
         } else if (!driver.hasCommitted() && stallMs < START_TIMEOUT_MS) {
@@ -137,8 +137,8 @@ final class StallDetector {
         return workerId == null ? null : excludeWorker(workerId, "blocked the job for " + stallMs + " ms");
     }
 
-    /** A fill may be slow on healthy workers. Its parent has the same members, and finds one that hangs. */
-    private boolean isFill() {
+    /** A bootstrap may be slow on healthy workers. Its parent has the same members, and finds one that hangs. */
+    private boolean isBootstrap() {
         Job job = store.getCommitted().findJob(driver.getJobId());
         return job != null && job.definition().parentId() != 0;
     }

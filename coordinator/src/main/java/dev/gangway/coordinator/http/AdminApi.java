@@ -1,6 +1,6 @@
 package dev.gangway.coordinator.http;
 
-import dev.gangway.coordinator.consensus.Consent;
+import dev.gangway.coordinator.consensus.DataLossApproval;
 import dev.gangway.coordinator.consensus.RecoveryControl;
 import dev.gangway.protocol.admin.AdminEndpoint;
 import dev.gangway.protocol.admin.AdminRequest;
@@ -71,8 +71,8 @@ final class AdminApi {
             case ABANDON_REPLICAS ->
                 executeCommand(command, AdminRequest.ChangeNode.class, AdminService::abandonReplicas);
             case CREATE_BACKUP -> recovery.createBackup();
-            case ACCEPT_COORDINATORS -> recovery.giveConsent(Consent.COORDINATOR_CHANGE);
-            case FORCE_RECOVERY -> recovery.giveConsent(Consent.DATA_LOSS);
+            case ACCEPT_COORDINATORS -> recovery.approveDataLoss(DataLossApproval.COORDINATOR_CHANGE);
+            case FORCE_RECOVERY -> recovery.approveDataLoss(DataLossApproval.DATA_LOSS);
             case ACCEPT_DATA_LOSS ->
                 executeCommand(command, AdminRequest.AcceptDataLoss.class, AdminService::acceptDataLoss);
         };

@@ -1,7 +1,7 @@
 package dev.gangway.coordinator.membership;
 
 import dev.gangway.coordinator.metadata.MetadataHistory;
-import dev.gangway.protocol.cluster.MetadataCopy;
+import dev.gangway.protocol.cluster.MetadataExcerpt;
 import dev.gangway.protocol.cluster.MetadataPosition;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param copy a log node's copy of the last state; null for the coordinators' own history
  */
-public record History(MetadataHistory terms, @Nullable MetadataCopy copy) {
+public record History(MetadataHistory terms, @Nullable MetadataExcerpt copy) {
     /** The argument of {@code --keep-history}. */
     public String getId() {
         return HexFormat.of().toHexDigits(terms.position().termId());

@@ -60,7 +60,7 @@ public final class Membership {
     private final WorkerProbes workerProbes;
     private final AwaitedNodes awaited;
     private final IsolationDetector isolation;
-    private final LogWitnesses witnesses;
+    private final MetadataRollbackDetector rollbackDetector;
     private final RegistrationValidator validator;
     private final Map<String, Session> sessions = new TreeMap<>();
     private final Map<String, WorkerSession> workers = new TreeMap<>();
@@ -84,8 +84,8 @@ public final class Membership {
         workerProbes = new WorkerProbes(clock, lost -> declareLost(lost, "did not answer before an admission"));
         awaited = new AwaitedNodes(clock, store.getCommitted());
         isolation = new IsolationDetector(clock, listener::onIsolation);
-        witnesses = new LogWitnesses(clock, store);
-        validator = new RegistrationValidator(clock, store, witnesses);
+        rollbackDetector = new MetadataRollbackDetector(clock, store);
+        validator = new RegistrationValidator(clock, store, rollbackDetector);
         clock.schedulePeriodicTask(LeaderClock.TICK_MS, this::detectFailures);
         clock.schedulePeriodicTask(
                 HeartbeatTimer.TICK_MS, () -> Session.sendDueHeartbeats(sessions.values(), clock.getWallClockMs()));
@@ -95,8 +95,8 @@ public final class Membership {
         return exclusions;
     }
 
-    public LogWitnesses getWitnesses() {
-        return witnesses;
+    public MetadataRollbackDetector getRollbackDetector() {
+        return rollbackDetector;
     }
 
     /** One sentence for each node that was refused in the last seconds. */

@@ -2,7 +2,7 @@ package dev.gangway.coordinator.membership;
 
 import dev.gangway.protocol.cluster.EpochStep;
 import dev.gangway.protocol.cluster.LogTopology;
-import dev.gangway.protocol.cluster.MetadataCopy;
+import dev.gangway.protocol.cluster.MetadataExcerpt;
 import dev.gangway.protocol.control.GroupMembership;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.runtime.Address;
@@ -87,7 +87,7 @@ final class NodeMessageValidator {
         return true;
     }
 
-    private static boolean isValidCopy(MetadataCopy copy) {
+    private static boolean isValidCopy(MetadataExcerpt copy) {
         LogTopology topology = copy.topology();
         return copy.firstPosition() != null
                 && copy.position() != null

@@ -5,7 +5,7 @@ import dev.gangway.coordinator.metadata.LogNodeRecord;
 import dev.gangway.coordinator.metadata.LossRecords;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
-import dev.gangway.protocol.cluster.MetadataCopy;
+import dev.gangway.protocol.cluster.MetadataExcerpt;
 import dev.gangway.protocol.control.CoordinatorMessage.Refused;
 import dev.gangway.protocol.control.NodeMessage;
 import java.util.List;
@@ -27,13 +27,13 @@ final class RegistrationValidator {
 
     private final LeaderClock clock;
     private final MetadataStore store;
-    private final LogWitnesses witnesses;
+    private final MetadataRollbackDetector rollbackDetector;
     private final Map<String, Long> refusalTimesNs = new TreeMap<>();
 
-    RegistrationValidator(LeaderClock clock, MetadataStore store, LogWitnesses witnesses) {
+    RegistrationValidator(LeaderClock clock, MetadataStore store, MetadataRollbackDetector rollbackDetector) {
         this.clock = clock;
         this.store = store;
-        this.witnesses = witnesses;
+        this.rollbackDetector = rollbackDetector;
     }
 
     /** Returns null if {@code session} is accepted. {@code previous} is the open session with the same node id. */
@@ -44,12 +44,12 @@ final class RegistrationValidator {
                 ? findLogNodeMismatch(node, metadata)
                 : findWorkerMismatch(((WorkerSession) session).getRegistration(), metadata);
         if (mismatch == null && registration instanceof NodeMessage.RegisterLogNode node) {
-            mismatch = witnesses.checkRegistration(node);
+            mismatch = rollbackDetector.checkRegistration(node);
         }
         if (mismatch != null) {
             return recordRefusal(session, new Refused(mismatch, false));
         }
-        if (witnesses.findRollback() != null) {
+        if (rollbackDetector.findRollback() != null) {
             return new Refused("the coordinators wait for the operator; see `cluster status`", false);
         }
         if (previous != null
@@ -87,7 +87,7 @@ final class RegistrationValidator {
     }
 
     private static @Nullable String findLogNodeMismatch(NodeMessage.RegisterLogNode node, Metadata metadata) {
-        MetadataCopy copy = node.metadata();
+        MetadataExcerpt copy = node.metadata();
         if (copy == null) {
             if (node.storedShardIds().stream().anyMatch(shardId -> shardId >= metadata.getNextShardId())) {
                 return "its data directory names no cluster, and has shards that this cluster never created";
@@ -102,7 +102,7 @@ final class RegistrationValidator {
     }
 
     /** Whether this cluster was in the state of {@code copy} before it took its id. */
-    private static boolean precedesClusterId(Metadata metadata, MetadataCopy copy) {
+    private static boolean precedesClusterId(Metadata metadata, MetadataExcerpt copy) {
         LossRecords records = metadata.getLossRecords();
         return records.getOrigin().formerClusterIds().contains(copy.topology().clusterId())
                 && records.getHistory().recordsPosition(copy.position());
@@ -110,12 +110,12 @@ final class RegistrationValidator {
 
     /** An empty directory may replace a lost one, but gives way if the directory that joined before it returns. */
     private static boolean hasOlderDirectory(Session session, Session previous) {
-        MetadataCopy copy = findCopy(session);
-        MetadataCopy previousCopy = findCopy(previous);
+        MetadataExcerpt copy = findCopy(session);
+        MetadataExcerpt previousCopy = findCopy(previous);
         return copy != null && (previousCopy == null || copy.firstPosition().precedes(previousCopy.firstPosition()));
     }
 
-    private static @Nullable MetadataCopy findCopy(Session session) {
+    private static @Nullable MetadataExcerpt findCopy(Session session) {
         return session instanceof LogSession logSession
                 ? logSession.getRegistration().metadata()
                 : null;

@@ -2,6 +2,7 @@ package dev.gangway.coordinator.metadata;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.gangway.protocol.admin.DataLossReport;
 import dev.gangway.protocol.admin.Incident;
@@ -173,11 +174,11 @@ public sealed interface Change {
         }
     }
 
-    /** Gives a new fill or successor the backfill's end offsets that the other job's checkpoints have. */
-    record InheritCheckpoints(long fillId, long parentCopyId) implements Change {
+    /** Gives a new bootstrap or successor the backfill's end offsets that the other job's checkpoints have. */
+    record InheritCheckpoints(@JsonProperty("fillId") long bootstrapId, long parentCopyId) implements Change {
         @Override
         public void applyTo(Metadata metadata) {
-            metadata.putJob(metadata.getJob(fillId).inheritCheckpoints(metadata.getJob(parentCopyId)));
+            metadata.putJob(metadata.getJob(bootstrapId).inheritCheckpoints(metadata.getJob(parentCopyId)));
         }
     }
 
@@ -363,8 +364,8 @@ public sealed interface Change {
         @Override
         public void applyTo(Metadata metadata) {
             Job job = metadata.getJob(jobId);
-            metadata.putJob(job.replaceFence(
-                    new Fence(metadata.allocateAttempt(), job.committed().epoch(), null, pendingSwitch)));
+            metadata.putJob(job.replaceFence(new Fence(
+                    metadata.allocateAttempt(), job.findCommittedEpoch().epoch(), null, pendingSwitch)));
         }
     }
 
@@ -396,7 +397,7 @@ public sealed interface Change {
         }
     }
 
-    /** Lowers the published watermark of a job that ends before its fills have written the rows up to it. */
+    /** Lowers the published watermark of a job that ends before its bootstraps have written the rows up to it. */
     record RetractWatermark(long jobId, long watermark) implements Change {
         @Override
         public void applyTo(Metadata metadata) {

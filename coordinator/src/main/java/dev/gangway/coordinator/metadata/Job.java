@@ -47,8 +47,8 @@ public record Job(
         Lineage lineage) {
     /** The copy that is further ahead comes last. */
     public static final Comparator<Job> COMMIT_ORDER = Comparator.comparing(
-                    (Job job) -> job.committed().epoch() > 0)
-            .thenComparingLong(job -> job.committed().watermark())
+                    (Job job) -> job.findCommittedEpoch().epoch() > 0)
+            .thenComparingLong(job -> job.findCommittedEpoch().watermark())
             .thenComparingLong(Job::findEmittedWatermark);
 
     /** For failures and for planned restarts each, so that those displace no failure. */
@@ -157,7 +157,7 @@ public record Job(
 
     /** Both copies must read the same offsets, so the second starts from the commit in which the first records them. */
     public boolean awaitsFirstCopy() {
-        return id != firstCopyId && committed().epoch() == 0;
+        return id != firstCopyId && findCommittedEpoch().epoch() == 0;
     }
 
     public JobSpec spec() {
@@ -168,7 +168,7 @@ public record Job(
         return attempt.state();
     }
 
-    public CommittedEpoch committed() {
+    public CommittedEpoch findCommittedEpoch() {
         return progress.committed();
     }
 
@@ -185,49 +185,49 @@ public record Job(
     /** Every row and correction up to this watermark is committed. */
     public long findEmittedWatermark() {
         return EmitPosition.findLowestTime(
-                committed().emitPositions(), committed().watermark(), true);
+                findCommittedEpoch().emitPositions(), findCommittedEpoch().watermark(), true);
     }
 
     /** Every row up to this watermark is committed. Corrections may lag behind it. */
     public long findRowWatermark() {
         return EmitPosition.findLowestTime(
-                committed().emitPositions(), committed().watermark(), false);
+                findCommittedEpoch().emitPositions(), findCommittedEpoch().watermark(), false);
     }
 
-    /** The one of {@code fills} that computes {@code stage}. A stage that is added during a fill waits for the next one. */
-    public static @Nullable Job findFill(List<Job> fills, JobDefinition.Stage stage) {
-        return fills.stream()
-                .filter(fill -> fill.definition.findStage(stage.stageId()) != null)
+    /** The one of {@code bootstraps} that computes {@code stage}. A stage that is added during a bootstrap waits for the next one. */
+    public static @Nullable Job findBootstrap(List<Job> bootstraps, JobDefinition.Stage stage) {
+        return bootstraps.stream()
+                .filter(bootstrap -> bootstrap.definition.findStage(stage.stageId()) != null)
                 .findFirst()
                 .orElse(null);
     }
 
-    /** The watermark up to which {@code fills} have committed the rows of {@code stage}, or {@link Watermarks#MIN}. */
-    public static long findFilledWatermark(List<Job> fills, JobDefinition.Stage stage) {
-        Job fill = findFill(fills, stage);
-        return fill != null ? fill.findEmittedWatermark() : Watermarks.MIN;
+    /** The watermark up to which {@code bootstraps} have committed the rows of {@code stage}, or {@link Watermarks#MIN}. */
+    public static long findBootstrappedWatermark(List<Job> bootstraps, JobDefinition.Stage stage) {
+        Job bootstrap = findBootstrap(bootstraps, stage);
+        return bootstrap != null ? bootstrap.findEmittedWatermark() : Watermarks.MIN;
     }
 
-    /** Returns at most {@code watermark}, and less if a stage that {@code fills} or later ones compute lacks rows up to it. */
-    public long limitToFilledRows(long watermark, List<Job> fills) {
+    /** Returns at most {@code watermark}, and less if a stage that {@code bootstraps} or later ones compute lacks rows up to it. */
+    public long limitToBootstrappedRows(long watermark, List<Job> bootstraps) {
         long limit = watermark;
         for (JobDefinition version : List.of(definition, findRunningDefinition())) {
-            for (JobDefinition.Stage stage : version.listFillingStages()) {
+            for (JobDefinition.Stage stage : version.listBootstrappingStages()) {
                 long startMs = version.findWindow(stage.stageId()).findRowTime(stage.historyStart());
-                limit = Math.min(limit, Math.max(startMs, findFilledWatermark(fills, stage)));
+                limit = Math.min(limit, Math.max(startMs, findBootstrappedWatermark(bootstraps, stage)));
             }
         }
         return limit;
     }
 
-    /** Where this fill stops, or {@link Watermarks#MAX}. It writes with its parent's fence, and its own holds only this. */
-    public long findFillEndWatermark() {
+    /** Where this bootstrap stops, or {@link Watermarks#MAX}. It writes with its parent's fence, and its own holds only this. */
+    public long findBootstrapEndWatermark() {
         return definition.parentId() == 0 || fence.endWatermark() == null ? Watermarks.MAX : fence.endWatermark();
     }
 
     /** Whether the job is still checking its read-back. It has then written no row since its start. */
     public boolean checksStart() {
-        return committed().watermark() < definition.findCheckUntilMs();
+        return findCommittedEpoch().watermark() < definition.findCheckUntilMs();
     }
 
     /** Whether the job has started again, and has found that retention deleted input that its corrections would need. */
@@ -247,11 +247,11 @@ public record Job(
     /** Whether the commit continues only under the watermark rules of release 0.2.0, which this release does not have. */
     public boolean hasLegacyWatermark() {
         JobSpec.Source source = spec().source();
-        return committed().epoch() > 0
+        return findCommittedEpoch().epoch() > 0
                 && source.mode() == JobSpec.Mode.LIVE
                 && source.eventTimeField() != null
                 && !source.decoding().readsOutput()
-                && committed().checkpoints().stream().anyMatch(SourceCheckpoint::hasLegacyWatermark);
+                && findCommittedEpoch().checkpoints().stream().anyMatch(SourceCheckpoint::hasLegacyWatermark);
     }
 
     /** What the job's attempts run now. */
@@ -294,7 +294,7 @@ public record Job(
     Job adoptCommit(Job other) {
         boolean behind = COMMIT_ORDER.compare(this, other) < 0;
         Progress newer = behind ? other.progress : progress;
-        CommittedEpoch older = behind ? committed() : other.committed();
+        CommittedEpoch older = behind ? findCommittedEpoch() : other.findCommittedEpoch();
         CommittedEpoch base = newer.committed();
         // The keys are the positions without their times.
         Map<EmitPosition, Long> olderTimes = new HashMap<>();
@@ -335,7 +335,7 @@ public record Job(
     }
 
     private Job removeUnusedPositions() {
-        CommittedEpoch old = committed();
+        CommittedEpoch old = findCommittedEpoch();
         List<EmitPosition> positions = old.emitPositions().stream()
                 .filter(position -> findRunningDefinition().findStage(position.stageId()) != null)
                 .toList();
@@ -389,7 +389,7 @@ public record Job(
     Job commitEpoch(Change.CommitEpoch change) {
         if (change.attempt() != attempt.number()
                 || !state().occupiesSlots()
-                || change.epoch() <= committed().epoch()) {
+                || change.epoch() <= findCommittedEpoch().epoch()) {
             return this;
         }
         CommittedEpoch next = new CommittedEpoch(
@@ -448,18 +448,18 @@ public record Job(
     }
 
     Job inheritCheckpoints(Job parent) {
-        return replaceCheckpoints(parent.committed().checkpoints()).discardCommit();
+        return replaceCheckpoints(parent.findCommittedEpoch().checkpoints()).discardCommit();
     }
 
     Job limitEndOffsets(Map<Integer, Long> maxOffsets) {
-        return replaceCheckpoints(committed().checkpoints().stream()
+        return replaceCheckpoints(findCommittedEpoch().checkpoints().stream()
                 .map(checkpoint ->
                         checkpoint.limitEndOffset(maxOffsets.getOrDefault(checkpoint.partition(), Long.MAX_VALUE)))
                 .toList());
     }
 
     private Job replaceCheckpoints(List<SourceCheckpoint> checkpoints) {
-        CommittedEpoch old = committed();
+        CommittedEpoch old = findCommittedEpoch();
         CommittedEpoch replaced =
                 new CommittedEpoch(old.attempt(), old.epoch(), old.watermark(), checkpoints, old.emitPositions());
         Progress newProgress = progress.replaceCommit(replaced, progress.visibleWatermark());
@@ -468,7 +468,7 @@ public record Job(
 
     /** The checkpoints stay for their end offsets, and pin all input. */
     Job discardCommit() {
-        List<SourceCheckpoint> checkpoints = committed().checkpoints().stream()
+        List<SourceCheckpoint> checkpoints = findCommittedEpoch().checkpoints().stream()
                 .map(checkpoint -> new SourceCheckpoint(checkpoint.partition(), 0, checkpoint.state()))
                 .toList();
         Progress newProgress = progress.replaceCommit(
@@ -485,7 +485,7 @@ public record Job(
                 submittedAtMs,
                 definition,
                 suspended,
-                progress.replaceCommit(committed(), Watermarks.MIN),
+                progress.replaceCommit(findCommittedEpoch(), Watermarks.MIN),
                 history,
                 fence,
                 lineage);
@@ -517,16 +517,16 @@ public record Job(
     }
 
     Job replaceVisibleWatermark(long watermark) {
-        Progress newProgress = progress.replaceCommit(committed(), watermark);
+        Progress newProgress = progress.replaceCommit(findCommittedEpoch(), watermark);
         return new Job(id, firstCopyId, submittedAtMs, definition, attempt, newProgress, history, fence, lineage);
     }
 
     private List<SourceCheckpoint> mergeCheckpoints(List<SourceCheckpoint> renewed) {
         if (renewed.isEmpty()) {
-            return committed().checkpoints();
+            return findCommittedEpoch().checkpoints();
         }
         SourceCheckpoint[] byPartition =
-                committed().checkpoints().toArray(new SourceCheckpoint[definition.inputPartitionCount()]);
+                findCommittedEpoch().checkpoints().toArray(new SourceCheckpoint[definition.inputPartitionCount()]);
         for (SourceCheckpoint checkpoint : renewed) {
             byPartition[checkpoint.partition()] = checkpoint;
         }

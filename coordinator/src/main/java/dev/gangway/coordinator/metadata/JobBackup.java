@@ -36,7 +36,7 @@ public record JobBackup(
         Map<String, NodeMode> logNodeModes = new TreeMap<>();
         metadata.getLogNodes().forEach(node -> logNodeModes.put(node.id(), node.mode()));
         return ByteBuffer.wrap(MetadataCodec.encodeValue(new JobBackup(
-                metadata.getCopiesAndFills().stream()
+                metadata.getCopiesAndBootstraps().stream()
                         .map(job -> needsCheckpoints(job) ? job : job.withoutCheckpoints())
                         .toList(),
                 offsetFloors,

@@ -2,6 +2,7 @@ package dev.gangway.coordinator.metadata;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastStageId the largest stage id that the job has ever used
  * @param startMs the effective time of the first rows. {@link Watermarks#MIN} for a job that starts with the earliest
  *     input, or that an earlier release stored
- * @param parentId the job whose added stages this one fills, or 0
+ * @param parentId the job whose added stages this one bootstraps, or 0
  * @param removedStages whose output topics an update may continue
  * @param rebuilt whether a live job has lost its state, and has started again at {@code startMs}
  */
@@ -46,7 +47,7 @@ public record JobDefinition(
         CHECKED,
         /** All retained input, because the fixed duration was ambiguous. */
         ALL,
-        /** The job has passed its start, but a fill has needed all input, of which retention had deleted some. */
+        /** The job has passed its start, but a bootstrap has needed all input, of which retention had deleted some. */
         INCOMPLETE
     }
 
@@ -56,7 +57,7 @@ public record JobDefinition(
      * @param historyStart as in {@link Deployment.Stage}, or {@link #NEXT_SWITCH}
      * @param correctionsStart as in {@link Deployment.Stage}
      * @param historyMs how far behind the watermark a restore of a window stage reads the changelog
-     * @param filling whether the job's own attempts leave the stage out, because its fill has not caught up
+     * @param bootstrapping whether the job's own attempts leave the stage out, because its bootstrap has not caught up
      */
     public record Stage(
             int stageId,
@@ -65,7 +66,7 @@ public record JobDefinition(
             long historyStart,
             long correctionsStart,
             long historyMs,
-            boolean filling) {
+            @JsonProperty("filling") boolean bootstrapping) {
         /** The history starts at the watermark at which the pending switch ends. */
         public static final long NEXT_SWITCH = Watermarks.MAX;
 
@@ -76,11 +77,11 @@ public record JobDefinition(
                 int changelogTopicId,
                 long historyStart,
                 long historyMs,
-                boolean filling) {
-            this(stageId, outputTopicId, changelogTopicId, historyStart, historyStart, historyMs, filling);
+                boolean bootstrapping) {
+            this(stageId, outputTopicId, changelogTopicId, historyStart, historyStart, historyMs, bootstrapping);
         }
 
-        public Stage replaceHistory(long newHistoryStart, boolean newFilling) {
+        public Stage replaceHistory(long newHistoryStart, boolean newBootstrapping) {
             return new Stage(
                     stageId,
                     outputTopicId,
@@ -88,7 +89,7 @@ public record JobDefinition(
                     newHistoryStart,
                     correctsEarlierRows() && newHistoryStart != NEXT_SWITCH ? correctionsStart : newHistoryStart,
                     historyMs,
-                    newFilling);
+                    newBootstrapping);
         }
 
         /** The result corrects at least the windows that it emits. */
@@ -100,7 +101,7 @@ public record JobDefinition(
                     historyStart,
                     Math.min(historyStart, newCorrectionsStart),
                     historyMs,
-                    filling);
+                    bootstrapping);
         }
 
         /** Whether the stage has started again, and corrects rows that it has emitted before. */
@@ -133,7 +134,7 @@ public record JobDefinition(
 
     /**
      * Adds an <b>interim</b> stage to the definition before a pending switch: one that updates have added and removed since.
-     * Only a fill runs it. Its id stays above {@code lastStageId}.
+     * Only a bootstrap runs it. Its id stays above {@code lastStageId}.
      */
     public JobDefinition addInterimStage(JobSpec.Window window, Stage stage) {
         return replaceStageLists(
@@ -161,8 +162,8 @@ public record JobDefinition(
         return stages.stream().collect(Collectors.toMap(Stage::stageId, Stage::changelogTopicId));
     }
 
-    public List<Stage> listFillingStages() {
-        return stages.stream().filter(Stage::filling).toList();
+    public List<Stage> listBootstrappingStages() {
+        return stages.stream().filter(Stage::bootstrapping).toList();
     }
 
     /** The shards that the job writes. */
@@ -280,7 +281,7 @@ public record JobDefinition(
 
     /**
      * Starts again with the rows from {@code timeMs} on, and with the changelogs in {@code changelogIdsByStageId}. A stage
-     * that is being filled may still lack earlier rows, so it keeps its own start.
+     * that is being bootstrapped may still lack earlier rows, so it keeps its own start.
      */
     public JobDefinition restartAt(long timeMs, Map<Integer, Integer> changelogIdsByStageId) {
         List<Stage> newStages = stages.stream()
@@ -288,14 +289,14 @@ public record JobDefinition(
                         stage.stageId(),
                         stage.outputTopicId(),
                         requireNonNull(changelogIdsByStageId.get(stage.stageId())),
-                        stage.stageId() == JobSpec.DEDUPLICATE_STAGE_ID || stage.filling()
+                        stage.stageId() == JobSpec.DEDUPLICATE_STAGE_ID || stage.bootstrapping()
                                 ? stage.historyStart()
                                 : Math.max(
                                         stage.historyStart(),
                                         findWindow(stage.stageId()).findWindowStart(timeMs)),
                         stage.correctionsStart(),
                         stage.historyMs(),
-                        stage.filling()))
+                        stage.bootstrapping()))
                 .toList();
         return new JobDefinition(
                 spec,

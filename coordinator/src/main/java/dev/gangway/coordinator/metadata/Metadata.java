@@ -224,19 +224,19 @@ public final class Metadata {
                 .orElse(null);
     }
 
-    /** The copies, and the jobs that fill added stages. Those run in their parents' slots. */
-    public Collection<Job> getCopiesAndFills() {
+    /** The copies, and the jobs that bootstrap added stages. Those run in their parents' slots. */
+    public Collection<Job> getCopiesAndBootstraps() {
         return Collections.unmodifiableCollection(jobs.values());
     }
 
-    /** A job has several fills only during a switch, and no stage is in more than one. */
-    public List<Job> listFills(Job parent) {
+    /** A job has several bootstraps only during a switch, and no stage is in more than one. */
+    public List<Job> listBootstraps(Job parent) {
         return jobs.values().stream()
                 .filter(job -> job.definition().parentId() == parent.firstCopyId())
                 .toList();
     }
 
-    /** The stored answers of the job's registry. A fill shares those of its parent. */
+    /** The stored answers of the job's registry. A bootstrap shares those of its parent. */
     public @Nullable SchemaRegistry findRegistry(Job job) {
         long parentId = job.definition().parentId();
         return (parentId == 0 ? job : getJob(parentId))
@@ -248,10 +248,10 @@ public final class Metadata {
 
     /** Every output has its rows up to it. A stage that is added again lacks rows below the watermark that the job has published. */
     public long findCompleteWatermark(Job job) {
-        return job.limitToFilledRows(job.progress().visibleWatermark(), listFills(job));
+        return job.limitToBootstrappedRows(job.progress().visibleWatermark(), listBootstraps(job));
     }
 
-    /** The outputs that other jobs read have every row up to this watermark. No job reads a topic during its fill. */
+    /** The outputs that other jobs read have every row up to this watermark. No job reads a topic during its bootstrap. */
     public long findReadableWatermark(Job writer) {
         return Math.max(
                 writer.progress().visibleWatermark(), findNewestCopy(writer).findRowWatermark());

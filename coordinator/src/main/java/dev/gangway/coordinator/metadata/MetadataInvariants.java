@@ -23,7 +23,7 @@ public final class MetadataInvariants {
                 }
             }
         }
-        for (Job job : metadata.getCopiesAndFills()) {
+        for (Job job : metadata.getCopiesAndBootstraps()) {
             for (String reference : listMissingReferences(metadata, job)) {
                 violations.add("job " + job.describeCopy() + " needs " + reference + ", which does not exist");
                 if (job.needsSlots()) {

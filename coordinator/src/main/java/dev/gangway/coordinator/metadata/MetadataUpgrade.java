@@ -116,7 +116,7 @@ final class MetadataUpgrade {
         }
     }
 
-    /** A consent accepted whole terms, and nothing recorded when a shard had last served. */
+    /** An approval accepted whole terms, and nothing recorded when a shard had last served. */
     private static void convertHistory(ObjectNode record) {
         record.remove("formerClusterIds");
         record.findParents("admittedDirectories")

@@ -70,9 +70,9 @@ public final class SizeLimits {
     }
 
     private static long sumCheckpointBytes(Metadata metadata) {
-        return metadata.getCopiesAndFills().stream()
+        return metadata.getCopiesAndBootstraps().stream()
                 .filter(JobBackup::needsCheckpoints)
-                .mapToLong(job -> countCheckpointBytes(job.committed().checkpoints()))
+                .mapToLong(job -> countCheckpointBytes(job.findCommittedEpoch().checkpoints()))
                 .sum();
     }
 
@@ -84,8 +84,9 @@ public final class SizeLimits {
                     "the jobs' checkpoints, which grow with the producers of each input partition,",
                     MAX_CHECKPOINT_BYTES,
                     totalBytes,
-                    countCheckpointBytes(job.commitEpoch(commit).committed().checkpoints())
-                            - countCheckpointBytes(job.committed().checkpoints()));
+                    countCheckpointBytes(
+                                    job.commitEpoch(commit).findCommittedEpoch().checkpoints())
+                            - countCheckpointBytes(job.findCommittedEpoch().checkpoints()));
         }
     }
 
@@ -96,7 +97,7 @@ public final class SizeLimits {
     }
 
     private static long countDefinitionBytes(Metadata metadata) {
-        return metadata.getCopiesAndFills().stream()
+        return metadata.getCopiesAndBootstraps().stream()
                 .mapToLong(job -> (long) MetadataCodec.encodeValue(removeMissingIds(job.definition())).length
                         + MetadataCodec.encodeValue(job.fence()).length)
                 .sum();
@@ -112,7 +113,7 @@ public final class SizeLimits {
 
     private static long countMissingIdBytes(Metadata metadata) {
         return BYTES_PER_MISSING_ID
-                * metadata.getCopiesAndFills().stream()
+                * metadata.getCopiesAndBootstraps().stream()
                         .map(job -> job.spec().source().decoding().registry())
                         .filter(Objects::nonNull)
                         .flatMap(registry -> registry.writerSchemas().stream())

@@ -84,7 +84,8 @@ final class PlannedMove {
     void advancePreloads(Collection<WorkerSession> sessions, Job job) {
         Session.broadcastMessage(
                 sessions.stream().filter(this::involvesWorker).toList(),
-                new CoordinatorMessage.AdvancePreload(job.id(), job.committed().watermark()));
+                new CoordinatorMessage.AdvancePreload(
+                        job.id(), job.findCommittedEpoch().watermark()));
     }
 
     void handlePreloaded(Session session, NodeMessage.Preloaded message) {

@@ -4,6 +4,8 @@ import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.execution.AttemptFailure;
 import dev.gangway.coordinator.execution.Execution;
 import dev.gangway.coordinator.execution.JobExecutor;
+import dev.gangway.coordinator.lifecycle.JobSteps;
+import dev.gangway.coordinator.lifecycle.JobTransitions;
 import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Job;
@@ -15,6 +17,7 @@ import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.coordinator.placement.GroupPlanner;
 import dev.gangway.coordinator.placement.SlotAllocator;
 import dev.gangway.coordinator.placement.WorkerSlots;
+import dev.gangway.coordinator.upgrade.DecodingUpgrade;
 import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
@@ -107,7 +110,7 @@ public final class Scheduler {
         }
         if ((triggers.isEmpty() && waitingJobs.isEmpty())
                 || membership.isAwaitingWorkers()
-                || !membership.getWitnesses().isConfirmed()) {
+                || !membership.getRollbackDetector().isConfirmed()) {
             return;
         }
         Map<Long, Integer> allocation =

@@ -47,7 +47,7 @@ final class StaleAttempts {
         if (assigned.jobId() != WorkerSession.UNKNOWN_JOB) {
             return metadata.findJob(assigned.jobId());
         }
-        return metadata.getCopiesAndFills().stream()
+        return metadata.getCopiesAndBootstraps().stream()
                 .filter(job -> job.attempt().groupAttempt() == attempt)
                 .findFirst()
                 .orElse(null);

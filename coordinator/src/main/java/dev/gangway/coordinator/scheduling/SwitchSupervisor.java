@@ -4,6 +4,10 @@ import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.execution.AttemptFailure;
 import dev.gangway.coordinator.execution.Execution;
 import dev.gangway.coordinator.execution.JobExecutor;
+import dev.gangway.coordinator.lifecycle.JobSteps;
+import dev.gangway.coordinator.lifecycle.JobSwitches;
+import dev.gangway.coordinator.lifecycle.JobTransitions;
+import dev.gangway.coordinator.lifecycle.StageBootstraps;
 import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Fence;
@@ -27,16 +31,16 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Takes the next step of each job's fence, {@linkplain JobSwitches switch} and {@linkplain Fills fill}. */
+/** Takes the next step of each job's fence, {@linkplain JobSwitches switch} and {@linkplain StageBootstraps bootstrap}. */
 public final class SwitchSupervisor {
     private static final Logger LOG = LoggerFactory.getLogger(SwitchSupervisor.class);
     private static final long CHECK_INTERVAL_MS = 100;
-    /** A stop waits this long for its last rows, and a switch for a fill that it can take over. */
+    /** A stop waits this long for its last rows, and a switch for a bootstrap that it can take over. */
     private static final long TIMEOUT_MS = 3_000;
-    /** The parent stops for a fill that is this close to its watermark. */
-    private static final long MAX_FILL_LAG_MS = 1_000;
-    /** A fill that has lost a worker waits for its parent's restart, which usually follows within this time. */
-    private static final long FILL_RESTART_DELAY_MS = 1_000;
+    /** The parent stops for a bootstrap that is this close to its watermark. */
+    private static final long MAX_BOOTSTRAP_LAG_MS = 1_000;
+    /** A bootstrap that has lost a worker waits for its parent's restart, which usually follows within this time. */
+    private static final long BOOTSTRAP_RESTART_DELAY_MS = 1_000;
 
     private final LeaderClock clock;
     private final MetadataStore store;
@@ -72,9 +76,10 @@ public final class SwitchSupervisor {
         proposeStep(jobId, "corrections", this::superviseCorrections);
         proposeStep(jobId, "fence", this::superviseFence);
         proposeStep(jobId, "switch", this::superviseSwitch);
-        List<Job> fills = store.getProposed().listFills(store.getProposed().getJob(jobId));
-        fills.forEach(fill -> proposeStep(jobId, "fill", job -> superviseFill(job, fill.id())));
-        if (fills.isEmpty()) {
+        List<Job> bootstraps =
+                store.getProposed().listBootstraps(store.getProposed().getJob(jobId));
+        bootstraps.forEach(bootstrap -> proposeStep(jobId, "fill", job -> superviseBootstrap(job, bootstrap.id())));
+        if (bootstraps.isEmpty()) {
             proposeStep(jobId, "fill", this::superviseQueuedStages);
         }
     }
@@ -99,9 +104,9 @@ public final class SwitchSupervisor {
         Fence fence = job.fence();
         boolean outdated = fence.number() == 0;
         boolean confirmed = true;
-        long endWatermark = store.getProposed().listFills(job).stream()
-                .mapToLong(fill -> fill.committed().watermark())
-                .reduce(job.committed().watermark(), Math::max);
+        long endWatermark = store.getProposed().listBootstraps(job).stream()
+                .mapToLong(bootstrap -> bootstrap.findCommittedEpoch().watermark())
+                .reduce(job.findCommittedEpoch().watermark(), Math::max);
         for (int shardId : job.definition().listShardIds()) {
             ShardInfo shard = store.getProposed().findShard(shardId);
             ShardReport report = shard == null ? null : health.findServingReport(shard);
@@ -125,35 +130,36 @@ public final class SwitchSupervisor {
     private void confirmFence(Transaction transaction, Job fencedJob, long endWatermark) {
         Metadata metadata = transaction.getMetadata();
         if (fencedJob.fence().pendingSwitch() != null) {
-            Fills.createFill(
+            StageBootstraps.createBootstrap(
                     transaction, fencedJob, JobDefinition.ReadBack.CHECKED, endWatermark, clock.getWallClockMs());
         }
         Job job = metadata.getJob(fencedJob.id());
         // This must imply the condition in superviseSwitch, which otherwise fences the job again before any attempt
         // starts.
-        boolean deferred = shouldDefer(metadata, job, 2 * MAX_FILL_LAG_MS);
+        boolean deferred = shouldDefer(metadata, job, 2 * MAX_BOOTSTRAP_LAG_MS);
         transaction.addChange(new Change.UpdateFence(
                 job.id(), deferred ? Fence.DEFERRED : endWatermark, job.fence().pendingSwitch()));
-        metadata.listFills(job).forEach(fill -> Fills.setEndWatermark(transaction, job, fill, endWatermark));
+        metadata.listBootstraps(job)
+                .forEach(bootstrap -> StageBootstraps.setEndWatermark(transaction, job, bootstrap, endWatermark));
         if (job.fence().pendingSwitch() == null) {
             JobSwitches.completeHistory(transaction, job.id(), endWatermark, estimateLogTimeMs());
         }
     }
 
     /**
-     * Whether the job keeps running while its fill writes the rows of a removed stage, up to the fill's end or
+     * Whether the job keeps running while its bootstrap writes the rows of a removed stage, up to the bootstrap's end or
      * {@code maxLagMs} before the job's commit. A new schema must apply when its command returns, so the job stalls for
-     * the fill instead.
+     * the bootstrap instead.
      */
     private static boolean shouldDefer(Metadata metadata, Job job, long maxLagMs) {
-        long watermark = job.committed().watermark() - maxLagMs;
+        long watermark = job.findCommittedEpoch().watermark() - maxLagMs;
         Fence.Switch pending = job.fence().pendingSwitch();
         return pending != null
                 && pending.stopState() == null
                 && Objects.equals(
                         pending.definition().spec().source().schema(),
                         job.spec().source().schema())
-                && Fills.hasPendingRows(metadata, job, watermark);
+                && StageBootstraps.hasPendingRows(metadata, job, watermark);
     }
 
     private @Nullable Consumer<Transaction> superviseSwitch(Job job) {
@@ -162,7 +168,7 @@ public final class SwitchSupervisor {
             return null;
         }
         if (job.fence().defersSwitch()) {
-            return shouldDefer(store.getProposed(), job, MAX_FILL_LAG_MS)
+            return shouldDefer(store.getProposed(), job, MAX_BOOTSTRAP_LAG_MS)
                     ? null
                     : transaction -> JobSwitches.fenceJob(transaction, job, pending, "updating");
         }
@@ -170,20 +176,21 @@ public final class SwitchSupervisor {
         boolean timedOut = Math.abs(nowMs - pending.timeMs()) >= TIMEOUT_MS;
         Long endWatermark = job.fence().endWatermark();
         boolean committed = endWatermark != null
-                && job.committed().watermark() >= endWatermark
+                && job.findCommittedEpoch().watermark() >= endWatermark
                 && !hasUnfinishedStage(job)
                 && !awaitsLogTime(job);
         boolean running = store.getProposed().findActiveCopy(job) != null;
         JobState stopState = pending.stopState();
         if (stopState != null) {
-            boolean reached = committed && job.committed().emitPositions().isEmpty();
+            boolean reached =
+                    committed && job.findCommittedEpoch().emitPositions().isEmpty();
             return reached || timedOut || !running
                     ? transaction -> stopJob(transaction, job, stopState, reached)
                     : null;
         }
 
         if (!committed
-                || (running && !timedOut && isFillAlmostComplete(job))
+                || (running && !timedOut && isBootstrapAlmostComplete(job))
                 || (job.needsSlots() && membership.isIncomplete())) {
             return null;
         }
@@ -191,7 +198,7 @@ public final class SwitchSupervisor {
             LOG.info(
                     "Job {} switches at watermark={}",
                     job.spec().name(),
-                    job.committed().watermark());
+                    job.findCommittedEpoch().watermark());
             JobSwitches.endSwitch(transaction, job, true, estimateLogTimeMs());
             if (job.needsSlots()) {
                 scheduler.deployJob(
@@ -221,24 +228,24 @@ public final class SwitchSupervisor {
 
     /** Whether a removed stage still has rows to emit below the committed watermark. */
     private boolean hasUnfinishedStage(Job job) {
-        return job.committed().emitPositions().stream()
+        return job.findCommittedEpoch().emitPositions().stream()
                         .anyMatch(position -> job.definition().findStage(position.stageId()) == null)
-                || Fills.hasPendingRows(
-                        store.getProposed(), job, job.committed().watermark());
+                || StageBootstraps.hasPendingRows(
+                        store.getProposed(), job, job.findCommittedEpoch().watermark());
     }
 
-    private boolean isFillAlmostComplete(Job job) {
-        long watermark = job.committed().watermark();
-        return store.getProposed().listFills(job).stream()
-                .anyMatch(fill -> fill.findFillEndWatermark() >= watermark
-                        && Fills.hasReached(fill, watermark - 2 * MAX_FILL_LAG_MS)
-                        && !Fills.hasReached(fill, watermark));
+    private boolean isBootstrapAlmostComplete(Job job) {
+        long watermark = job.findCommittedEpoch().watermark();
+        return store.getProposed().listBootstraps(job).stream()
+                .anyMatch(bootstrap -> bootstrap.findBootstrapEndWatermark() >= watermark
+                        && StageBootstraps.hasReached(bootstrap, watermark - 2 * MAX_BOOTSTRAP_LAG_MS)
+                        && !StageBootstraps.hasReached(bootstrap, watermark));
     }
 
     private void stopJob(Transaction transaction, Job job, JobState state, boolean reached) {
-        // A fill that has not caught up keeps committed_watermark behind the other stages' rows.
-        boolean endsTogether =
-                reached && job.progress().visibleWatermark() >= job.committed().watermark();
+        // A bootstrap that has not caught up keeps committed_watermark behind the other stages' rows.
+        boolean endsTogether = reached
+                && job.progress().visibleWatermark() >= job.findCommittedEpoch().watermark();
         JobDefinition previous = job.findRunningDefinition();
         if (reached || previous.equals(job.definition())) {
             JobSwitches.endSwitch(transaction, job, reached, estimateLogTimeMs());
@@ -255,56 +262,59 @@ public final class SwitchSupervisor {
     }
 
     private @Nullable Consumer<Transaction> superviseQueuedStages(Job job) {
-        // The fill copies the job's updated settings, whose start is known only once the fence is confirmed.
+        // The bootstrap copies the job's updated settings, whose start is known only once the fence is confirmed.
         boolean due = store.getProposed().findActiveCopy(job) != null
                 && JobSwitches.hasStarted(job)
                 && job.fence().endWatermark() != null
                 && job.fence().pendingSwitch() == null
-                && !job.definition().listFillingStages().isEmpty();
+                && !job.definition().listBootstrappingStages().isEmpty();
         return due
-                ? transaction -> Fills.createFill(
+                ? transaction -> StageBootstraps.createBootstrap(
                         transaction, job, JobDefinition.ReadBack.CHECKED, Watermarks.MAX, clock.getWallClockMs())
                 : null;
     }
 
-    private @Nullable Consumer<Transaction> superviseFill(Job job, long fillId) {
-        Job fill = store.getProposed().findJob(fillId);
-        if (fill == null) {
+    private @Nullable Consumer<Transaction> superviseBootstrap(Job job, long bootstrapId) {
+        Job bootstrap = store.getProposed().findJob(bootstrapId);
+        if (bootstrap == null) {
             return null;
         }
         long nowMs = clock.getWallClockMs();
         List<Job> copies = store.getProposed().listCopies(job);
         boolean steady = copies.stream().anyMatch(copy -> copy.state() == JobState.RUNNING)
                 && job.fence().pendingSwitch() == null;
-        if (fill.state() == JobState.FAILED && Fills.hasRemovedStage(job, fill)) {
+        if (bootstrap.state() == JobState.FAILED && StageBootstraps.hasRemovedStage(job, bootstrap)) {
             // The switch would wait for a new attempt, and its next fence would start another.
             return null;
         }
-        Execution execution = executor.findExecution(fill);
+        Execution execution = executor.findExecution(bootstrap);
         AttemptFailure failure = execution == null ? null : execution.getFailure();
         if (failure != null && failure.fatal()) {
             LOG.warn("The added stages of job {} wait: {}", job.spec().name(), failure.cause());
-            return transaction -> Fills.failFill(transaction, fill, failure.cause());
+            return transaction -> StageBootstraps.failBootstrap(transaction, bootstrap, failure.cause());
         } else if (execution != null
                 && execution.getDriver().hasAmbiguousStart()
-                && (job.fence().pendingSwitch() == null || Fills.hasRemovedStage(job, fill))) {
+                && (job.fence().pendingSwitch() == null || StageBootstraps.hasRemovedStage(job, bootstrap))) {
             LOG.info(
                     "The added stages of job {} read all retained input",
                     job.spec().name());
             return transaction -> {
-                Fills.deleteFill(transaction, fill);
-                Fills.createFill(transaction, job, JobDefinition.ReadBack.ALL, fill.findFillEndWatermark(), nowMs);
+                StageBootstraps.deleteBootstrap(transaction, bootstrap);
+                StageBootstraps.createBootstrap(
+                        transaction, job, JobDefinition.ReadBack.ALL, bootstrap.findBootstrapEndWatermark(), nowMs);
             };
         } else if (copies.stream()
-                        .anyMatch(
-                                copy -> fill.attempt().number() < copy.attempt().number())
-                || (execution != null && failure != null && execution.getAgeMs() >= FILL_RESTART_DELAY_MS)) {
-            return transaction -> Fills.restartFill(transaction, job, fill);
-        } else if (!Fills.hasStarted(fill) && fill.committed().epoch() > 0) {
-            return transaction -> Fills.startStages(transaction, job, fill, nowMs);
+                        .anyMatch(copy ->
+                                bootstrap.attempt().number() < copy.attempt().number())
+                || (execution != null && failure != null && execution.getAgeMs() >= BOOTSTRAP_RESTART_DELAY_MS)) {
+            return transaction -> StageBootstraps.restartBootstrap(transaction, job, bootstrap);
+        } else if (!StageBootstraps.hasStarted(bootstrap)
+                && bootstrap.findCommittedEpoch().epoch() > 0) {
+            return transaction -> StageBootstraps.startStages(transaction, job, bootstrap, nowMs);
         } else if (steady
-                && fill.state() == JobState.RUNNING
-                && Fills.canTakeOver(job, fill, job.committed().watermark() - MAX_FILL_LAG_MS)) {
+                && bootstrap.state() == JobState.RUNNING
+                && StageBootstraps.canTakeOver(
+                        job, bootstrap, job.findCommittedEpoch().watermark() - MAX_BOOTSTRAP_LAG_MS)) {
             return transaction ->
                     JobSwitches.beginSwitch(transaction, job, null, "taking over the added stages", nowMs);
         }

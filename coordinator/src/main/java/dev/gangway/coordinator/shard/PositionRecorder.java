@@ -2,8 +2,8 @@ package dev.gangway.coordinator.shard;
 
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.membership.LogSession;
-import dev.gangway.coordinator.membership.LogWitnesses;
 import dev.gangway.coordinator.membership.Membership;
+import dev.gangway.coordinator.membership.MetadataRollbackDetector;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
@@ -28,15 +28,15 @@ public final class PositionRecorder {
     private static final long INTERVAL_MS = 500;
 
     private final MetadataStore store;
-    private final LogWitnesses witnesses;
+    private final MetadataRollbackDetector rollbackDetector;
 
     /** By shard id, since the last command. A report counts also if its node has been lost since. */
     private final Map<Integer, LogPosition> reportedPositions = new HashMap<>();
 
     private boolean hasServingLeader;
 
-    public PositionRecorder(MetadataStore store, LogWitnesses witnesses) {
-        this.witnesses = witnesses;
+    public PositionRecorder(MetadataStore store, MetadataRollbackDetector rollbackDetector) {
+        this.rollbackDetector = rollbackDetector;
         this.store = store;
     }
 
@@ -59,7 +59,7 @@ public final class PositionRecorder {
             ShardInfo shard = store.getProposed().findShard(report.shardId());
             if (shard != null && shard.replicas().contains(session.getNodeId())) {
                 // A stale node can lead running peers that have not registered, and that have newer metadata.
-                hasServingLeader |= report.state() == ShardReport.State.LEADING && witnesses.isConfirmed();
+                hasServingLeader |= report.state() == ShardReport.State.LEADING && rollbackDetector.isConfirmed();
                 reportedPositions.merge(
                         shard.id(), report.recovery().committed(), BinaryOperator.maxBy(Comparator.naturalOrder()));
             }
@@ -69,7 +69,7 @@ public final class PositionRecorder {
     /** An attempt that has ended may have read entries whose loss has been accepted since. */
     public void handleProgress(NodeMessage.MemberProgress member) {
         if (!member.seenPositions().isEmpty()
-                && store.getProposed().getCopiesAndFills().stream()
+                && store.getProposed().getCopiesAndBootstraps().stream()
                         .anyMatch(job -> job.attempt().number() == member.attempt())) {
             member.seenPositions()
                     .forEach(seen -> reportedPositions.merge(

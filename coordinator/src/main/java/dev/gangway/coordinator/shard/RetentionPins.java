@@ -16,8 +16,8 @@ public final class RetentionPins {
     private RetentionPins() {}
 
     /** A restore or preload of {@code job} may start from any watermark of at least {@code restoreWatermark}. An
-     * added stage pins all retained input until one of {@code fills} computes it, and so does a job or fill that may have to read it again. */
-    public static List<RetentionPin> computePins(Job job, List<Job> fills, long restoreWatermark) {
+     * added stage pins all retained input until one of {@code bootstraps} computes it, and so does a job or bootstrap that may have to read it again. */
+    public static List<RetentionPin> computePins(Job job, List<Job> bootstraps, long restoreWatermark) {
         if (job.state().hasEnded()) {
             return List.of();
         }
@@ -26,12 +26,16 @@ public final class RetentionPins {
         // A job with a future start needs no input before its read-back begins.
         boolean mayReadAgain = job.checksStart()
                 && (job.definition().parentId() != 0
-                        || job.committed().watermark() >= job.definition().findReadFromMs());
+                        || job.findCommittedEpoch().watermark()
+                                >= job.definition().findReadFromMs());
         if (!mayReadAgain
                 && job.listAllStages().stream()
-                        .filter(JobDefinition.Stage::filling)
-                        .allMatch(stage -> job.definition().parentId() != 0 || Job.findFill(fills, stage) != null)) {
-            job.committed().checkpoints().forEach(checkpoint -> offsets[checkpoint.partition()] = checkpoint.offset());
+                        .filter(JobDefinition.Stage::bootstrapping)
+                        .allMatch(stage ->
+                                job.definition().parentId() != 0 || Job.findBootstrap(bootstraps, stage) != null)) {
+            job.findCommittedEpoch()
+                    .checkpoints()
+                    .forEach(checkpoint -> offsets[checkpoint.partition()] = checkpoint.offset());
         }
         List<RetentionPin> pins = new ArrayList<>();
         pins.add(new RetentionPin(name, job.definition().inputTopicId(), offsets, Watermarks.MIN));

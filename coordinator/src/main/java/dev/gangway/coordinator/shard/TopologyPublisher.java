@@ -79,9 +79,9 @@ public final class TopologyPublisher {
                 .map(job -> job.fence().toJobFence(job.id()))
                 .toList();
         List<RetentionPin> pins = new ArrayList<>();
-        for (Job job : store.getCommitted().getCopiesAndFills()) {
+        for (Job job : store.getCommitted().getCopiesAndBootstraps()) {
             pins.addAll(RetentionPins.computePins(
-                    job, store.getCommitted().listFills(job), restoreWatermarks.applyAsLong(job)));
+                    job, store.getCommitted().listBootstraps(job), restoreWatermarks.applyAsLong(job)));
         }
         LossRecords records = store.getCommitted().getLossRecords();
         Session.broadcastMessage(

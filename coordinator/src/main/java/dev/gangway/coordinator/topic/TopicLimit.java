@@ -6,7 +6,7 @@ import dev.gangway.protocol.admin.AdminException;
 
 /**
  * Limits the topics and changelogs that users' requests create. The coordinator's own steps cannot be refused, so the
- * changelog of each fill may exceed {@code maxCount}.
+ * changelog of each bootstrap may exceed {@code maxCount}.
  */
 public record TopicLimit(int maxCount) {
     public static final TopicLimit DEFAULT = new TopicLimit(1000);

@@ -116,7 +116,7 @@ class ClusterIdentityTest {
         cluster.assertWaiting("coordinator-0", "another cluster's on coordinator-1, coordinator-2");
         cluster.getReplica("coordinator-0")
                 .getLog()
-                .giveConsent(Consent.DATA_LOSS)
+                .approveDataLoss(DataLossApproval.DATA_LOSS)
                 .join();
         assertSameCluster();
     }
@@ -136,7 +136,7 @@ class ClusterIdentityTest {
         cluster.assertWaiting("coordinator-0", "another cluster's on coordinator-1, coordinator-2");
         cluster.getReplica("coordinator-1")
                 .getLog()
-                .giveConsent(Consent.DATA_LOSS)
+                .approveDataLoss(DataLossApproval.DATA_LOSS)
                 .join();
         assertSameCluster();
     }
@@ -183,7 +183,7 @@ class ClusterIdentityTest {
         cluster.assertWaiting("coordinator-0", "cluster accept-coordinators");
         cluster.getReplica("coordinator-1")
                 .getLog()
-                .giveConsent(Consent.COORDINATOR_CHANGE)
+                .approveDataLoss(DataLossApproval.COORDINATOR_CHANGE)
                 .join();
         assertSameCluster();
     }

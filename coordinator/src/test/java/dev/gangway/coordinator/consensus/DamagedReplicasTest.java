@@ -62,7 +62,7 @@ class DamagedReplicasTest {
     /** With the suffix zeroed, the segment looks like that of a shorter log. */
     @ParameterizedTest
     @ValueSource(ints = {2 * BLOCK_BYTES, Integer.MAX_VALUE})
-    void entriesThatNoReplicaHoldsNeedConsent(int endOffset) throws IOException {
+    void entriesThatNoReplicaHoldsNeedApproval(int endOffset) throws IOException {
         cluster.stopAll();
         for (String nodeId : cluster.getNodeIds()) {
             zeroBytes(nodeId, BLOCK_BYTES, endOffset);
@@ -75,7 +75,7 @@ class DamagedReplicasTest {
         }
         cluster.getReplica("coordinator-0")
                 .getLog()
-                .giveConsent(Consent.DATA_LOSS)
+                .approveDataLoss(DataLossApproval.DATA_LOSS)
                 .join();
         assertThat(cluster.waitForLeader().getValues()).startsWith(0L).hasSizeLessThan(VALUE_COUNT);
     }
@@ -93,7 +93,7 @@ class DamagedReplicasTest {
         cluster.assertWaiting("coordinator-0", "another cluster's on coordinator-1, coordinator-2");
         cluster.getReplica("coordinator-2")
                 .getLog()
-                .giveConsent(Consent.DATA_LOSS)
+                .approveDataLoss(DataLossApproval.DATA_LOSS)
                 .join();
         cluster.setCommittedCount(VALUE_COUNT);
         cluster.waitUntilConverged();

@@ -133,16 +133,18 @@ class RatisMetadataLogTest {
     void forcedRecoveryContinuesWithoutAReplicaThatLaterRejoins() throws IOException {
         startCluster(3);
         RatisMetadataLog healthyLog = cluster.waitForLeader().getLog();
-        assertThatThrownBy(() -> healthyLog.giveConsent(Consent.DATA_LOSS).join())
+        assertThatThrownBy(() ->
+                        healthyLog.approveDataLoss(DataLossApproval.DATA_LOSS).join())
                 .hasMessageContaining("have a leader");
         cluster.stopAll();
         cluster.startReplica("coordinator-0");
         RatisMetadataLog log = cluster.getReplica("coordinator-0").getLog();
-        assertThatThrownBy(() -> log.giveConsent(Consent.DATA_LOSS).join()).hasMessageContaining("needs 2 of 3");
+        assertThatThrownBy(() -> log.approveDataLoss(DataLossApproval.DATA_LOSS).join())
+                .hasMessageContaining("needs 2 of 3");
         cluster.startReplica("coordinator-1");
         cluster.assertBlockedOn("coordinator-0", "coordinator-2");
 
-        log.giveConsent(Consent.DATA_LOSS).join();
+        log.approveDataLoss(DataLossApproval.DATA_LOSS).join();
         cluster.commitValues(5);
         cluster.startReplica("coordinator-2");
         cluster.waitUntilConverged();

@@ -48,7 +48,7 @@ final class RecoveryModel {
         final List<Disk> earlierDisks = new ArrayList<>(List.of(new Disk(EMPTY_LOG, 0)));
         final Map<String, PeerObservation> observations = new TreeMap<>();
         final Map<String, Response> responsesInFlight = new TreeMap<>();
-        Set<Consent> consents = Set.of();
+        Set<DataLossApproval> approvals = Set.of();
         Log storedLog = EMPTY_LOG;
         long highestGeneration;
         String peerId;
@@ -100,7 +100,7 @@ final class RecoveryModel {
                     group == null ? RaftPosition.EMPTY : runningLog.position(),
                     highestGeneration,
                     summarizeStoredLog(),
-                    consents,
+                    approvals,
                     null);
         }
 
@@ -194,7 +194,7 @@ final class RecoveryModel {
                     new GroupIdentity(found.generation(), nextId++, found.founders(), node.createCluster());
             groups.put(identity, new Group(found.founders(), node.storedLog.values()));
             node.enterGroup(identity, node.storedLog.values());
-        } else if (decision instanceof RecoveryPolicy.Decision.AcceptFounding accept) {
+        } else if (decision instanceof RecoveryPolicy.Decision.AcceptBootstrap accept) {
             if (nodes.stream()
                     .anyMatch(source -> source.config.nodeId().equals(accept.sourceNodeId())
                             && accept.group().equals(source.group))) {
@@ -269,7 +269,7 @@ final class RecoveryModel {
         long emptyCount = nodes.stream()
                 .filter(node -> node.group == null && node.storedLog.equals(EMPTY_LOG))
                 .count();
-        nodes.get(0).consents = emptyCount >= majority ? Set.of(Consent.DATA_LOSS) : Set.of();
+        nodes.get(0).approvals = emptyCount >= majority ? Set.of(DataLossApproval.DATA_LOSS) : Set.of();
     }
 
     int countCommits() {

@@ -69,7 +69,7 @@ class ReplicaDirectoryTest {
                         () -> assertThat(replica.getLog().getRecoveryStatus()).contains("damaged on " + NODE_ID));
         assertThat(replica.isLeading()).isFalse();
 
-        replica.getLog().giveConsent(Consent.DATA_LOSS).join();
+        replica.getLog().approveDataLoss(DataLossApproval.DATA_LOSS).join();
         assertThat(cluster.waitForLeader().getValues()).hasSizeLessThan(VALUE_COUNT);
     }
 

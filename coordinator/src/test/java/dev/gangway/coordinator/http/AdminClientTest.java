@@ -160,6 +160,6 @@ class AdminClientTest {
                 .hasMessageContaining("coordinator-1 is recovering: waiting for coordinator-2");
 
         followerClient.forceRecovery();
-        assertThat(follower.calls).containsExactly(new FakeCoordinator.Call("giveConsent", "DATA_LOSS"));
+        assertThat(follower.calls).containsExactly(new FakeCoordinator.Call("approveDataLoss", "DATA_LOSS"));
     }
 }

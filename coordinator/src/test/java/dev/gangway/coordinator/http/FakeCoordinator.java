@@ -1,6 +1,6 @@
 package dev.gangway.coordinator.http;
 
-import dev.gangway.coordinator.consensus.Consent;
+import dev.gangway.coordinator.consensus.DataLossApproval;
 import dev.gangway.coordinator.consensus.RecoveryControl;
 import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminException;
@@ -117,8 +117,8 @@ final class FakeCoordinator implements RecoveryControl, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Void> giveConsent(Consent consent) {
-        Call call = new Call("giveConsent", consent.name());
+    public CompletableFuture<Void> approveDataLoss(DataLossApproval approval) {
+        Call call = new Call("approveDataLoss", approval.name());
         calls.add(call);
         var unused = interceptor.apply(call);
         return CompletableFuture.completedFuture(null);

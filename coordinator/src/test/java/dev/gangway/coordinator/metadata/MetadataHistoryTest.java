@@ -26,7 +26,7 @@ class MetadataHistoryTest {
     }
 
     @Test
-    void forkBeforeTheOldestRecordedTermIsRecordedOnlyAfterAConsent() {
+    void forkBeforeTheOldestRecordedTermIsRecordedOnlyAfterAnApproval() {
         MetadataHistory truncated = COLD_COPY;
         for (long termId = 1; termId <= 1_100; termId++) {
             truncated = truncated.beginTerm(termId);

@@ -156,7 +156,7 @@ class MetadataStateMachineTest {
         stateMachine.applyCommand(proposeChanges(createCommit(1, 6)));
         assertThat(getCommitted().getJob(1))
                 .returns(2L, job -> job.attempt().number())
-                .returns(5L, job -> job.committed().epoch());
+                .returns(5L, job -> job.findCommittedEpoch().epoch());
     }
 
     @Test
@@ -165,7 +165,7 @@ class MetadataStateMachineTest {
         stateMachine.onLeadershipChange(true, "coordinator");
         stateMachine.applyCommand(proposeChanges(new Change.RecordRequest("later")));
         stateMachine.applyCommand(delayed);
-        assertThat(getCommitted().getJob(1).committed().epoch()).isEqualTo(5);
+        assertThat(getCommitted().getJob(1).findCommittedEpoch().epoch()).isEqualTo(5);
     }
 
     @Test
@@ -178,7 +178,7 @@ class MetadataStateMachineTest {
         assertThat(terms).hasSize(3);
         assertThat(terms.get(2).getProposed().getJob(1))
                 .returns(1L, job -> job.attempt().number())
-                .returns(6L, job -> job.committed().epoch());
+                .returns(6L, job -> job.findCommittedEpoch().epoch());
     }
 
     /** Returns the entries of a commit of {@code epoch} whose checkpoint has 5 MiB. */
@@ -194,11 +194,11 @@ class MetadataStateMachineTest {
     @Test
     void largeCommandAppliesAtItsLastEntryWithSnapshotsBetweenItsEntries() {
         for (byte[] entry : proposeLargeCommit(6)) {
-            assertThat(getCommitted().getJob(1).committed().epoch()).isEqualTo(5);
+            assertThat(getCommitted().getJob(1).findCommittedEpoch().epoch()).isEqualTo(5);
             stateMachine.restoreSnapshot(stateMachine.takeSnapshot());
             stateMachine.applyCommand(entry);
         }
-        assertThat(getCommitted().getJob(1).committed().epoch()).isEqualTo(6);
+        assertThat(getCommitted().getJob(1).findCommittedEpoch().epoch()).isEqualTo(6);
     }
 
     @Test
@@ -206,13 +206,13 @@ class MetadataStateMachineTest {
         proposeLargeCommit(6).subList(0, 3).forEach(stateMachine::applyCommand);
         stateMachine.onLeadershipChange(true, "coordinator");
         proposeLargeCommit(7).forEach(stateMachine::applyCommand);
-        assertThat(getCommitted().getJob(1).committed().epoch()).isEqualTo(7);
+        assertThat(getCommitted().getJob(1).findCommittedEpoch().epoch()).isEqualTo(7);
 
         int snapshotBytes = stateMachine.takeSnapshot().length;
         proposeLargeCommit(8).subList(0, 3).forEach(stateMachine::applyCommand);
         stateMachine.onLeadershipChange(true, "coordinator");
         stateMachine.applyCommand(proposeChanges(new Change.PublishWatermark(1, 7)));
-        assertThat(getCommitted().getJob(1).committed().epoch()).isEqualTo(7);
+        assertThat(getCommitted().getJob(1).findCommittedEpoch().epoch()).isEqualTo(7);
         assertThat(stateMachine.takeSnapshot().length).isLessThan(snapshotBytes + 100);
     }
 
@@ -236,6 +236,6 @@ class MetadataStateMachineTest {
         assertThatThrownBy(() -> stateMachine.restoreSnapshot(snapshot))
                 .isInstanceOf(IllegalStateException.class)
                 .hasMessageContainingAll("another release", "lastCommandId");
-        assertThat(getCommitted().getJob(1).committed().epoch()).isEqualTo(5);
+        assertThat(getCommitted().getJob(1).findCommittedEpoch().epoch()).isEqualTo(5);
     }
 }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.gangway.protocol.cluster.MetadataCopy;
+import dev.gangway.protocol.cluster.MetadataExcerpt;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,8 +26,8 @@ final class MetadataUpgradeTest {
 
         for (Map.Entry<String, JsonNode> record : stored.properties()) {
             Class<?> type = Class.forName(record.getKey());
-            if (type == MetadataCopy.class) {
-                MetadataCopy.addMissingFields((ObjectNode) record.getValue());
+            if (type == MetadataExcerpt.class) {
+                MetadataExcerpt.addMissingFields((ObjectNode) record.getValue());
             } else {
                 MetadataUpgrade.addMissingFields((ObjectNode) record.getValue(), metadataVersion, type);
             }

@@ -54,7 +54,7 @@ class RandomCommandsTest {
         random = new Random(seed);
         for (int index = 0; index < COMMAND_COUNT; index++) {
             cluster.behavior.prepareDelayMs = chooseElement(List.of(0, 0, 1_000));
-            cluster.behavior.fillsPaused = random.nextInt(4) == 0;
+            cluster.behavior.bootstrapsPaused = random.nextInt(4) == 0;
             var unused = sendCommand().exceptionally(failure -> {
                 failureMessages.add(failure.getMessage());
                 return null;

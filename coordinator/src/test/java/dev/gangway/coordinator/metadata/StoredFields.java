@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.metadata;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -26,7 +27,7 @@ public final class StoredFields {
             "dev.gangway.coordinator.metadata.Command",
             "dev.gangway.coordinator.metadata.Snapshot",
             "dev.gangway.coordinator.metadata.JobBackup",
-            "dev.gangway.protocol.cluster.MetadataCopy");
+            "dev.gangway.protocol.cluster.MetadataExcerpt");
 
     private static final ObjectMapper MAPPER = new ObjectMapper();
     private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
@@ -87,9 +88,15 @@ public final class StoredFields {
         }
         ObjectNode record = NODES.objectNode();
         for (RecordComponent field : type.getRecordComponents()) {
-            record.set(field.getName(), describeType(MAPPER.constructType(field.getGenericType()), enclosingTypes));
+            record.set(
+                    getStoredName(field), describeType(MAPPER.constructType(field.getGenericType()), enclosingTypes));
         }
         enclosingTypes.remove(type);
         return record;
+    }
+
+    private static String getStoredName(RecordComponent field) {
+        JsonProperty property = field.getAccessor().getAnnotation(JsonProperty.class);
+        return property == null ? field.getName() : property.value();
     }
 }

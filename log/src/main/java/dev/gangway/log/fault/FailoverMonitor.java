@@ -167,7 +167,7 @@ public final class FailoverMonitor {
         if (topic == null) {
             return;
         }
-        if (topic.failover != null && nowMs - topic.failover.getStartMs() > FaultDetector.VANISHED_MEMORY_MS) {
+        if (topic.failover != null && nowMs - topic.failover.getStartMs() > FaultDetector.UNREACHABLE_HISTORY_MS) {
             topic.failover = null;
         }
         if (silenceMs == NO_SILENCE) {
@@ -175,7 +175,7 @@ public final class FailoverMonitor {
         } else if (topic.openStartMs == NONE) {
             topic.openStartMs = nowMs - silenceMs;
             topic.failover = null;
-        } else if (isSameSilence(topic.openStartMs, silenceMs) && silenceMs < FaultDetector.VANISHED_MEMORY_MS) {
+        } else if (isSameSilence(topic.openStartMs, silenceMs) && silenceMs < FaultDetector.UNREACHABLE_HISTORY_MS) {
             if (topic.failover == null && canBegin) {
                 topic.failover = beginFailover(topicId, topic);
             } else if (topic.failover != null && topic.failover.isComplete(nowMs)) {

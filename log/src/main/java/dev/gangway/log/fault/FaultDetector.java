@@ -3,7 +3,7 @@ package dev.gangway.log.fault;
 import static dev.gangway.log.fault.PeerPresence.RECONNECT_THRESHOLD_MS;
 import static dev.gangway.log.fault.PeerPresence.SILENCE_THRESHOLD_MS;
 
-import dev.gangway.log.fault.PeerSilence.Contact;
+import dev.gangway.log.fault.PeerReachability.Contact;
 import dev.gangway.log.replication.FormerAddresses;
 import dev.gangway.log.replication.LocalNode;
 import dev.gangway.log.replication.NodeReport;
@@ -34,7 +34,7 @@ public final class FaultDetector {
     static final long NO_SILENCE = Long.MAX_VALUE;
 
     /** A stock producer's longest delivery timeout. */
-    static final long VANISHED_MEMORY_MS = 300_000;
+    static final long UNREACHABLE_HISTORY_MS = 300_000;
 
     /** For how long slow producers are expected to find out, one by one, that a former leader has ended. */
     static final long UNSEEN_REFUSAL_PERIOD_MS = 10_000;
@@ -91,7 +91,8 @@ public final class FaultDetector {
         pauses = new PauseDetector(node);
         readBarrier = new ReadBarrier(node.getLoop());
         clientQueues = new ClientQueueMonitor(node.getLoop());
-        formerAddresses = new FormerAddresses(node, pauses::getRunningTimeMs, SILENCE_THRESHOLD_MS, VANISHED_MEMORY_MS);
+        formerAddresses =
+                new FormerAddresses(node, pauses::getRunningTimeMs, SILENCE_THRESHOLD_MS, UNREACHABLE_HISTORY_MS);
         failovers = new FailoverMonitor(node, pauses::getTimeMs, peersById);
         startTimeMs = getTimeMs();
     }
@@ -123,7 +124,7 @@ public final class FaultDetector {
                 peerId -> {
                     PeerPresence peer = peersById.get(peerId);
                     boolean wasLeader = findKnownAsLeaderUntilMs(peerId) > pauses.getRunningTimeMs();
-                    return peer != null && ((peer.silence.hasEnded() && !wasLeader) || peer.silence.mayHaveVanished());
+                    return peer != null && ((peer.silence.hasEnded() && !wasLeader) || peer.silence.mayBeUnreachable());
                 },
                 this::findKnownAsLeaderUntilMs);
         Set<String> peerIds = node.getTopology().nodes().stream()
@@ -132,7 +133,7 @@ public final class FaultDetector {
                 .collect(Collectors.toSet());
         peersById.forEach((peerId, peer) -> {
             if (!peerIds.contains(peerId)) {
-                recordVanishing(peer);
+                recordUnreachability(peer);
                 inheritSilences(peerId);
             }
         });
@@ -169,7 +170,7 @@ public final class FaultDetector {
     private long findKnownAsLeaderUntilMs(String nodeId) {
         return topicsById.values().stream()
                 .filter(topic -> topic.leadingTimesMs.containsKey(nodeId))
-                .mapToLong(topic -> topic.leadingTimesMs.getOrDefault(nodeId, 0L) + VANISHED_MEMORY_MS)
+                .mapToLong(topic -> topic.leadingTimesMs.getOrDefault(nodeId, 0L) + UNREACHABLE_HISTORY_MS)
                 .max()
                 .orElse(Long.MIN_VALUE);
     }
@@ -223,7 +224,7 @@ public final class FaultDetector {
             getTopic(shard.topicId).leadingTimesMs.put(shard.leader, runningMs);
         }
         for (TopicFaults topic : topicsById.values()) {
-            topic.leadingTimesMs.values().removeIf(timeMs -> runningMs - timeMs > VANISHED_MEMORY_MS);
+            topic.leadingTimesMs.values().removeIf(timeMs -> runningMs - timeMs > UNREACHABLE_HISTORY_MS);
             boolean refuses = topic.leadingTimesMs.keySet().stream()
                     .map(peersById::get)
                     .anyMatch(peer -> peer != null && peer.hasEndedWithin(UNSEEN_REFUSAL_PERIOD_MS, runningMs));
@@ -288,7 +289,7 @@ public final class FaultDetector {
         long pingSentMs = TimeUnit.NANOSECONDS.toMillis(pingSentNs);
         Contact answer = new Contact(pingSentMs, report.incarnation(), report.runningTimeMs(), false, false);
         if (!peer.silence.isSameProcess(answer)) {
-            recordVanishing(peer);
+            recordUnreachability(peer);
         }
         recordContact(peer, answer, false);
         peer.recordAnswer(report, pauses.getRunningTimeMs());
@@ -323,10 +324,10 @@ public final class FaultDetector {
         if (peer == null) {
             return;
         }
-        Contact contact = PeerSilence.createRelayedContact(state, pingSentMs);
+        Contact contact = PeerReachability.createRelayedContact(state, pingSentMs);
         if (peer.silence.isNewerContact(contact)) {
             if (peer.silence.isReplacedBy(contact)) {
-                recordVanishing(peer);
+                recordUnreachability(peer);
             }
             if (!contact.ended()) {
                 peer.recordRelayedAnswer();
@@ -349,14 +350,14 @@ public final class FaultDetector {
         for (TopicFaults topic : topicsById.values()) {
             Long startMs = topic.formerSilenceStartsByReporterMs.remove(peerId);
             if (startMs != null) {
-                topic.recordVanishing(startMs);
+                topic.recordUnreachability(startMs);
             }
         }
     }
 
     /** Continues a silence that began {@code silenceMs} ago, and whose end this process cannot observe. */
     void continueSilence(TopicFaults topic, long silenceMs) {
-        topic.recordVanishing(getTimeMs() - silenceMs);
+        topic.recordUnreachability(getTimeMs() - silenceMs);
     }
 
     private void recordContact(PeerPresence peer, Contact contact, boolean relayed) {
@@ -388,7 +389,7 @@ public final class FaultDetector {
         }
         if (!peer.isEndContradicted()) {
             if (refused) {
-                recordVanishing(peer);
+                recordUnreachability(peer);
             }
             recordContact(peer, peer.silence.createEndContact(refused), false);
         }
@@ -410,8 +411,8 @@ public final class FaultDetector {
     }
 
     /** The peer's earlier process is gone, or the peer was removed. If its host closed nothing, its silence continues for its clients. */
-    private void recordVanishing(PeerPresence peer) {
-        if (peer.silence.mayHaveVanished()) {
+    private void recordUnreachability(PeerPresence peer) {
+        if (peer.silence.mayBeUnreachable()) {
             topicsById.values().forEach(topic -> continueSilence(topic, peer.silence.findSilenceMs()));
         }
     }
@@ -501,7 +502,9 @@ public final class FaultDetector {
 
     private long findFormerSilenceMs(TopicFaults topic) {
         long nowMs = getTimeMs();
-        long silenceMs = topic.vanishedMs > nowMs - VANISHED_MEMORY_MS ? nowMs - topic.vanishedMs : NO_SILENCE;
+        long silenceMs = topic.unreachableSinceMs > nowMs - UNREACHABLE_HISTORY_MS
+                ? nowMs - topic.unreachableSinceMs
+                : NO_SILENCE;
         return Math.min(silenceMs, formerAddresses.findSilenceMs());
     }
 

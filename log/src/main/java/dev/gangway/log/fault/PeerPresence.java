@@ -13,7 +13,7 @@ final class PeerPresence {
     static final long RECONNECT_THRESHOLD_MS = 2_000;
 
     /** What all nodes together observe. */
-    final PeerSilence silence;
+    final PeerReachability silence;
 
     /** The peer's last {@link ProducerRoster}s, and the monotonic time of their arrival. */
     final Map<Integer, NodeReport.Roster> rostersByTopicId = new HashMap<>();
@@ -27,7 +27,7 @@ final class PeerPresence {
     private boolean endContradicted;
 
     PeerPresence(PauseDetector clock) {
-        silence = new PeerSilence(clock);
+        silence = new PeerReachability(clock);
         lastAnswerMs = clock.getRunningTimeMs();
     }
 

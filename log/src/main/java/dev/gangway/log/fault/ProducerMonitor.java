@@ -1,8 +1,8 @@
 package dev.gangway.log.fault;
 
-import static dev.gangway.protocol.log.ProducerGaps.LONG_GAP_MS;
-import static dev.gangway.protocol.log.ProducerGaps.PAUSE_MS;
-import static dev.gangway.protocol.log.ProducerGaps.REGULAR_GAP_MS;
+import static dev.gangway.protocol.log.ProducerIntervals.LONG_GAP_MS;
+import static dev.gangway.protocol.log.ProducerIntervals.PAUSE_MS;
+import static dev.gangway.protocol.log.ProducerIntervals.REGULAR_GAP_MS;
 
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.log.RecordBatches;

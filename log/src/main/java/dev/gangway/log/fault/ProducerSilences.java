@@ -1,6 +1,6 @@
 package dev.gangway.log.fault;
 
-import static dev.gangway.protocol.log.ProducerGaps.PAUSE_MS;
+import static dev.gangway.protocol.log.ProducerIntervals.PAUSE_MS;
 
 import java.util.ArrayDeque;
 import java.util.Deque;

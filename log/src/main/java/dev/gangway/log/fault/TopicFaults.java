@@ -34,7 +34,7 @@ final class TopicFaults {
     final Map<String, Long> leadingTimesMs = new HashMap<>();
 
     /** When a node that vanished fell silent. Clients may still wait on its connections. */
-    long vanishedMs = Long.MIN_VALUE;
+    long unreachableSinceMs = Long.MIN_VALUE;
 
     /** The duration of the last unavailability that has ended. */
     long unavailableMs;
@@ -82,8 +82,8 @@ final class TopicFaults {
         lastTimesMs.put(fault, nowMs);
     }
 
-    void recordVanishing(long silenceStartMs) {
-        vanishedMs = Math.max(vanishedMs, silenceStartMs);
+    void recordUnreachability(long silenceStartMs) {
+        unreachableSinceMs = Math.max(unreachableSinceMs, silenceStartMs);
     }
 
     /** Returns false if an earlier refusal stands for this one. */

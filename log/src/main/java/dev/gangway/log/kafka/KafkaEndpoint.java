@@ -15,7 +15,7 @@ import dev.gangway.log.kafka.topology.ClusterViewCache;
 import dev.gangway.log.kafka.wire.ApiTable;
 import dev.gangway.log.kafka.wire.KafkaServer;
 import dev.gangway.log.kafka.wire.ResponseBudget;
-import dev.gangway.log.service.PartitionService;
+import dev.gangway.log.node.PartitionService;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.EventLoop;

@@ -1,7 +1,7 @@
 package dev.gangway.log.partition;
 
 import dev.gangway.log.storage.Buffers;
-import dev.gangway.protocol.log.OffsetGaps;
+import dev.gangway.protocol.log.LostOffsets;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -35,7 +35,7 @@ public final class PartitionBounds {
 
     void addBatch(StoredBatch batch) {
         int ordinal = batch.ordinal();
-        if (!OffsetGaps.canFollow(getEndOffset(ordinal), batch.baseOffset())) {
+        if (!LostOffsets.canFollow(getEndOffset(ordinal), batch.baseOffset())) {
             throw new IllegalStateException("baseOffset=" + batch.baseOffset()
                     + " must equal the partition's endOffset=" + getEndOffset(ordinal));
         }

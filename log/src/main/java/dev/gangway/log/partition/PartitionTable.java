@@ -1,7 +1,7 @@
 package dev.gangway.log.partition;
 
 import dev.gangway.log.storage.Buffers;
-import dev.gangway.protocol.log.OffsetGaps;
+import dev.gangway.protocol.log.LostOffsets;
 import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.LongObjectHashMap;
@@ -89,7 +89,7 @@ public final class PartitionTable {
         int size = RecordBatches.getSize(body, index);
         body.skipBytes(size);
         long baseOffset = body.getLong(index + RecordBatches.BASE_OFFSET_OFFSET);
-        if (!OffsetGaps.canFollow(nextOffsets[ordinal], baseOffset)) {
+        if (!LostOffsets.canFollow(nextOffsets[ordinal], baseOffset)) {
             throw new IllegalStateException(
                     "baseOffset=" + baseOffset + " must equal nextOffset=" + nextOffsets[ordinal]);
         }

@@ -4,7 +4,7 @@ import dev.gangway.log.storage.ResultCollector;
 import dev.gangway.log.storage.ShardFiles;
 import dev.gangway.log.storage.ShardLog;
 import dev.gangway.protocol.log.LogEvent;
-import dev.gangway.protocol.log.OffsetGaps;
+import dev.gangway.protocol.log.LostOffsets;
 import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -100,7 +100,7 @@ public final class StoredBatchReader {
     public void findPreviousEndOffset(StoredBatch batch, Consumer<@Nullable Long> callback) {
         int ordinal = batch.ordinal();
         long startOffset = index.getStartOffset(ordinal);
-        if (!OffsetGaps.isPossibleFloor(batch.baseOffset()) || batch.baseOffset() <= startOffset) {
+        if (!LostOffsets.isPossibleFloor(batch.baseOffset()) || batch.baseOffset() <= startOffset) {
             callback.accept(Math.max(startOffset, batch.baseOffset()));
             return;
         }

@@ -11,14 +11,14 @@ import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Ends the wait for committed entries that no replica has, with the operator's consent. */
+/** Ends the wait for committed entries that no replica has, with the operator's approval. */
 final class LossAcceptance {
     private static final Logger LOGGER = LoggerFactory.getLogger(LossAcceptance.class);
 
     private LossAcceptance() {}
 
     /**
-     * Takes one step towards a log start after the lost entry, because readers would otherwise skip it unawares. The consent covers only
+     * Takes one step towards a log start after the lost entry, because readers would otherwise skip it unawares. The approval covers only
      * entries from before the leader's term.
      */
     static void trimLostEntries(Leader leader, SegmentRepair.Failure failure) {

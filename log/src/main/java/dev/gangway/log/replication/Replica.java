@@ -185,7 +185,7 @@ public final class Replica implements ShardLog.Listener {
         }
     }
 
-    /** Where the log would start after the consent to the loss of its damaged segments; null if it has none. */
+    /** Where the log would start after the approval of the loss of its damaged segments; null if it has none. */
     public @Nullable PartitionBounds findLostBounds() {
         List<SegmentRepair.Failure> failures = repairs == null ? List.of() : repairs.listFailures();
         if (store == null || failures.isEmpty()) {
@@ -456,7 +456,7 @@ public final class Replica implements ShardLog.Listener {
     }
 
     private @Nullable RecoveryWait findRecoveryWait() {
-        // A recovering leader reports its wait at once, since the operator's consent applies only to a waiting shard.
+        // A recovering leader reports its wait at once, since the operator's approval applies only to a waiting shard.
         RecoveryWait electionWait = leader == null ? null : leader.findRecoveryWait(healthy ? REPORTED_STALL_MS : 0);
         if (electionWait != null) {
             return electionWait;

@@ -4,7 +4,7 @@ import dev.gangway.log.replication.Leader;
 import dev.gangway.log.replication.LocalNode;
 import dev.gangway.log.replication.PeerHandler;
 import dev.gangway.log.replication.PeerMessage;
-import dev.gangway.protocol.cluster.MetadataCopy;
+import dev.gangway.protocol.cluster.MetadataExcerpt;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.runtime.Connection;
@@ -61,7 +61,7 @@ final class InboundConnection implements Connection.Listener {
 
     /** Checked for each frame, because an empty node learns its cluster id later. It has no shard until then. */
     private boolean isRecipient(LogRequest.Hello expected) {
-        MetadataCopy copy = metadataStore.getCopy();
+        MetadataExcerpt copy = metadataStore.getCopy();
         return node.getId().equals(expected.recipientId())
                 && (expected.recipientIncarnation() == null || expected.recipientIncarnation() == node.getIncarnation())
                 && (copy == null || copy.topology().clusterId().equals(expected.clusterId()));

@@ -1,5 +1,6 @@
 package dev.gangway.log.service;
 
+import dev.gangway.log.input.InputWriter;
 import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.replication.Leader;
 import dev.gangway.protocol.log.LogRequest;

@@ -1,5 +1,6 @@
 package dev.gangway.log.service;
 
+import dev.gangway.log.input.ReadClock;
 import dev.gangway.log.partition.BatchQuery;
 import dev.gangway.log.partition.ShardIndex;
 import dev.gangway.log.partition.ShardStore;

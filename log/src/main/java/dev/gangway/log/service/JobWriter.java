@@ -1,5 +1,6 @@
 package dev.gangway.log.service;
 
+import dev.gangway.log.clock.LogClock;
 import dev.gangway.log.partition.JobProgress;
 import dev.gangway.log.partition.PartitionTable;
 import dev.gangway.log.partition.ShardState;

@@ -2,6 +2,9 @@ package dev.gangway.log.service;
 
 import dev.gangway.log.fault.ClientQueue;
 import dev.gangway.log.fault.ProducerClient;
+import dev.gangway.log.input.InputWriter;
+import dev.gangway.log.node.NodeServices;
+import dev.gangway.log.node.PartitionService;
 import dev.gangway.log.partition.BatchQuery;
 import dev.gangway.log.partition.ProducerTable;
 import dev.gangway.log.partition.ShardIndex;

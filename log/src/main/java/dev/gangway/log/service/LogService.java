@@ -1,10 +1,13 @@
 package dev.gangway.log.service;
 
+import dev.gangway.log.node.LogNodeConfig;
+import dev.gangway.log.node.NodeServices;
+import dev.gangway.log.node.PartitionService;
 import dev.gangway.log.replication.LocalNode;
 import dev.gangway.log.replication.Replica;
 import dev.gangway.log.storage.NodeMetadata;
 import dev.gangway.protocol.cluster.LogTopology;
-import dev.gangway.protocol.cluster.MetadataCopy;
+import dev.gangway.protocol.cluster.MetadataExcerpt;
 import dev.gangway.protocol.cluster.RecoveryReport;
 import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.protocol.control.CoordinatorClient;
@@ -23,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects the node's shards to the coordinator, the network and the tick that drives all timeouts. */
 public final class LogService implements CoordinatorSession.Listener {
-    static final long TICK_MS = 50;
     /** A heartbeat reports every shard, so one for a change of state waits 1 ms for this many shards. */
     private static final int REPORTED_SHARDS_PER_MS = 32;
 
@@ -68,7 +70,7 @@ public final class LogService implements CoordinatorSession.Listener {
                 .network()
                 .listen(config.address(), connection -> new InboundConnection(node, connection, shards, metadataStore));
         coordinator.start();
-        MetadataCopy copy = metadataStore.getCopy();
+        MetadataExcerpt copy = metadataStore.getCopy();
         services.faults().start(copy == null ? null : copy.topology());
         node.getLoop().executeTask(this::handleTick);
     }
@@ -98,13 +100,13 @@ public final class LogService implements CoordinatorSession.Listener {
     }
 
     private void handleTick() {
-        node.getLoop().scheduleTask(TimeUnit.MILLISECONDS.toNanos(TICK_MS), this::handleTick);
+        node.getLoop().scheduleTask(TimeUnit.MILLISECONDS.toNanos(NodeServices.TICK_MS), this::handleTick);
         services.peers().pingPeers();
         services.clock().updateOffset();
         shards.handleTick();
         partitionService.updateIsolation(coordinator.isRegistered());
         coordinatorRequests.expireRequests();
-        if (tickCount++ % (CoordinatorSession.HEARTBEAT_INTERVAL_MS / TICK_MS) == 0) {
+        if (tickCount++ % (CoordinatorSession.HEARTBEAT_INTERVAL_MS / NodeServices.TICK_MS) == 0) {
             sendHeartbeat();
         }
     }
@@ -144,7 +146,7 @@ public final class LogService implements CoordinatorSession.Listener {
     /** The coordinator has checked the cluster id. That of a copied cluster replaces the original's. */
     private void applyAssignment(CoordinatorMessage.LogAssignment assignment) {
         LogTopology topology = assignment.topology();
-        MetadataCopy copy = metadataStore.getCopy();
+        MetadataExcerpt copy = metadataStore.getCopy();
         if (copy != null && topology.version() < copy.topology().version()) {
             return;
         }
@@ -192,7 +194,7 @@ public final class LogService implements CoordinatorSession.Listener {
     }
 
     /** Whether the operator may be about to accept a loss in the shard. */
-    private boolean mayNeedConsent(ShardReport report) {
+    private boolean mayNeedApproval(ShardReport report) {
         Replica replica = Objects.requireNonNull(shards.findReplica(report.shardId()));
         return report.state() == ShardReport.State.RECOVERING
                 || report.recovery().waitsFor() != RecoveryReport.Wait.NONE
@@ -215,7 +217,7 @@ public final class LogService implements CoordinatorSession.Listener {
                 reports,
                 services.peers().findUnreachablePeers(),
                 reports.stream()
-                        .filter(this::mayNeedConsent)
+                        .filter(this::mayNeedApproval)
                         .map(report -> shards.findInputEnd(report.shardId()))
                         .filter(Objects::nonNull)
                         .toList(),

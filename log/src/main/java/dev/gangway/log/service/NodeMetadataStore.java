@@ -1,10 +1,10 @@
 package dev.gangway.log.service;
 
 import dev.gangway.log.storage.Envelope;
-import dev.gangway.log.storage.MetadataCopyFile;
+import dev.gangway.log.storage.MetadataExcerptFile;
 import dev.gangway.log.storage.NodeMetadata;
 import dev.gangway.protocol.cluster.LogTopology;
-import dev.gangway.protocol.cluster.MetadataCopy;
+import dev.gangway.protocol.cluster.MetadataExcerpt;
 import dev.gangway.protocol.cluster.MetadataPosition;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.runtime.Disk;
@@ -15,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the newest {@link MetadataCopy} and {@link NodeMetadata} on disk, one write at a time. Nothing but an upgrade
+ * Keeps the newest {@link MetadataExcerpt} and {@link NodeMetadata} on disk, one write at a time. Nothing but an upgrade
  * waits for a write. Either file identifies the cluster if the other is damaged.
  */
 final class NodeMetadataStore {
@@ -25,8 +25,8 @@ final class NodeMetadataStore {
     private final Runnable upgradeListener;
     private @Nullable NodeMetadata metadata;
     private @Nullable NodeMetadata writtenMetadata;
-    private @Nullable MetadataCopy copy;
-    private @Nullable MetadataCopy writtenCopy;
+    private @Nullable MetadataExcerpt copy;
+    private @Nullable MetadataExcerpt writtenCopy;
     private boolean writing;
 
     /** {@code upgradeListener} runs when {@link #isUpgrading} has become false. */
@@ -38,13 +38,13 @@ final class NodeMetadataStore {
     /** Blocks: for startup only. */
     void loadMetadata() throws IOException {
         writtenMetadata = NodeMetadata.readFrom(disk);
-        writtenCopy = MetadataCopyFile.readCopy(disk);
+        writtenCopy = MetadataExcerptFile.readCopy(disk);
         metadata = writtenMetadata;
         copy = writtenCopy;
         if (copy == null && metadata != null) {
             LogTopology topology =
                     new LogTopology(metadata.clusterId(), metadata.topologyVersion(), List.of(), List.of(), List.of());
-            copy = MetadataCopy.createWithoutPosition(topology);
+            copy = MetadataExcerpt.createWithoutPosition(topology);
         }
     }
 
@@ -56,7 +56,7 @@ final class NodeMetadataStore {
 
     /** The newest copy, which may not be durable yet. Null for a new data directory. */
     @Nullable
-    MetadataCopy getCopy() {
+    MetadataExcerpt getCopy() {
         return copy;
     }
 
@@ -74,7 +74,7 @@ final class NodeMetadataStore {
         }
         if (copy == null || !position.precedes(copy.position())) {
             MetadataPosition servedPosition = copy == null ? MetadataPosition.INITIAL : copy.servedPosition();
-            copy = new MetadataCopy(
+            copy = new MetadataExcerpt(
                     copy == null ? position : copy.firstPosition(),
                     position,
                     topology,
@@ -86,12 +86,12 @@ final class NodeMetadataStore {
 
     private void writeChangedFile() {
         NodeMetadata newMetadata = metadata;
-        MetadataCopy newCopy = copy;
+        MetadataExcerpt newCopy = copy;
         if (writing || newMetadata == null || newCopy == null) {
             return;
         }
         if (!isUpgrading() && !newCopy.equals(writtenCopy)) {
-            MetadataCopyFile.writeCopy(disk, newCopy, beginWrite(() -> writtenCopy = newCopy));
+            MetadataExcerptFile.writeCopy(disk, newCopy, beginWrite(() -> writtenCopy = newCopy));
         } else if (!newMetadata.equals(writtenMetadata)) {
             newMetadata.writeTo(disk, beginWrite(() -> {
                 boolean upgraded = isUpgrading();

@@ -1,7 +1,7 @@
 package dev.gangway.log.service;
 
+import dev.gangway.log.node.PartitionService.ProducedBatch;
 import dev.gangway.log.replication.LocalNode;
-import dev.gangway.log.service.PartitionService.ProducedBatch;
 import java.util.List;
 
 /** A producer's batches for a shard whose leader this node is about to become. */

@@ -1,9 +1,15 @@
 package dev.gangway.log.service;
 
+import dev.gangway.log.input.InputWriter;
+import dev.gangway.log.node.NodeServices;
 import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.replication.Leader;
 import dev.gangway.log.replication.ReadOffset;
 import dev.gangway.log.replication.Replica;
+import dev.gangway.log.replication.SpaceReport;
+import dev.gangway.log.retention.RetentionPolicy;
+import dev.gangway.log.retention.ShardRetention;
+import dev.gangway.log.space.BudgetedShard;
 import dev.gangway.log.storage.ShardFiles;
 import dev.gangway.protocol.cluster.JobFence;
 import dev.gangway.protocol.cluster.RetentionPin;
@@ -20,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One shard on this node: its replica, its topics, and the writer that exists while this node is the elected leader.
  */
-final class Shard {
+final class Shard implements BudgetedShard {
     private static final long MAX_AVAILABLE_STALL_MS = 1_000;
 
     private final NodeServices services;
@@ -156,7 +162,7 @@ final class Shard {
                                 : report.refusedShardIds().contains(getInfo().id()));
     }
 
-    /** See {@link LogClock#admitTimestamp}. */
+    /** See {@code LogClock.admitTimestamp}. */
     boolean admitTimestamp(Leader leader, ByteBuf batch) {
         return services.clock()
                 .admitTimestamp(
@@ -168,8 +174,14 @@ final class Shard {
         return usedByJob;
     }
 
-    ShardRetention getRetention() {
-        return retention;
+    @Override
+    public long getUnprocessedBytes() {
+        return retention.getUnprocessedBytes();
+    }
+
+    @Override
+    public List<SpaceReport.TopicSize> getTopicSizes() {
+        return retention.getTopicSizes();
     }
 
     /** Whether the visible batches or the serving leadership have changed since the last call. */
@@ -254,15 +266,18 @@ final class Shard {
         return waitingRequests;
     }
 
-    List<TopicInfo> getTopics() {
+    @Override
+    public List<TopicInfo> getTopics() {
         return topics;
     }
 
-    Replica getReplica() {
+    @Override
+    public Replica getReplica() {
         return replica;
     }
 
-    ShardInfo getInfo() {
+    @Override
+    public ShardInfo getInfo() {
         return replica.getShard();
     }
 }

@@ -1,5 +1,7 @@
 package dev.gangway.log.service;
 
+import dev.gangway.log.node.LogNodeConfig;
+import dev.gangway.log.node.NodeServices;
 import dev.gangway.log.partition.PartitionBounds;
 import dev.gangway.log.partition.PartitionTable;
 import dev.gangway.log.partition.ShardStore;

@@ -83,7 +83,7 @@ public final class PackedFileDisk implements Disk {
         blockedDirectories.add(getDirectory(path));
         String temporaryPath = path + TEMPORARY_SUFFIX;
         Callback finish = error -> finishRewrite(error, callback);
-        FileCopy copy = new FileCopy(disk, temporaryPath, contentBytes, label, source);
+        ChunkedFileWriter copy = new ChunkedFileWriter(disk, temporaryPath, contentBytes, label, source);
         copy.start(error -> {
             if (error == null) {
                 renameCopy(path, copy.getPackedFile(), finish);

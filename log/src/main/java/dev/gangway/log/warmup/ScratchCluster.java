@@ -2,7 +2,7 @@ package dev.gangway.log.warmup;
 
 import dev.gangway.log.LogNode;
 import dev.gangway.log.kafka.KafkaEndpoint;
-import dev.gangway.log.service.LogNodeConfig;
+import dev.gangway.log.node.LogNodeConfig;
 import dev.gangway.protocol.cluster.JobFence;
 import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.cluster.LogTopology;

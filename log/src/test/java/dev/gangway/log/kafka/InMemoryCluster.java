@@ -3,7 +3,7 @@ package dev.gangway.log.kafka;
 import dev.gangway.log.fault.ClientQueue;
 import dev.gangway.log.fault.ClientQueueMonitor;
 import dev.gangway.log.fault.ProducerClient;
-import dev.gangway.log.service.PartitionService;
+import dev.gangway.log.node.PartitionService;
 import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.ShardInfo;

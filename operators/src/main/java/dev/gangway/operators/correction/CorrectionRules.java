@@ -2,10 +2,10 @@ package dev.gangway.operators.correction;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.gangway.operators.format.ByteWriter;
-import dev.gangway.operators.format.JsonText;
-import dev.gangway.operators.format.Key;
-import dev.gangway.operators.format.RuleRowEncoder;
+import dev.gangway.operators.format.bytes.ByteWriter;
+import dev.gangway.operators.format.encoder.RuleRowEncoder;
+import dev.gangway.operators.format.json.JsonText;
+import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.stage.DeferredState;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.StateEntry;

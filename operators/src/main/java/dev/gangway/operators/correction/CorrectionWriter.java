@@ -1,9 +1,9 @@
 package dev.gangway.operators.correction;
 
 import dev.gangway.operators.BatchSink;
-import dev.gangway.operators.format.ByteWriter;
-import dev.gangway.operators.format.Key;
-import dev.gangway.operators.format.RecordBatchWriter;
+import dev.gangway.operators.format.bytes.ByteWriter;
+import dev.gangway.operators.format.encoder.RecordBatchWriter;
+import dev.gangway.operators.format.value.Key;
 import dev.gangway.protocol.log.OutputPosition;
 
 /** Writes corrections as record batches, and counts those of the current round. */

@@ -1,6 +1,6 @@
 package dev.gangway.operators.correction;
 
-import dev.gangway.operators.format.ByteWriter;
+import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.StateEntry;
 import java.util.ArrayList;

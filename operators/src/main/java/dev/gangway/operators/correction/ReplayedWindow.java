@@ -1,7 +1,7 @@
 package dev.gangway.operators.correction;
 
-import dev.gangway.operators.format.RecordBatchWriter;
-import dev.gangway.operators.format.RecordCursor;
+import dev.gangway.operators.format.bytes.RecordCursor;
+import dev.gangway.operators.format.encoder.RecordBatchWriter;
 import dev.gangway.operators.stage.DeferredState;
 import dev.gangway.operators.state.ChangelogWriter;
 import java.util.ArrayDeque;

@@ -3,7 +3,7 @@ package dev.gangway.operators.deduplicate;
 import dev.gangway.operators.RecordRouter;
 import dev.gangway.operators.event.EventEdge;
 import dev.gangway.operators.event.EventRecords;
-import dev.gangway.operators.format.Key;
+import dev.gangway.operators.format.value.Key;
 import dev.gangway.protocol.job.JobSpec;
 
 /** The incoming edge of the deduplicate stage. It is keyed by id. */

@@ -1,6 +1,6 @@
 package dev.gangway.operators.deduplicate;
 
-import dev.gangway.operators.format.Key;
+import dev.gangway.operators.format.value.Key;
 import java.util.Arrays;
 
 /** Reusable arguments and results of {@link IdSet#addIds}: ids in one array, in order of effective time. */

@@ -1,9 +1,9 @@
 package dev.gangway.operators.event;
 
-import dev.gangway.operators.format.DecodedEvent;
-import dev.gangway.operators.format.FieldValue;
-import dev.gangway.operators.format.Key;
-import dev.gangway.operators.format.RuleFields;
+import dev.gangway.operators.format.value.DecodedEvent;
+import dev.gangway.operators.format.value.FieldValue;
+import dev.gangway.operators.format.value.Key;
+import dev.gangway.operators.format.value.RuleFields;
 import dev.gangway.protocol.job.JobSpec;
 import java.util.ArrayList;
 import java.util.List;

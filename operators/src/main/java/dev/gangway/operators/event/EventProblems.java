@@ -2,9 +2,9 @@ package dev.gangway.operators.event;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.gangway.operators.format.ByteWriter;
-import dev.gangway.operators.format.ExceptionRows;
-import dev.gangway.operators.format.Key;
+import dev.gangway.operators.format.bytes.ByteWriter;
+import dev.gangway.operators.format.encoder.ExceptionRows;
+import dev.gangway.operators.format.value.Key;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

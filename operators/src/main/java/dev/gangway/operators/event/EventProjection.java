@@ -1,7 +1,7 @@
 package dev.gangway.operators.event;
 
-import dev.gangway.operators.format.ByteWriter;
-import dev.gangway.operators.format.DecodedEvent;
+import dev.gangway.operators.format.bytes.ByteWriter;
+import dev.gangway.operators.format.value.DecodedEvent;
 
 /** Selects what one receiving stage needs of an event. It runs at the source, so that no other field is shuffled. */
 public interface EventProjection {

@@ -1,9 +1,9 @@
 package dev.gangway.operators.event;
 
-import dev.gangway.operators.format.ByteWriter;
-import dev.gangway.operators.format.Bytes;
-import dev.gangway.operators.format.DecodedEvent;
-import dev.gangway.operators.format.Key;
+import dev.gangway.operators.format.bytes.ByteWriter;
+import dev.gangway.operators.format.bytes.Bytes;
+import dev.gangway.operators.format.value.DecodedEvent;
+import dev.gangway.operators.format.value.Key;
 import dev.gangway.protocol.job.CanonicalPosition;
 
 /**

@@ -2,9 +2,9 @@ package dev.gangway.operators.event;
 
 import dev.gangway.operators.RecordRouter;
 import dev.gangway.operators.exception.ExceptionRouter;
-import dev.gangway.operators.format.ByteWriter;
-import dev.gangway.operators.format.DecodedEvent;
-import dev.gangway.operators.format.Key;
+import dev.gangway.operators.format.bytes.ByteWriter;
+import dev.gangway.operators.format.value.DecodedEvent;
+import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.source.EventSink;
 import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.protocol.job.JobSpec;

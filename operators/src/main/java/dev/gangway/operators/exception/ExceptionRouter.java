@@ -1,8 +1,8 @@
 package dev.gangway.operators.exception;
 
 import dev.gangway.operators.RecordRouter;
-import dev.gangway.operators.format.ByteWriter;
-import dev.gangway.operators.format.Key;
+import dev.gangway.operators.format.bytes.ByteWriter;
+import dev.gangway.operators.format.value.Key;
 import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.protocol.job.JobSpec;
 import org.jspecify.annotations.Nullable;

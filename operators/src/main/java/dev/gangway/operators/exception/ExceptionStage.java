@@ -1,9 +1,9 @@
 package dev.gangway.operators.exception;
 
 import dev.gangway.operators.BatchSink;
-import dev.gangway.operators.format.Bytes;
-import dev.gangway.operators.format.Key;
-import dev.gangway.operators.format.RecordBatchWriter;
+import dev.gangway.operators.format.bytes.Bytes;
+import dev.gangway.operators.format.encoder.RecordBatchWriter;
+import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.output.RangeCutter;
 import dev.gangway.operators.output.RowCutter;
 import dev.gangway.operators.stage.KeyGroupState;

@@ -2,7 +2,7 @@ package dev.gangway.operators.expression;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.gangway.operators.format.FieldValue;
+import dev.gangway.operators.format.value.FieldValue;
 import dev.gangway.protocol.job.Expression;
 import java.util.ArrayList;
 import java.util.List;

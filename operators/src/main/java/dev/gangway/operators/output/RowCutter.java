@@ -1,8 +1,8 @@
 package dev.gangway.operators.output;
 
 import dev.gangway.operators.BatchSink;
-import dev.gangway.operators.format.ByteReader;
-import dev.gangway.operators.format.RecordBatchWriter;
+import dev.gangway.operators.format.bytes.ByteReader;
+import dev.gangway.operators.format.encoder.RecordBatchWriter;
 import dev.gangway.protocol.log.OutputPosition;
 import dev.gangway.protocol.log.RecordBatches;
 import java.util.ArrayList;

@@ -1,10 +1,10 @@
 package dev.gangway.operators.source;
 
 import dev.gangway.operators.StartCheck;
-import dev.gangway.operators.format.ByteWriter;
-import dev.gangway.operators.format.MalformedDataException;
-import dev.gangway.operators.format.RecordCursor;
-import dev.gangway.operators.format.WriterSchemas;
+import dev.gangway.operators.format.bytes.ByteWriter;
+import dev.gangway.operators.format.bytes.MalformedDataException;
+import dev.gangway.operators.format.bytes.RecordCursor;
+import dev.gangway.operators.format.decoder.WriterSchemas;
 import dev.gangway.operators.watermark.BatchSummary;
 import dev.gangway.protocol.log.BatchDecompressor;
 import dev.gangway.protocol.log.ProgressHeader;

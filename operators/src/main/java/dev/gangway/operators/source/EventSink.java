@@ -1,8 +1,8 @@
 package dev.gangway.operators.source;
 
-import dev.gangway.operators.format.ByteWriter;
-import dev.gangway.operators.format.DecodedEvent;
-import dev.gangway.operators.format.Key;
+import dev.gangway.operators.format.bytes.ByteWriter;
+import dev.gangway.operators.format.value.DecodedEvent;
+import dev.gangway.operators.format.value.Key;
 import org.jspecify.annotations.Nullable;
 
 /** Receives the classified input records. Arguments are reused after the call returns. */

@@ -2,7 +2,7 @@ package dev.gangway.operators.source;
 
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.LogEvent;
-import dev.gangway.protocol.log.OffsetGaps;
+import dev.gangway.protocol.log.LostOffsets;
 import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
@@ -43,7 +43,7 @@ public abstract sealed class PartitionCursor permits PartitionReader, RangeReade
             }
             int index = batches.readerIndex();
             long baseOffset = batches.getLong(index + RecordBatches.BASE_OFFSET_OFFSET);
-            if (baseOffset > state.nextOffset && !OffsetGaps.canFollow(state.nextOffset, baseOffset)) {
+            if (baseOffset > state.nextOffset && !LostOffsets.canFollow(state.nextOffset, baseOffset)) {
                 throw new IllegalStateException("partition=" + state.partition + " has a batch at baseOffset="
                         + baseOffset + ", but nextOffset=" + state.nextOffset);
             }

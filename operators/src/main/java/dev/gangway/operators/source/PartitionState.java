@@ -1,7 +1,7 @@
 package dev.gangway.operators.source;
 
-import dev.gangway.operators.format.ByteReader;
-import dev.gangway.operators.format.ByteWriter;
+import dev.gangway.operators.format.bytes.ByteReader;
+import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.watermark.PartitionWatermark;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.job.JobSpec;

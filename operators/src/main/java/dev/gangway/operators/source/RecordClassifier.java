@@ -1,16 +1,16 @@
 package dev.gangway.operators.source;
 
 import dev.gangway.operators.StepCounts;
-import dev.gangway.operators.format.ByteWriter;
-import dev.gangway.operators.format.DecodedEvent;
-import dev.gangway.operators.format.EventDecoder;
-import dev.gangway.operators.format.EventDecoders;
-import dev.gangway.operators.format.ExceptionRows;
-import dev.gangway.operators.format.ExceptionRows.Reason;
-import dev.gangway.operators.format.Key;
-import dev.gangway.operators.format.MalformedDataException;
-import dev.gangway.operators.format.RecordCursor;
-import dev.gangway.operators.format.WriterSchemas;
+import dev.gangway.operators.format.bytes.ByteWriter;
+import dev.gangway.operators.format.bytes.MalformedDataException;
+import dev.gangway.operators.format.bytes.RecordCursor;
+import dev.gangway.operators.format.decoder.EventDecoder;
+import dev.gangway.operators.format.decoder.EventDecoders;
+import dev.gangway.operators.format.decoder.WriterSchemas;
+import dev.gangway.operators.format.encoder.ExceptionRows;
+import dev.gangway.operators.format.encoder.ExceptionRows.Reason;
+import dev.gangway.operators.format.value.DecodedEvent;
+import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.watermark.BatchSummary;
 import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.protocol.job.JobSpec;

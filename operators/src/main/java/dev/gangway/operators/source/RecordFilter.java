@@ -1,6 +1,6 @@
 package dev.gangway.operators.source;
 
-import dev.gangway.operators.format.Key;
+import dev.gangway.operators.format.value.Key;
 import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.protocol.job.JobSpec;
 import org.jspecify.annotations.Nullable;

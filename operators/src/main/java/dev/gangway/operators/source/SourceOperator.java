@@ -2,7 +2,7 @@ package dev.gangway.operators.source;
 
 import dev.gangway.operators.StartCheck;
 import dev.gangway.operators.StepCounts;
-import dev.gangway.operators.format.WriterSchemas;
+import dev.gangway.operators.format.decoder.WriterSchemas;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.protocol.job.JobSpec;

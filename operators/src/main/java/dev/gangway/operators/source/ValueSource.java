@@ -1,6 +1,6 @@
 package dev.gangway.operators.source;
 
-import dev.gangway.operators.format.RecordCursor;
+import dev.gangway.operators.format.bytes.RecordCursor;
 import dev.gangway.operators.watermark.BatchSummary;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;

@@ -1,7 +1,7 @@
 package dev.gangway.operators.state;
 
-import dev.gangway.operators.format.Bytes;
-import dev.gangway.operators.format.RecordCursor;
+import dev.gangway.operators.format.bytes.Bytes;
+import dev.gangway.operators.format.bytes.RecordCursor;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.RecordBatches;
 import java.util.zip.CRC32C;

@@ -1,8 +1,8 @@
 package dev.gangway.operators.state;
 
 import dev.gangway.operators.BatchSink;
-import dev.gangway.operators.format.ByteWriter;
-import dev.gangway.operators.format.RecordBatchWriter;
+import dev.gangway.operators.format.bytes.ByteWriter;
+import dev.gangway.operators.format.encoder.RecordBatchWriter;
 import dev.gangway.protocol.job.Watermarks;
 
 /**

@@ -1,6 +1,6 @@
 package dev.gangway.operators.state;
 
-import dev.gangway.operators.format.Bytes;
+import dev.gangway.operators.format.bytes.Bytes;
 import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.Arrays;

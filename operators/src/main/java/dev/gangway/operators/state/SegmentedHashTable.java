@@ -1,6 +1,6 @@
 package dev.gangway.operators.state;
 
-import dev.gangway.operators.format.Bits;
+import dev.gangway.operators.format.bytes.Bits;
 import java.util.Arrays;
 
 /**

@@ -1,7 +1,7 @@
 package dev.gangway.operators.state;
 
-import dev.gangway.operators.format.ByteWriter;
-import dev.gangway.operators.format.Bytes;
+import dev.gangway.operators.format.bytes.ByteWriter;
+import dev.gangway.operators.format.bytes.Bytes;
 
 /** Buffers consecutive records for an executor that has sorted them by effective time. Reusable. */
 public final class SortedRecords implements StageInput {

@@ -1,7 +1,7 @@
 package dev.gangway.operators.state;
 
-import dev.gangway.operators.format.Bytes;
-import dev.gangway.operators.format.Key;
+import dev.gangway.operators.format.bytes.Bytes;
+import dev.gangway.operators.format.value.Key;
 
 /**
  * A flyweight over the unit of a changelog: an effective time, a non-negative value whose meaning the stage defines,

@@ -1,6 +1,6 @@
 package dev.gangway.operators.state;
 
-import dev.gangway.operators.format.Bytes;
+import dev.gangway.operators.format.bytes.Bytes;
 
 /**
  * The held records of {@link #WIDTH_MS} consecutive milliseconds, in one pooled array. Each millisecond has a linked

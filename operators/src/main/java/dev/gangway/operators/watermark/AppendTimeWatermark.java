@@ -1,7 +1,7 @@
 package dev.gangway.operators.watermark;
 
-import dev.gangway.operators.format.ByteReader;
-import dev.gangway.operators.format.ByteWriter;
+import dev.gangway.operators.format.bytes.ByteReader;
+import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.protocol.job.Watermarks;
 
 /** The log's clock, for a job without {@code source.event_time}. No later batch has a smaller append time. */

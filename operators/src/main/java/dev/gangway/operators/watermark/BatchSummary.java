@@ -1,7 +1,7 @@
 package dev.gangway.operators.watermark;
 
 import dev.gangway.protocol.job.Watermarks;
-import dev.gangway.protocol.log.ProducerGaps;
+import dev.gangway.protocol.log.ProducerIntervals;
 import dev.gangway.protocol.log.ProgressHeader;
 import dev.gangway.protocol.log.RecordBatches;
 
@@ -44,10 +44,10 @@ public final class BatchSummary {
     }
 
     public void addEventTime(long eventTimeMs, long watermark) {
-        if (eventTimeMs <= appendTimeMs + ProducerGaps.REGULAR_GAP_MS) {
+        if (eventTimeMs <= appendTimeMs + ProducerIntervals.REGULAR_GAP_MS) {
             lateRecords.addRecord(eventTimeMs < watermark);
         }
-        if (eventTimeMs >= Math.min(watermark, appendTimeMs - ProducerGaps.LONG_GAP_MS)) {
+        if (eventTimeMs >= Math.min(watermark, appendTimeMs - ProducerIntervals.LONG_GAP_MS)) {
             addRecentTime(eventTimeMs);
             oldestRecentTimeMs = Math.min(oldestRecentTimeMs, eventTimeMs);
         }
@@ -59,7 +59,7 @@ public final class BatchSummary {
 
     /** A future time says nothing about the producer's delay, so it is among the latest only if the batch has no other. */
     private void addRecentTime(long eventTimeMs) {
-        boolean isFuture = eventTimeMs > appendTimeMs + ProducerGaps.REGULAR_GAP_MS
+        boolean isFuture = eventTimeMs > appendTimeMs + ProducerIntervals.REGULAR_GAP_MS
                 && hasFlag(RecordBatches.IGNORES_FUTURE_TIMES_FLAG);
         if (!isFuture && hasOnlyFutureTimes()) {
             latestTimes.clearTimes();
@@ -83,9 +83,10 @@ public final class BatchSummary {
             latestTimes.addTime(newestTimeMs);
         }
         boolean isMostlyOld = usesMedian()
-                && getDelayMs() > ProducerGaps.REGULAR_GAP_MS
+                && getDelayMs() > ProducerIntervals.REGULAR_GAP_MS
                 && latestTimes.hasQuorum()
-                && 2 * latestTimes.countTimesFrom(appendTimeMs - ProducerGaps.REGULAR_GAP_MS) < latestTimes.getCount();
+                && 2 * latestTimes.countTimesFrom(appendTimeMs - ProducerIntervals.REGULAR_GAP_MS)
+                        < latestTimes.getCount();
         typicalTimeMs = isMostlyOld ? Math.min(newestTimeMs, latestTimes.findMedianMs()) : newestTimeMs;
     }
 
@@ -136,7 +137,7 @@ public final class BatchSummary {
 
     /**
      * The age of the oldest recent record, or of the newest record if none is recent. A record is recent if it is not
-     * late, or at most {@link ProducerGaps#LONG_GAP_MS} old: a copy of an old event says nothing about delay.
+     * late, or at most {@link ProducerIntervals#LONG_GAP_MS} old: a copy of an old event says nothing about delay.
      */
     public long getDelayMs() {
         return appendTimeMs - Math.min(oldestRecentTimeMs, newestTimeMs);

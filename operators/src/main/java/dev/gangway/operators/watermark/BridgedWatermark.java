@@ -1,7 +1,7 @@
 package dev.gangway.operators.watermark;
 
-import dev.gangway.operators.format.ByteReader;
-import dev.gangway.operators.format.ByteWriter;
+import dev.gangway.operators.format.bytes.ByteReader;
+import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.UpdatedDuration;
 import dev.gangway.protocol.job.Watermarks;

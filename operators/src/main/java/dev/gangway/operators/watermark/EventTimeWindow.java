@@ -1,7 +1,7 @@
 package dev.gangway.operators.watermark;
 
-import dev.gangway.operators.format.ByteReader;
-import dev.gangway.operators.format.ByteWriter;
+import dev.gangway.operators.format.bytes.ByteReader;
+import dev.gangway.operators.format.bytes.ByteWriter;
 
 /** The last 16 event times of a sequence, in order of arrival. */
 final class EventTimeWindow {

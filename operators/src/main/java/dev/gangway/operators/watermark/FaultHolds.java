@@ -2,8 +2,8 @@ package dev.gangway.operators.watermark;
 
 import static dev.gangway.protocol.log.FaultReport.SILENCE_START_TOLERANCE_MS;
 
-import dev.gangway.operators.format.ByteReader;
-import dev.gangway.operators.format.ByteWriter;
+import dev.gangway.operators.format.bytes.ByteReader;
+import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.Fault;
@@ -46,7 +46,7 @@ final class FaultHolds {
     private long lastReportMs = Watermarks.MIN;
 
     /** An earlier hold explains the delay of a record with an event time below this. */
-    private long explainedUntilMs = Watermarks.MIN;
+    private long lastHoldExpiryMs = Watermarks.MIN;
 
     private static final class Hold {
         final Fault fault;
@@ -226,7 +226,7 @@ final class FaultHolds {
         hold.settledMs = timeMs + MIN_START_SPREAD_MS;
         hold.startMs = timeMs - source.producerTimeoutMs();
         hold.ownStartMs = hold.startMs;
-        explainedUntilMs = Math.max(explainedUntilMs, timeMs + source.reconnectTimeoutMs());
+        lastHoldExpiryMs = Math.max(lastHoldExpiryMs, timeMs + source.reconnectTimeoutMs());
     }
 
     /**
@@ -262,7 +262,7 @@ final class FaultHolds {
         }
         for (int index = holds.size() - 1; index >= 0; index--) {
             if (holds.get(index).expiryMs <= clockMs && !isInterrupted(holds.get(index), clockMs)) {
-                explainedUntilMs = Math.max(explainedUntilMs, holds.remove(index).expiryMs);
+                lastHoldExpiryMs = Math.max(lastHoldExpiryMs, holds.remove(index).expiryMs);
             }
         }
     }
@@ -293,7 +293,7 @@ final class FaultHolds {
 
     /** Whether a fault can explain the delay of a record with {@code eventTimeMs}. */
     boolean mayHaveDelayed(long eventTimeMs) {
-        return !holds.isEmpty() || eventTimeMs < explainedUntilMs;
+        return !holds.isEmpty() || eventTimeMs < lastHoldExpiryMs;
     }
 
     /**
@@ -351,7 +351,7 @@ final class FaultHolds {
 
     void writeState(ByteWriter output) {
         output.writeZigzag(lastReportMs);
-        output.writeZigzag(explainedUntilMs);
+        output.writeZigzag(lastHoldExpiryMs);
         output.writeVarint(holds.size());
         for (Hold hold : holds) {
             output.writeByte(FAULTS.indexOf(hold.fault));
@@ -375,7 +375,7 @@ final class FaultHolds {
 
     void readState(ByteReader input) {
         lastReportMs = input.readZigzag();
-        explainedUntilMs = input.readZigzag();
+        lastHoldExpiryMs = input.readZigzag();
         for (long count = input.readVarint(); count > 0; count--) {
             Hold hold = new Hold(FAULTS.get(input.readByte()), input.readZigzag(), input.readZigzag());
             hold.expiryMs = input.readZigzag();

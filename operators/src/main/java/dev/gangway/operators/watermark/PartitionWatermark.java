@@ -1,7 +1,7 @@
 package dev.gangway.operators.watermark;
 
-import dev.gangway.operators.format.ByteReader;
-import dev.gangway.operators.format.ByteWriter;
+import dev.gangway.operators.format.bytes.ByteReader;
+import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.protocol.log.WatermarkHold;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,10 @@
 package dev.gangway.operators.watermark;
 
-import static dev.gangway.protocol.log.ProducerGaps.LONG_GAP_MS;
-import static dev.gangway.protocol.log.ProducerGaps.REGULAR_GAP_MS;
+import static dev.gangway.protocol.log.ProducerIntervals.LONG_GAP_MS;
+import static dev.gangway.protocol.log.ProducerIntervals.REGULAR_GAP_MS;
 
-import dev.gangway.operators.format.ByteReader;
-import dev.gangway.operators.format.ByteWriter;
+import dev.gangway.operators.format.bytes.ByteReader;
+import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.protocol.log.RecordBatches;
 
 /**

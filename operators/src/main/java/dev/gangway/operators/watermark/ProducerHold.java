@@ -1,11 +1,11 @@
 package dev.gangway.operators.watermark;
 
-import static dev.gangway.protocol.log.ProducerGaps.LONG_GAP_MS;
-import static dev.gangway.protocol.log.ProducerGaps.PAUSE_MS;
-import static dev.gangway.protocol.log.ProducerGaps.REGULAR_GAP_MS;
+import static dev.gangway.protocol.log.ProducerIntervals.LONG_GAP_MS;
+import static dev.gangway.protocol.log.ProducerIntervals.PAUSE_MS;
+import static dev.gangway.protocol.log.ProducerIntervals.REGULAR_GAP_MS;
 
-import dev.gangway.operators.format.ByteReader;
-import dev.gangway.operators.format.ByteWriter;
+import dev.gangway.operators.format.bytes.ByteReader;
+import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.Fault;

@@ -1,6 +1,6 @@
 package dev.gangway.operators.window;
 
-import dev.gangway.operators.format.RowResults;
+import dev.gangway.operators.format.encoder.RowResults;
 
 /**
  * One aggregate of one key group. It owns {@link #getWordCount} longs of each key's record, from {@code offset} of

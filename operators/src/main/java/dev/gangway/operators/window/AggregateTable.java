@@ -1,7 +1,7 @@
 package dev.gangway.operators.window;
 
-import dev.gangway.operators.format.Bytes;
-import dev.gangway.operators.format.RowResults;
+import dev.gangway.operators.format.bytes.Bytes;
+import dev.gangway.operators.format.encoder.RowResults;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.RowLayout;

@@ -1,9 +1,9 @@
 package dev.gangway.operators.window;
 
 import dev.gangway.operators.BatchSink;
-import dev.gangway.operators.format.CountRowEncoder;
-import dev.gangway.operators.format.Key;
-import dev.gangway.operators.format.RecordBatchWriter;
+import dev.gangway.operators.format.encoder.CountRowEncoder;
+import dev.gangway.operators.format.encoder.RecordBatchWriter;
+import dev.gangway.operators.format.value.Key;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package dev.gangway.operators.window;
 
-import dev.gangway.operators.format.RowResults;
+import dev.gangway.operators.format.encoder.RowResults;
 import dev.gangway.operators.state.MemoryAccount;
 
 /**

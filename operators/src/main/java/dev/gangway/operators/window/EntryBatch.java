@@ -1,6 +1,6 @@
 package dev.gangway.operators.window;
 
-import dev.gangway.operators.format.Key;
+import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.state.ChangelogReader;
 
 /** Reusable arrays for entries that are processed together, one step at a time, so that their cache misses overlap. */

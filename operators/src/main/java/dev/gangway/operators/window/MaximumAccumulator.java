@@ -1,7 +1,7 @@
 package dev.gangway.operators.window;
 
-import dev.gangway.operators.format.FieldValue;
-import dev.gangway.operators.format.RowResults;
+import dev.gangway.operators.format.encoder.RowResults;
+import dev.gangway.operators.format.value.FieldValue;
 import dev.gangway.operators.state.MemoryAccount;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -1,6 +1,6 @@
 package dev.gangway.operators.window;
 
-import dev.gangway.operators.format.Key;
+import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.state.EntryCursor;
 import dev.gangway.operators.state.LogIndex;
 import dev.gangway.operators.state.MemoryAccount;

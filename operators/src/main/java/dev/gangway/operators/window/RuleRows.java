@@ -1,13 +1,13 @@
 package dev.gangway.operators.window;
 
 import dev.gangway.operators.expression.Condition;
-import dev.gangway.operators.format.ByteReader;
-import dev.gangway.operators.format.ByteWriter;
-import dev.gangway.operators.format.FieldValue;
-import dev.gangway.operators.format.Key;
-import dev.gangway.operators.format.RecordBatchWriter;
-import dev.gangway.operators.format.RowResults;
-import dev.gangway.operators.format.RuleRowEncoder;
+import dev.gangway.operators.format.bytes.ByteReader;
+import dev.gangway.operators.format.bytes.ByteWriter;
+import dev.gangway.operators.format.encoder.RecordBatchWriter;
+import dev.gangway.operators.format.encoder.RowResults;
+import dev.gangway.operators.format.encoder.RuleRowEncoder;
+import dev.gangway.operators.format.value.FieldValue;
+import dev.gangway.operators.format.value.Key;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.RowLayout;
 import java.util.Arrays;

@@ -1,6 +1,6 @@
 package dev.gangway.operators.window;
 
-import dev.gangway.operators.format.RowResults;
+import dev.gangway.operators.format.encoder.RowResults;
 
 /** A sum or a filtered count: 128 bits for each size, low word first. An overflow would need 2^64 events in one window. */
 record SumAccumulator(int sizeCount) implements Accumulator {

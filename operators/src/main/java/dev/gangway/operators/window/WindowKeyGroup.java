@@ -1,8 +1,8 @@
 package dev.gangway.operators.window;
 
 import dev.gangway.operators.BatchSink;
-import dev.gangway.operators.format.CountRowEncoder;
-import dev.gangway.operators.format.RuleRowEncoder;
+import dev.gangway.operators.format.encoder.CountRowEncoder;
+import dev.gangway.operators.format.encoder.RuleRowEncoder;
 import dev.gangway.operators.stage.DeferredState;
 import dev.gangway.operators.state.ChangelogReader;
 import dev.gangway.operators.state.MemoryAccount;

@@ -1,7 +1,7 @@
 package dev.gangway.operators.window;
 
 import dev.gangway.operators.BatchSink;
-import dev.gangway.operators.format.Bytes;
+import dev.gangway.operators.format.bytes.Bytes;
 import dev.gangway.operators.stage.KeyGroupState;
 import dev.gangway.operators.stage.StageOperator;
 import dev.gangway.operators.state.ChangelogWriter;

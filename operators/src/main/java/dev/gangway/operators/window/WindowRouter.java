@@ -1,8 +1,8 @@
 package dev.gangway.operators.window;
 
 import dev.gangway.operators.RecordRouter;
-import dev.gangway.operators.format.Bytes;
-import dev.gangway.operators.format.Key;
+import dev.gangway.operators.format.bytes.Bytes;
+import dev.gangway.operators.format.value.Key;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.UpdatedDuration;
 

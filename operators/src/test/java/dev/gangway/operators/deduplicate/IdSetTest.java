@@ -2,8 +2,8 @@ package dev.gangway.operators.deduplicate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.operators.format.Bytes;
-import dev.gangway.operators.format.Key;
+import dev.gangway.operators.format.bytes.Bytes;
+import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.job.UpdateHistory;
 import dev.gangway.protocol.job.UpdatedDuration;

@@ -3,9 +3,9 @@ package dev.gangway.operators.expression;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.operators.format.DecodedEvent;
-import dev.gangway.operators.format.EventDecoder;
-import dev.gangway.operators.format.RuleFields;
+import dev.gangway.operators.format.decoder.EventDecoder;
+import dev.gangway.operators.format.value.DecodedEvent;
+import dev.gangway.operators.format.value.RuleFields;
 import dev.gangway.operators.pipeline.Jobs;
 import dev.gangway.protocol.job.Expression;
 import dev.gangway.protocol.job.ExpressionParser;

@@ -3,7 +3,7 @@ package dev.gangway.operators.output;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.operators.BatchSink;
-import dev.gangway.operators.format.RecordBatchWriter;
+import dev.gangway.operators.format.encoder.RecordBatchWriter;
 import dev.gangway.protocol.log.OutputPosition;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;

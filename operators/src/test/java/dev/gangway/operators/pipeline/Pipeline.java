@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.gangway.operators.BatchSink;
-import dev.gangway.operators.format.ByteWriter;
-import dev.gangway.operators.format.DecodedEvent;
-import dev.gangway.operators.format.EventDecoder;
-import dev.gangway.operators.format.ExceptionRows;
+import dev.gangway.operators.format.bytes.ByteWriter;
+import dev.gangway.operators.format.decoder.EventDecoder;
+import dev.gangway.operators.format.encoder.ExceptionRows;
+import dev.gangway.operators.format.value.DecodedEvent;
 import dev.gangway.operators.plan.JobPlan;
 import dev.gangway.operators.plan.LocalExecutor;
 import dev.gangway.operators.stage.KeyGroupState;

@@ -3,7 +3,7 @@ package dev.gangway.operators.source;
 import static dev.gangway.operators.source.SourceJobs.DISORDER_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.operators.format.ByteWriter;
+import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.LogEvent;

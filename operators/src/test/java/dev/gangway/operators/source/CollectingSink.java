@@ -2,9 +2,9 @@ package dev.gangway.operators.source;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.gangway.operators.format.ByteWriter;
-import dev.gangway.operators.format.DecodedEvent;
-import dev.gangway.operators.format.Key;
+import dev.gangway.operators.format.bytes.ByteWriter;
+import dev.gangway.operators.format.value.DecodedEvent;
+import dev.gangway.operators.format.value.Key;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;

@@ -5,8 +5,8 @@ import static dev.gangway.operators.source.InputBatches.encodeEvent;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.operators.format.ByteWriter;
-import dev.gangway.operators.format.RecordBatchWriter;
+import dev.gangway.operators.format.bytes.ByteWriter;
+import dev.gangway.operators.format.encoder.RecordBatchWriter;
 import dev.gangway.operators.source.CollectingSink.Result;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.job.Decoding;

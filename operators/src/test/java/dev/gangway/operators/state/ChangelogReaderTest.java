@@ -3,8 +3,8 @@ package dev.gangway.operators.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.gangway.operators.format.Key;
-import dev.gangway.operators.format.RecordBatchWriter;
+import dev.gangway.operators.format.encoder.RecordBatchWriter;
+import dev.gangway.operators.format.value.Key;
 import dev.gangway.protocol.log.RecordBatches;
 import java.util.Arrays;
 import java.util.HexFormat;

@@ -2,7 +2,7 @@ package dev.gangway.operators.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.operators.format.Bytes;
+import dev.gangway.operators.format.bytes.Bytes;
 import dev.gangway.protocol.job.CanonicalPosition;
 import java.util.ArrayList;
 import java.util.List;

@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.operators.watermark.TrafficModel.Fault;
 import dev.gangway.operators.watermark.TrafficModel.Partitioner;
 import dev.gangway.protocol.log.LogEvent;
-import dev.gangway.protocol.log.ProducerGaps;
+import dev.gangway.protocol.log.ProducerIntervals;
 import dev.gangway.protocol.log.WatermarkHold;
 import dev.gangway.testsupport.KnownIssue;
 import java.util.stream.LongStream;
@@ -117,13 +117,13 @@ class SteadyProducerTest extends PartitionDriver {
         flags = ALL_PARTITIONS_FLAG | CONTINUOUS_PRODUCER_FLAG;
         produceFreshEvents(1600, 80);
         advanceTime(100);
-        assertHeldAt(nowMs - ProducerGaps.PAUSE_MS);
+        assertHeldAt(nowMs - ProducerIntervals.PAUSE_MS);
 
         watermark.observeLogEvent(new LogEvent(LogEvent.Kind.PRODUCER_PAUSED, nowMs + 1, nowMs, producerId));
         advanceTime(1000);
         watermark.observeLogEvent(new LogEvent(LogEvent.Kind.PRODUCER_RESUMED, nowMs + 1, nowMs, producerId));
         advanceTime(100);
-        assertHeldAt(nowMs - ProducerGaps.PAUSE_MS - 1000);
+        assertHeldAt(nowMs - ProducerIntervals.PAUSE_MS - 1000);
     }
 
     @ParameterizedTest

@@ -2,7 +2,7 @@ package dev.gangway.operators.window;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.operators.format.Key;
+import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.state.MemoryAccount;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -2,7 +2,7 @@ package dev.gangway.operators.window;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.operators.format.RowResults;
+import dev.gangway.operators.format.encoder.RowResults;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.job.RowLayout;
 import dev.gangway.protocol.job.WindowRules;

@@ -155,7 +155,7 @@ public final class AdminClient {
      * or no majority is reachable. Returns before the recovery is complete.
      */
     public void forceRecovery() {
-        sendConsent(AdminEndpoint.FORCE_RECOVERY);
+        sendApproval(AdminEndpoint.FORCE_RECOVERY);
     }
 
     /**
@@ -163,7 +163,7 @@ public final class AdminClient {
      * cluster. It fails and returns like {@link #forceRecovery}.
      */
     public void acceptCoordinators() {
-        sendConsent(AdminEndpoint.ACCEPT_COORDINATORS);
+        sendApproval(AdminEndpoint.ACCEPT_COORDINATORS);
     }
 
     /** Returns the committed metadata, as the content of a backup file. */
@@ -171,7 +171,7 @@ public final class AdminClient {
         return callLeader(AdminEndpoint.CREATE_BACKUP, Map.of(), byte[].class);
     }
 
-    private void sendConsent(AdminEndpoint endpoint) {
+    private void sendApproval(AdminEndpoint endpoint) {
         Address address = probeCoordinators().stream()
                 .filter(probe -> probe.status() != null)
                 .findFirst()

@@ -1,5 +1,6 @@
 package dev.gangway.protocol.cluster;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.runtime.Address;
@@ -17,7 +18,7 @@ import java.util.Map;
  * @param partitionOwners the reader of each input partition
  * @param exceptionOwners the writer of each partition of the exceptions topic; with deduplication, its owners
  * @param stages the keyed stages: deduplication first, then the windows in the order of {@code spec}. A window that
- *     a fill computes is absent, and the attempt only writes its exception rows
+ *     a bootstrap computes is absent, and the attempt only writes its exception rows
  * @param topologyVersion a topology of at least this version has the job's topics, fence and retention pins
  * @param fence the number of the job's {@link JobFence}
  * @param barrierIntervalMs a multiple of {@link Watermarks#STEP_MS}
@@ -86,9 +87,14 @@ public record Deployment(
      * @param checkUntilMs members report whether their input before it is ambiguous, and no barrier exceeds it until it is
      *     committed. So no row depends on such input. {@link Watermarks#MIN} for no check
      * @param endWatermark no barrier exceeds it
-     * @param fill whether the attempt only fills stages that an update has added to another job
+     * @param bootstrap whether the attempt only bootstraps stages that an update has added to another job
      */
-    public record Bounds(long readFromMs, long startMs, long checkUntilMs, long endWatermark, boolean fill) {
+    public record Bounds(
+            long readFromMs,
+            long startMs,
+            long checkUntilMs,
+            long endWatermark,
+            @JsonProperty("fill") boolean bootstrap) {
         public static final Bounds UNBOUNDED =
                 new Bounds(Long.MIN_VALUE, Watermarks.MIN, Watermarks.MIN, Watermarks.MAX, false);
     }

@@ -22,8 +22,8 @@ public record RecoveryReport(LogPosition committed, Wait waitsFor, long lostByte
         /** All replicas answer, and none has some sealed segment. Only its readers wait. */
         SEALED_SEGMENTS;
 
-        /** Whether only the return of a lost copy, or the operator's consent, ends the wait. */
-        public boolean needsConsent() {
+        /** Whether only the return of a lost copy, or the operator's approval, ends the wait. */
+        public boolean needsApproval() {
             return this != NONE && this != REPLICAS;
         }
     }

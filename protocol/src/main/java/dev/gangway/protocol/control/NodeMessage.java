@@ -5,7 +5,7 @@ import dev.gangway.protocol.cluster.DiskForecast;
 import dev.gangway.protocol.cluster.EmitPosition;
 import dev.gangway.protocol.cluster.InputEnd;
 import dev.gangway.protocol.cluster.MemberMetrics;
-import dev.gangway.protocol.cluster.MetadataCopy;
+import dev.gangway.protocol.cluster.MetadataExcerpt;
 import dev.gangway.protocol.cluster.MetadataPosition;
 import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.cluster.ShardReport;
@@ -87,11 +87,11 @@ public sealed interface NodeMessage {
             @Nullable String zone,
             Address address,
             Address kafkaAddress,
-            @Nullable MetadataCopy metadata,
+            @Nullable MetadataExcerpt metadata,
             List<Integer> storedShardIds,
             boolean hasOpenShards)
             implements Registration {
-        /** Returns this registration with the {@linkplain MetadataCopy#createSummary summary} of {@code metadata}. */
+        /** Returns this registration with the {@linkplain MetadataExcerpt#createSummary summary} of {@code metadata}. */
         public RegisterLogNode createSummary() {
             return new RegisterLogNode(
                     nodeId,

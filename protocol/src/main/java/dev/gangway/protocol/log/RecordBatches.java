@@ -39,7 +39,7 @@ public final class RecordBatches {
 
     /**
      * The batch's producer writes to all partitions of the shard, with gaps of 50 to 200 ms in single ones, and pauses in the shard for over {@link
-     * ProducerGaps#PAUSE_MS} at most about once a second. Its next pause is stored as a {@code PRODUCER_PAUSED} event.
+     * ProducerIntervals#PAUSE_MS} at most about once a second. Its next pause is stored as a {@code PRODUCER_PAUSED} event.
      */
     public static final int CONTINUOUS_PRODUCER_FLAG = 0x0400;
 
@@ -60,7 +60,7 @@ public final class RecordBatches {
 
     /**
      * Set since release 0.5.0, and valid only with {@link #IGNORES_FUTURE_TIMES_FLAG}: the batch's producer has gaps of 50 to
-     * 200 ms in single partitions, but appends to the shard so often that it has no gap of {@link ProducerGaps#PAUSE_MS}
+     * 200 ms in single partitions, but appends to the shard so often that it has no gap of {@link ProducerIntervals#PAUSE_MS}
      * by chance. Unlike {@link #CONTINUOUS_PRODUCER_FLAG}, it does not depend on how often the producer pauses.
      */
     public static final int BUSY_PRODUCER_FLAG = 0x0100;

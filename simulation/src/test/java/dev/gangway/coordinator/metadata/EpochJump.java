@@ -21,7 +21,7 @@ public final class EpochJump {
             group = current == null || current.findActiveGroup() == null ? group : current.findActiveGroup();
         }
         Job job = Objects.requireNonNull(metadata.findJob(jobName));
-        Deployment.CommittedEpoch last = job.committed();
+        Deployment.CommittedEpoch last = job.findCommittedEpoch();
         List<Change> changes = List.of(
                 new Change.BeginAttempt(job.id(), JobState.RECOVERING, "", group, null),
                 new Change.CommitEpoch(

@@ -1,6 +1,6 @@
 package dev.gangway.coordinator.metadata;
 
-import dev.gangway.coordinator.scheduling.JobSwitches;
+import dev.gangway.coordinator.lifecycle.JobSwitches;
 import dev.gangway.protocol.job.DecodingRules;
 import dev.gangway.simulation.cluster.ConsensusGroup;
 import java.util.List;

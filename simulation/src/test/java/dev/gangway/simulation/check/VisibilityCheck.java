@@ -2,7 +2,7 @@ package dev.gangway.simulation.check;
 
 import static dev.gangway.simulation.Invariants.require;
 
-import dev.gangway.log.service.PartitionService;
+import dev.gangway.log.node.PartitionService;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.TopicInfo;

@@ -64,7 +64,7 @@ public final class AdminSession {
                 .<Optional<Throwable>>sendRequest(
                         REQUEST_TIMEOUT_MS,
                         (service, reply) -> {
-                            var unused = command.callService(cluster.lossConsents.observeCalls(service), requestId)
+                            var unused = command.callService(cluster.lossApprovals.observeCalls(service), requestId)
                                     .whenComplete((result, error) -> reply.accept(Optional.ofNullable(error)));
                         },
                         response -> {

@@ -5,7 +5,7 @@ import static dev.gangway.simulation.scenario.Choices.chooseInt;
 import static dev.gangway.simulation.scenario.Choices.choosePercent;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.gangway.log.service.PartitionService;
+import dev.gangway.log.node.PartitionService;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.log.ProgressHeader;
 import dev.gangway.protocol.log.RecordBatches;
@@ -182,7 +182,7 @@ public final class ModelBridge implements SimulatedProducer {
 
         private void finishBatch(long baseOffset) {
             require(
-                    cluster.lossConsents.canFollow(endOffset, baseOffset),
+                    cluster.lossApprovals.canFollow(endOffset, baseOffset),
                     "partition=%d has the bridge's batch at offset=%d instead of %d",
                     index,
                     baseOffset,

@@ -2,7 +2,7 @@ package dev.gangway.simulation.client;
 
 import static dev.gangway.simulation.Invariants.require;
 
-import dev.gangway.log.service.PartitionService;
+import dev.gangway.log.node.PartitionService;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.simulatedruntime.Simulator;
@@ -147,7 +147,7 @@ final class PartitionConsumer {
                 MemoryRecords.readableRecords(ByteBuffer.wrap(batches)).batches()) {
             batch.ensureValid();
             require(
-                    (cluster.lossConsents.canFollow(nextOffset, batch.baseOffset())
+                    (cluster.lossApprovals.canFollow(nextOffset, batch.baseOffset())
                                     || (nextOffset == offset && batch.baseOffset() < offset))
                             && batch.lastOffset() >= nextOffset,
                     "topic=%s partition=%d returned baseOffset=%d for offset=%d",

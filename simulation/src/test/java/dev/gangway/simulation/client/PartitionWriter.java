@@ -2,7 +2,7 @@ package dev.gangway.simulation.client;
 
 import static dev.gangway.simulation.Invariants.require;
 
-import dev.gangway.log.service.PartitionService;
+import dev.gangway.log.node.PartitionService;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.simulatedruntime.Simulator;
 import dev.gangway.simulation.cluster.Endpoint;

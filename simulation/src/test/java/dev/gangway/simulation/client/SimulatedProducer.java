@@ -1,6 +1,6 @@
 package dev.gangway.simulation.client;
 
-import dev.gangway.log.service.PartitionService;
+import dev.gangway.log.node.PartitionService;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulation.cluster.Endpoint;
 import dev.gangway.simulation.cluster.SimulatedCluster;

@@ -4,9 +4,9 @@ import dev.gangway.coordinator.Coordinator;
 import dev.gangway.coordinator.CoordinatorConfig;
 import dev.gangway.log.LogNode;
 import dev.gangway.log.kafka.KafkaEndpoint;
-import dev.gangway.log.service.LogNodeConfig;
-import dev.gangway.log.service.PartitionService;
-import dev.gangway.log.storage.MetadataCopyFile;
+import dev.gangway.log.node.LogNodeConfig;
+import dev.gangway.log.node.PartitionService;
+import dev.gangway.log.storage.MetadataExcerptFile;
 import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.ShardInfo;
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedCluster {
     private static final LogTopology NO_TOPOLOGY = new LogTopology("", -1, List.of(), List.of(), List.of());
     public final SimulatedSchemaRegistry schemaRegistry = new SimulatedSchemaRegistry();
-    public final LossConsents lossConsents = new LossConsents();
+    public final LossApprovals lossApprovals = new LossApprovals();
 
     private static final int NODE_PORT = 1;
     private static final int KAFKA_PORT = 2;
@@ -129,7 +129,7 @@ public final class SimulatedCluster {
 
     /** Runs {@code cluster restore} on a log node's host, and leaves the node stopped. */
     public void assignClusterId(SimulatedHost host, String clusterId) {
-        var result = MetadataCopyFile.assignClusterId(host.start().getDisk(), clusterId);
+        var result = MetadataExcerptFile.assignClusterId(host.start().getDisk(), clusterId);
         simulator.runUntil(result::isDone, Duration.ofSeconds(5));
         result.join();
         startLogNode(host, host.getName().substring(hostPrefix.length()));

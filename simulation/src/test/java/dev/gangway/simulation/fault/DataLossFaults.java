@@ -51,7 +51,7 @@ final class DataLossFaults {
     private final Map<Integer, ShardInfo> damagedShardsById = new HashMap<>();
     private final Map<Integer, List<String>> unwrittenReplicasByShardId = new HashMap<>();
     private final Set<Integer> returnedShardIds = new HashSet<>();
-    private final AdminSession consentSession;
+    private final AdminSession approvalSession;
     private final int lastInitialShardId;
     private boolean rolledBack;
     private @Nullable String rollbackWait;
@@ -62,7 +62,7 @@ final class DataLossFaults {
         this.cluster = cluster;
         simulator = cluster.getSimulator();
         random = simulator.getRandom();
-        consentSession = new AdminSession(cluster, "consent");
+        approvalSession = new AdminSession(cluster, "consent");
         lastInitialShardId = cluster.refreshTopology().shards().stream()
                 .mapToInt(ShardInfo::id)
                 .max()
@@ -71,10 +71,10 @@ final class DataLossFaults {
     }
 
     /**
-     * All coordinators restart from an old backup. Later their newest directories return, or the operator consents. Even
+     * All coordinators restart from an old backup. Later their newest directories return, or the operator approves. Even
      * then no row may be lost or repeated.
      */
-    void rollBackCoordinators(boolean consents) {
+    void rollBackCoordinators(boolean approvals) {
         ConsensusGroup consensus = cluster.getConsensus();
         ConsensusGroup.Backup old = consensus.takeBackup();
         simulator.runFor(RECORDING_PERIOD.multipliedBy(2).plusMillis(random.nextInt(1_500)));
@@ -90,7 +90,7 @@ final class DataLossFaults {
         long version = cluster.refreshTopology().version();
         simulator.runFor(Duration.ofMillis(random.nextInt(3_000)));
         require(cluster.refreshTopology().version() == version, "waiting coordinators have changed the topology");
-        if (consents) {
+        if (approvals) {
             acceptDataLoss();
         } else {
             LOG.info("The coordinators restart from their newest metadata");
@@ -185,7 +185,7 @@ final class DataLossFaults {
         rollbackWait = status.waitingFor();
         require(rollbackWait == null || rolledBack, "the coordinators wait without a rollback: %s", rollbackWait);
         for (ShardStatus shard : status.shards()) {
-            if (!shard.waitsFor().needsConsent()) {
+            if (!shard.waitsFor().needsApproval()) {
                 continue;
             }
             if (shard.waitsFor() == Wait.EMPTY_MAJORITY
@@ -239,8 +239,8 @@ final class DataLossFaults {
     }
 
     private void acceptDataLoss() {
-        if (consentSession.isIdle()) {
-            consentSession.submitCommand(
+        if (approvalSession.isIdle()) {
+            approvalSession.submitCommand(
                     "accept data loss",
                     (service, requestId) -> service.acceptDataLoss(new AdminRequest.AcceptDataLoss(requestId)));
         }

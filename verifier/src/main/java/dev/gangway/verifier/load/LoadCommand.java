@@ -186,7 +186,7 @@ public final class LoadCommand implements Callable<Integer> {
             EventGenerator generator = new EventGenerator(options, loadSeed, startMs);
             int totalCount = processCount * producerCount;
             boolean hasRate = command.commandLine().getParseResult().hasMatchedOption("--rate");
-            Fleet fleet = new Fleet(options, totalCount, loadSeed, hasRate);
+            ProducerGroup fleet = new ProducerGroup(options, totalCount, loadSeed, hasRate);
             List<SendStatistics> statistics = parallel.mapIndexes(
                     producerCount,
                     index -> runsFleet

@@ -73,8 +73,8 @@ final class LoadProducer implements AutoCloseable {
     }
 
     /** Sends this producer's periods of the fleet load, then closes the client. */
-    SendStatistics sendFleetLoad(Fleet fleet, long seed, long loadStartMs, BooleanSupplier isStopped) {
-        for (Fleet.Period period : fleet.planPeriods(producerIndex)) {
+    SendStatistics sendFleetLoad(ProducerGroup fleet, long seed, long loadStartMs, BooleanSupplier isStopped) {
+        for (ProducerGroup.Period period : fleet.planPeriods(producerIndex)) {
             long startMs = loadStartMs + period.startMs();
             if (client == null) {
                 // Closing the last client may have taken longer than the planned stop.

@@ -2,7 +2,7 @@ package dev.gangway.verifier.recount;
 
 import dev.gangway.verifier.job.Corrections;
 import dev.gangway.verifier.job.Job;
-import dev.gangway.verifier.recount.KeyRecount.Copies;
+import dev.gangway.verifier.recount.KeyRecount.Duplicates;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLongPair;
@@ -34,7 +34,7 @@ final class CorrectionRecount {
     private final Deque<Slide> history = new ArrayDeque<>();
 
     /** The other copies. */
-    private final Long2ObjectOpenHashMap<List<Copies>> lateCopiesByKey = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectOpenHashMap<List<Duplicates>> lateCopiesByKey = new Long2ObjectOpenHashMap<>();
 
     /** By round and key, the window ends that its late copies can change. */
     private final NavigableMap<Long, Long2ObjectOpenHashMap<LongLongPair>> pendingRounds = new TreeMap<>();
@@ -88,7 +88,7 @@ final class CorrectionRecount {
                 entries, start + WindowShard.COPY_RULES, start + WindowShard.COPY_RULES + ruleLength);
         lateCopiesByKey
                 .computeIfAbsent(key, unused -> new ArrayList<>())
-                .add(new Copies(plainEnd, lateEnd, roundMs, 1, values));
+                .add(new Duplicates(plainEnd, lateEnd, roundMs, 1, values));
         if (roundMs < Long.MAX_VALUE && roundMs <= throughMs) {
             pendingRounds
                     .computeIfAbsent(roundMs, unused -> new Long2ObjectOpenHashMap<>())
@@ -142,7 +142,7 @@ final class CorrectionRecount {
     /** Requires every slide through {@code horizonMs}. */
     void computeRoundsThrough(long horizonMs) {
         Map<Long, Long2ObjectOpenHashMap<LongLongPair>> rounds = pendingRounds.headMap(horizonMs, true);
-        Long2ObjectOpenHashMap<List<Copies>> copiesByKey = collectCopies(rounds);
+        Long2ObjectOpenHashMap<List<Duplicates>> copiesByKey = collectCopies(rounds);
         rounds.forEach((roundMs, ranges) ->
                 ranges.forEach((key, range) -> compareRows(key, copiesByKey.get(key), roundMs, range)));
         rounds.clear();
@@ -159,8 +159,9 @@ final class CorrectionRecount {
     }
 
     /** One scan of the history serves all keys of {@code rounds}. */
-    private Long2ObjectOpenHashMap<List<Copies>> collectCopies(Map<Long, Long2ObjectOpenHashMap<LongLongPair>> rounds) {
-        Long2ObjectOpenHashMap<List<Copies>> copiesByKey = new Long2ObjectOpenHashMap<>();
+    private Long2ObjectOpenHashMap<List<Duplicates>> collectCopies(
+            Map<Long, Long2ObjectOpenHashMap<LongLongPair>> rounds) {
+        Long2ObjectOpenHashMap<List<Duplicates>> copiesByKey = new Long2ObjectOpenHashMap<>();
         long firstEnd = Long.MAX_VALUE;
         for (Long2ObjectOpenHashMap<LongLongPair> ranges : rounds.values()) {
             for (var range : ranges.long2ObjectEntrySet()) {
@@ -171,7 +172,7 @@ final class CorrectionRecount {
         for (Slide slide : history) {
             long[] entries = slide.entries();
             for (int index = 0; slide.windowEnd() > firstEnd && index < entries.length; index += 1 + ruleLength) {
-                List<Copies> copies = copiesByKey.get(entries[index]);
+                List<Duplicates> copies = copiesByKey.get(entries[index]);
                 if (copies != null) {
                     addOnTimeCopy(
                             copies, slide.windowEnd(), Arrays.copyOfRange(entries, index + 1, index + 1 + ruleLength));
@@ -182,16 +183,16 @@ final class CorrectionRecount {
     }
 
     /** Merges equal copies, so that a hot key has one element per slide. */
-    private static void addOnTimeCopy(List<Copies> copies, long windowEnd, long[] values) {
-        Copies last = copies.get(copies.size() - 1);
+    private static void addOnTimeCopy(List<Duplicates> copies, long windowEnd, long[] values) {
+        Duplicates last = copies.get(copies.size() - 1);
         int count = 1;
         if (values.length == 0 && last.plainEnd() == windowEnd && last.lateEnd() == windowEnd) {
             count += copies.remove(copies.size() - 1).count();
         }
-        copies.add(new Copies(windowEnd, windowEnd, Long.MAX_VALUE, count, values));
+        copies.add(new Duplicates(windowEnd, windowEnd, Long.MAX_VALUE, count, values));
     }
 
-    private void compareRows(long key, List<Copies> copies, long roundMs, LongLongPair range) {
+    private void compareRows(long key, List<Duplicates> copies, long roundMs, LongLongPair range) {
         long firstEnd = Math.max(range.leftLong(), window.findNextWindowEnd(Math.max(startFromMs, Recount.START_MS)));
         Map<Long, long[]> current =
                 new KeyRecount(job, window).computeRows(copies, roundMs - intervalMs, firstEnd, range.rightLong());

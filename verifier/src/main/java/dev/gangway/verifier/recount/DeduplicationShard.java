@@ -19,10 +19,10 @@ import java.util.stream.IntStream;
  */
 final class DeduplicationShard {
     /** A copy that is assumed to be on time and canonical, although it may have been late until {@code latestTimeMs}. */
-    private record AssumedCopy(long valueHash, long latestTimeMs) {}
+    private record AssumedDuplicate(long valueHash, long latestTimeMs) {}
 
     /** By id hash, in the order of the decisions. Empty if unique rows show the canonical copies. */
-    private final Long2ObjectLinkedOpenHashMap<AssumedCopy> assumedCopies = new Long2ObjectLinkedOpenHashMap<>();
+    private final Long2ObjectLinkedOpenHashMap<AssumedDuplicate> assumedCopies = new Long2ObjectLinkedOpenHashMap<>();
 
     private final TimeQueue candidates = new TimeQueue();
     private final long[] expectedRow = new long[RowMatcher.COUNTS];
@@ -137,7 +137,7 @@ final class DeduplicationShard {
             if (isAmbiguous && !hasUniqueRows(timeMs)) {
                 assumedCopies.putAndMoveToLast(
                         idHigh,
-                        new AssumedCopy(
+                        new AssumedDuplicate(
                                 entries[start + Candidates.VALUE_HASH], entries[start + Candidates.LATEST_TIME]));
             }
             expectRows(entries, start);
@@ -152,7 +152,7 @@ final class DeduplicationShard {
     }
 
     private boolean conflictsWithAssumedCopy(long[] entries, int start) {
-        AssumedCopy assumed = assumedCopies.get(entries[start + Candidates.ID_HIGH]);
+        AssumedDuplicate assumed = assumedCopies.get(entries[start + Candidates.ID_HIGH]);
         return assumed != null
                 && assumed.valueHash() != entries[start + Candidates.VALUE_HASH]
                 && assumed.latestTimeMs() >= entries[start + Candidates.TIME];

@@ -21,9 +21,9 @@ final class KeyRecount {
      * @param roundMs the round of corrections from which they count as on time
      */
     @SuppressWarnings("ArrayRecordComponent")
-    record Copies(long plainEnd, long lateEnd, long roundMs, int count, long[] values) {}
+    record Duplicates(long plainEnd, long lateEnd, long roundMs, int count, long[] values) {}
 
-    private record Change(long windowEnd, Copies copies, int sizeIndex, int sign) {}
+    private record Change(long windowEnd, Duplicates copies, int sizeIndex, int sign) {}
 
     private static final long KEY = 0;
 
@@ -38,11 +38,11 @@ final class KeyRecount {
     }
 
     /** Returns, by window end, the rows after the round at {@code roundMs}, in the layout of {@link RowMatcher}. */
-    Map<Long, long[]> computeRows(List<Copies> allCopies, long roundMs, long firstEnd, long lastEnd) {
+    Map<Long, long[]> computeRows(List<Duplicates> allCopies, long roundMs, long firstEnd, long lastEnd) {
         List<Change> changes = new ArrayList<>();
         NavigableSet<Long> windowEnds = new TreeSet<>();
         int largestIndex = window.sizesMs().indexOf(window.findLargestSizeMs());
-        for (Copies copies : allCopies) {
+        for (Duplicates copies : allCopies) {
             long startEnd = copies.roundMs() <= roundMs ? copies.plainEnd() : copies.lateEnd();
             for (int sizeIndex = 0; sizeIndex < window.sizesMs().size(); sizeIndex++) {
                 long expiryEnd = copies.plainEnd() + window.sizesMs().get(sizeIndex);

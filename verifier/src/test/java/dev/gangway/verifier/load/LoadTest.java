@@ -106,11 +106,11 @@ class LoadTest {
 
     @Test
     void fleetHasSpecifiedRatesAndIdleAndRestartingProducers() {
-        Fleet fleet = new Fleet(parseOptions("--fleet --duration 100s"), 200, 1, false);
-        List<List<Fleet.Period>> plans =
+        ProducerGroup fleet = new ProducerGroup(parseOptions("--fleet --duration 100s"), 200, 1, false);
+        List<List<ProducerGroup.Period>> plans =
                 IntStream.range(0, 200).mapToObj(fleet::planPeriods).toList();
 
-        assertThat(plans.stream().flatMap(List::stream).map(Fleet.Period::eventsPerSecond))
+        assertThat(plans.stream().flatMap(List::stream).map(ProducerGroup.Period::eventsPerSecond))
                 .allMatch(rate -> rate >= 5 && rate <= 500);
         assertThat(plans)
                 .filteredOn(periods -> periods.get(0).durationMs() == 1000)
@@ -122,12 +122,12 @@ class LoadTest {
 
     @Test
     void fleetScalesToTotalRate() {
-        Fleet fleet = new Fleet(parseOptions("--fleet --rate 1000"), 200, 1, true);
+        ProducerGroup fleet = new ProducerGroup(parseOptions("--fleet --rate 1000"), 200, 1, true);
 
         assertThat(IntStream.range(0, 200)
                         .mapToObj(producer -> fleet.planPeriods(producer).get(0))
                         .filter(period -> period.durationMs() > 1000)
-                        .mapToDouble(Fleet.Period::eventsPerSecond)
+                        .mapToDouble(ProducerGroup.Period::eventsPerSecond)
                         .sum())
                 .isCloseTo(1000, within(0.01));
     }

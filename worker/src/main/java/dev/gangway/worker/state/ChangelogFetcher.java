@@ -37,7 +37,7 @@ public final class ChangelogFetcher {
     }
 
     /** Applies the next entries below {@code watermark}, which is durable. */
-    public void fetchBatches(KeyGroupReplica replica, long watermark, Consumer<Result> callback) {
+    public void fetchBatches(VersionedKeyGroup replica, long watermark, Consumer<Result> callback) {
         requestBatches(
                 replica.getId(),
                 replica.getAppliedThrough(),
@@ -50,7 +50,7 @@ public final class ChangelogFetcher {
      * Applies every batch that the deployment's base epoch commits. The log reads each response while the previous one
      * is applied. {@code callback} runs after each response.
      */
-    public void restoreReplica(KeyGroupReplica replica, Consumer<Result> callback) {
+    public void restoreReplica(VersionedKeyGroup replica, Consumer<Result> callback) {
         restoreAfter(replica, replica.getAppliedThrough(), callback);
     }
 
@@ -65,7 +65,7 @@ public final class ChangelogFetcher {
         log.cancelRequests(this);
     }
 
-    private void restoreAfter(KeyGroupReplica replica, long afterTimestamp, Consumer<Result> callback) {
+    private void restoreAfter(VersionedKeyGroup replica, long afterTimestamp, Consumer<Result> callback) {
         Deployment.CommittedEpoch base = deployment.base();
         requestBatches(replica.getId(), afterTimestamp, base.watermark(), FETCH_BYTES, batches -> {
             if (batches.result() == Result.PARTIAL) {
@@ -123,7 +123,7 @@ public final class ChangelogFetcher {
 
     /** The batches of whole steps. */
     record Batches(List<byte[]> batches, Result result) {
-        Result applyTo(KeyGroupReplica replica) {
+        Result applyTo(VersionedKeyGroup replica) {
             batches.forEach(replica::applyBatch);
             return result;
         }

@@ -11,7 +11,7 @@ import dev.gangway.worker.log.OutputAppender;
 import dev.gangway.worker.log.PartitionWriter;
 import dev.gangway.worker.state.ChangelogFetcher;
 import dev.gangway.worker.state.KeyGroupId;
-import dev.gangway.worker.state.KeyGroupReplica;
+import dev.gangway.worker.state.VersionedKeyGroup;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Map;
@@ -51,7 +51,7 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
     private final TaskContext context;
     private final ChangelogFetcher changelog;
     private final KeyGroupProcessor processor;
-    private final KeyGroupReplica replica;
+    private final VersionedKeyGroup replica;
     private final DeferredState state;
     private final IntUnaryOperator workLimiter;
     private final PartitionWriter changelogWriter;
@@ -93,7 +93,7 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
             ChangelogFetcher changelog,
             Stage stage,
             KeyGroupProcessor processor,
-            KeyGroupReplica replica,
+            VersionedKeyGroup replica,
             DeferredState state,
             CorrectionScheduler corrections,
             MemberBudget budget) {

@@ -10,14 +10,14 @@ import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.worker.log.OutputAppender;
 import dev.gangway.worker.log.PartitionWriter;
 import dev.gangway.worker.state.KeyGroupId;
-import dev.gangway.worker.state.KeyGroupReplica;
+import dev.gangway.worker.state.VersionedKeyGroup;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A key group whose operator updates the state, if it has one, and writes the rows at each barrier. */
 final class DirectKeyGroupTask implements KeyGroupTask {
     private final KeyGroupProcessor processor;
-    private final @Nullable KeyGroupReplica replica;
+    private final @Nullable VersionedKeyGroup replica;
     private final PartitionWriter rows;
     private final PartitionWriter changelog;
     private final MemoryAccount memory;
@@ -30,7 +30,7 @@ final class DirectKeyGroupTask implements KeyGroupTask {
             Stage stage,
             int keyGroup,
             KeyGroupProcessor processor,
-            @Nullable KeyGroupReplica replica) {
+            @Nullable VersionedKeyGroup replica) {
         this.processor = processor;
         this.replica = replica;
         memory = context.getMemory();

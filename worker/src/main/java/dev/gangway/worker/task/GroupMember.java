@@ -16,7 +16,7 @@ import dev.gangway.shuffle.Shuffle;
 import dev.gangway.shuffle.ShuffleConfig;
 import dev.gangway.worker.log.OutputAppender;
 import dev.gangway.worker.state.ChangelogFetcher;
-import dev.gangway.worker.state.KeyGroupReplica;
+import dev.gangway.worker.state.VersionedKeyGroup;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -73,7 +73,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
             LoopServices services,
             Deployment deployment,
             int memberIndex,
-            List<KeyGroupReplica> replicas,
+            List<VersionedKeyGroup> replicas,
             Consumer<NodeMessage.AttemptReport> reports) {
         this.services = services;
         memory = services.memory().createChild();

@@ -1,7 +1,7 @@
 package dev.gangway.worker.task;
 
 import dev.gangway.operators.source.PartitionReader;
-import dev.gangway.protocol.log.OffsetGaps;
+import dev.gangway.protocol.log.LostOffsets;
 
 /** One input partition of a source task: its reader, and how far the log is ahead of it. */
 final class InputPartition {
@@ -27,7 +27,7 @@ final class InputPartition {
 
     /** The records that the log had beyond the scan at the last fetch. */
     long getUnscannedCount() {
-        return reader.isAtEnd() ? 0 : OffsetGaps.countRecords(reader.getNextOffset(), logEndOffset);
+        return reader.isAtEnd() ? 0 : LostOffsets.countRecords(reader.getNextOffset(), logEndOffset);
     }
 
     /** The records that wait in the log. */

@@ -15,7 +15,7 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.worker.state.ChangelogFetcher;
 import dev.gangway.worker.state.KeyGroupId;
-import dev.gangway.worker.state.KeyGroupReplica;
+import dev.gangway.worker.state.VersionedKeyGroup;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -45,11 +45,11 @@ final class PlanTasks {
     private final KeyGroupProcessor[][] processorsByStageId = new KeyGroupProcessor[JobSpec.EXCEPTIONS_STAGE_ID + 1][];
 
     /** The replicas that an operator reads at each barrier. */
-    private final List<KeyGroupReplica> directReplicas = new ArrayList<>();
+    private final List<VersionedKeyGroup> directReplicas = new ArrayList<>();
 
     private final List<DeferredKeyGroupTask> deferredTasks = new ArrayList<>();
     /** The replicas whose stored entries are indexed before the next barrier. */
-    private final ArrayDeque<KeyGroupReplica> unindexedReplicas = new ArrayDeque<>();
+    private final ArrayDeque<VersionedKeyGroup> unindexedReplicas = new ArrayDeque<>();
 
     private int restoringCount;
     private int backgroundIndex;
@@ -62,7 +62,7 @@ final class PlanTasks {
             TaskContext context,
             ChangelogFetcher changelog,
             BarrierStopwatch stopwatch,
-            List<KeyGroupReplica> ownedReplicas,
+            List<VersionedKeyGroup> ownedReplicas,
             MemberBudget budget) {
         this.budget = budget;
         this.context = context;
@@ -71,14 +71,14 @@ final class PlanTasks {
         corrections = new CorrectionScheduler(context, changelog, budget);
         counts.setStartMs(context.getDeployment().bounds().startMs());
         startCheck.setUntilMs(context.getDeployment().bounds().checkUntilMs());
-        Map<KeyGroupId, KeyGroupReplica> replicas = new HashMap<>();
+        Map<KeyGroupId, VersionedKeyGroup> replicas = new HashMap<>();
         ownedReplicas.forEach(replica -> replicas.put(replica.getId(), replica));
         for (List<Stage> stages : context.getPlan().getRounds()) {
             rounds.add(createRound(stages, replicas));
         }
     }
 
-    private Round createRound(List<Stage> stages, Map<KeyGroupId, KeyGroupReplica> replicas) {
+    private Round createRound(List<Stage> stages, Map<KeyGroupId, VersionedKeyGroup> replicas) {
         OperatorContext operatorContext = new OperatorContext(
                 createRouter(stages), counts, context.getServices().policy().shouldCombineCounts(), startCheck);
         List<StageOperator> operators = new ArrayList<>();
@@ -93,7 +93,7 @@ final class PlanTasks {
             processorsByStageId[stage.getStageId()] = new KeyGroupProcessor[owners.length];
             for (int keyGroup = 0; keyGroup < owners.length; keyGroup++) {
                 if (owners[keyGroup] == context.getMemberIndex()) {
-                    KeyGroupReplica replica = replicas.get(new KeyGroupId(stage.getStageId(), keyGroup));
+                    VersionedKeyGroup replica = replicas.get(new KeyGroupId(stage.getStageId(), keyGroup));
                     tasks.add(createTask(stage, operator, keyGroup, replica));
                     processors.add(processorsByStageId[stage.getStageId()][keyGroup]);
                 }
@@ -137,7 +137,7 @@ final class PlanTasks {
     }
 
     private KeyGroupTask createTask(
-            Stage stage, StageOperator operator, int keyGroup, @Nullable KeyGroupReplica replica) {
+            Stage stage, StageOperator operator, int keyGroup, @Nullable VersionedKeyGroup replica) {
         KeyGroupProcessor processor = new KeyGroupProcessor(
                 operator, keyGroup, replica == null ? null : replica.getState(), context.getMemory());
         processorsByStageId[stage.getStageId()][keyGroup] = processor;
@@ -163,7 +163,7 @@ final class PlanTasks {
 
     /** Restores what the replicas lack that operators read. Barriers wait for it. */
     void startRestore() {
-        for (KeyGroupReplica replica : directReplicas) {
+        for (VersionedKeyGroup replica : directReplicas) {
             if (replica.getAppliedThrough() < context.getDeployment().base().watermark()) {
                 restoringCount++;
                 restoreReplica(replica);
@@ -351,7 +351,7 @@ final class PlanTasks {
                 .sum();
     }
 
-    private void restoreReplica(KeyGroupReplica replica) {
+    private void restoreReplica(VersionedKeyGroup replica) {
         long watermark = context.getDeployment().base().watermark();
         changelog.restoreReplica(replica, result -> {
             switch (result) {

@@ -1,8 +1,8 @@
 package dev.gangway.worker.warmup;
 
-import dev.gangway.operators.format.ByteWriter;
-import dev.gangway.operators.format.RecordBatchWriter;
-import dev.gangway.operators.format.SampleEventEncoder;
+import dev.gangway.operators.format.bytes.ByteWriter;
+import dev.gangway.operators.format.encoder.RecordBatchWriter;
+import dev.gangway.operators.format.encoder.SampleEventEncoder;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;

@@ -8,8 +8,8 @@ import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.runtime.EventLoop;
-import dev.gangway.worker.state.KeyGroupReplica;
-import dev.gangway.worker.state.ReplicaStore;
+import dev.gangway.worker.state.KeyGroupStore;
+import dev.gangway.worker.state.VersionedKeyGroup;
 import dev.gangway.worker.task.GroupMember;
 import dev.gangway.worker.task.LoopServices;
 import io.netty.buffer.ByteBuf;
@@ -47,7 +47,7 @@ final class WarmUpRun {
     private int pendingReportCount;
     private boolean finished;
 
-    private record Member(LoopServices services, ReplicaStore state, GroupMember tasks) {
+    private record Member(LoopServices services, KeyGroupStore state, GroupMember tasks) {
         boolean hasMemoryLeft() {
             return state.getMemoryBytes() + tasks.getMemory().getUsedBytes() < services.memoryLimitBytes() / 8;
         }
@@ -61,14 +61,14 @@ final class WarmUpRun {
         job = deployment.spec();
         watermark = deployment.base().watermark();
         for (LoopServices services : memberServices) {
-            members.add(prepareMember(services, new ReplicaStore(services.memory()), deployment, members.size()));
+            members.add(prepareMember(services, new KeyGroupStore(services.memory()), deployment, members.size()));
         }
         timeoutTimer = loop.scheduleTask(timeoutNs, this::finishRun);
         startAttempt(deployment);
     }
 
-    private Member prepareMember(LoopServices services, ReplicaStore state, Deployment deployment, int memberIndex) {
-        List<KeyGroupReplica> replicas = state.acquireReplicas(deployment, memberIndex, Set.of());
+    private Member prepareMember(LoopServices services, KeyGroupStore state, Deployment deployment, int memberIndex) {
+        List<VersionedKeyGroup> replicas = state.acquireReplicas(deployment, memberIndex, Set.of());
         GroupMember tasks = new GroupMember(services, deployment, memberIndex, replicas, this::handleReport);
         tasks.startReading();
         return new Member(services, state, tasks);

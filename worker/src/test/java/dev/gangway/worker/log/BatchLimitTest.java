@@ -3,7 +3,7 @@ package dev.gangway.worker.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.gangway.operators.format.Key;
+import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.output.RowCutter;
 import dev.gangway.operators.state.ChangelogBatches;
 import dev.gangway.operators.state.ChangelogWriter;

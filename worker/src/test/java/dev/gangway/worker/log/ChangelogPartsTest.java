@@ -2,7 +2,7 @@ package dev.gangway.worker.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.operators.format.Key;
+import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.state.ChangelogBatches;
 import dev.gangway.operators.state.ChangelogReader;
 import dev.gangway.operators.state.ChangelogWriter;

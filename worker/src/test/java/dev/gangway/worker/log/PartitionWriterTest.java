@@ -2,7 +2,7 @@ package dev.gangway.worker.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.operators.format.RecordBatchWriter;
+import dev.gangway.operators.format.encoder.RecordBatchWriter;
 import dev.gangway.operators.output.RowCutter;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.cluster.LogTopology;

@@ -27,7 +27,7 @@ class ChangelogFetcherTest {
         var deployment = new Deployment(
                 1,
                 1,
-                KeyGroupReplicaTest.JOB,
+                VersionedKeyGroupTest.JOB,
                 List.of(),
                 1,
                 2,
@@ -40,7 +40,7 @@ class ChangelogFetcherTest {
                 10,
                 Deployment.Bounds.UNBOUNDED,
                 base);
-        KeyGroupReplica replica = KeyGroupReplicaTest.createReplica(MemoryAccount.createUnlimited());
+        VersionedKeyGroup replica = VersionedKeyGroupTest.createReplica(MemoryAccount.createUnlimited());
         List<ChangelogFetcher.Result> results = new ArrayList<>();
 
         new ChangelogFetcher(environment.loop(), log, deployment).fetchBatches(replica, 2_000, results::add);

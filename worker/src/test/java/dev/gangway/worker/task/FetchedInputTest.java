@@ -2,7 +2,7 @@ package dev.gangway.worker.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.operators.format.RecordBatchWriter;
+import dev.gangway.operators.format.encoder.RecordBatchWriter;
 import dev.gangway.operators.plan.JobPlan;
 import dev.gangway.operators.source.PartitionReader;
 import dev.gangway.operators.source.SourceOperator;

@@ -3,7 +3,7 @@ package dev.gangway.worker.task;
 import static dev.gangway.worker.task.MemberFixture.encodeResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.operators.format.Key;
+import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.state.ChangelogWriter;
 import dev.gangway.operators.window.Increments;
 import dev.gangway.protocol.cluster.Deployment;

@@ -1,6 +1,6 @@
 package dev.gangway.worker.task;
 
-import dev.gangway.operators.format.RecordBatchWriter;
+import dev.gangway.operators.format.encoder.RecordBatchWriter;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.EmitPosition;
@@ -22,7 +22,7 @@ import dev.gangway.runtime.Environment;
 import dev.gangway.shuffle.ShuffleTransport;
 import dev.gangway.simulatedruntime.Simulator;
 import dev.gangway.worker.log.LogClient;
-import dev.gangway.worker.state.ReplicaStore;
+import dev.gangway.worker.state.KeyGroupStore;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
@@ -103,7 +103,7 @@ final class MemberFixture {
                 services,
                 deployment,
                 memberIndex,
-                new ReplicaStore(services.memory()).acquireReplicas(deployment, memberIndex, Set.of()),
+                new KeyGroupStore(services.memory()).acquireReplicas(deployment, memberIndex, Set.of()),
                 reports::add);
         member.startReading();
         return member;

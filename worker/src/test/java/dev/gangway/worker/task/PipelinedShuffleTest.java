@@ -2,7 +2,7 @@ package dev.gangway.worker.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.operators.format.RecordBatchWriter;
+import dev.gangway.operators.format.encoder.RecordBatchWriter;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.job.JobSpec;

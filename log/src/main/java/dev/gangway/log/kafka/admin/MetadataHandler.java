@@ -6,7 +6,7 @@ import dev.gangway.log.kafka.topology.FailoverWait;
 import dev.gangway.log.kafka.wire.AuthorizedOperations;
 import dev.gangway.log.kafka.wire.KafkaRequest;
 import dev.gangway.log.kafka.wire.ResponseBudget;
-import dev.gangway.log.service.PartitionService;
+import dev.gangway.log.node.PartitionService;
 import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.TopicInfo;

@@ -3,7 +3,7 @@ package dev.gangway.log.kafka.fetch;
 import dev.gangway.log.kafka.topology.ClusterViewCache;
 import dev.gangway.log.kafka.wire.KafkaRequest;
 import dev.gangway.log.kafka.wire.ResponseBudget;
-import dev.gangway.log.service.PartitionService;
+import dev.gangway.log.node.PartitionService;
 import dev.gangway.runtime.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.gangway.log.kafka.fetch;
 
-import dev.gangway.log.service.PartitionService;
-import dev.gangway.log.service.PartitionService.Status;
-import dev.gangway.log.service.PartitionService.TimestampResult;
+import dev.gangway.log.node.PartitionService;
+import dev.gangway.log.node.PartitionService.Status;
+import dev.gangway.log.node.PartitionService.TimestampResult;
 import io.netty.buffer.ByteBuf;
 import java.util.function.Consumer;
 import org.apache.kafka.common.record.MemoryRecords;

@@ -3,7 +3,7 @@ package dev.gangway.log.kafka.group;
 import dev.gangway.log.kafka.wire.AuthorizedOperations;
 import dev.gangway.log.kafka.wire.Countdown;
 import dev.gangway.log.kafka.wire.KafkaRequest;
-import dev.gangway.log.service.PartitionService;
+import dev.gangway.log.node.PartitionService;
 import dev.gangway.protocol.control.CoordinatorMessage.Reply;
 import dev.gangway.protocol.control.GroupListing;
 import dev.gangway.protocol.control.GroupMembership;

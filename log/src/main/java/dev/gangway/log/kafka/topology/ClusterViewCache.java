@@ -1,6 +1,6 @@
 package dev.gangway.log.kafka.topology;
 
-import dev.gangway.log.service.PartitionService;
+import dev.gangway.log.node.PartitionService;
 import dev.gangway.protocol.cluster.LogTopology;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package dev.gangway.log.kafka.wire;
 
-import dev.gangway.log.service.PartitionService;
+import dev.gangway.log.node.PartitionService;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.control.CoordinatorMessage.Reply;

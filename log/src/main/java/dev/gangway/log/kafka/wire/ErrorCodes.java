@@ -1,6 +1,6 @@
 package dev.gangway.log.kafka.wire;
 
-import dev.gangway.log.service.PartitionService.Status;
+import dev.gangway.log.node.PartitionService.Status;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Translates the log's statuses into Kafka's errors. */

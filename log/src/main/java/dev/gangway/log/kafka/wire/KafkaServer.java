@@ -1,6 +1,6 @@
 package dev.gangway.log.kafka.wire;
 
-import dev.gangway.log.service.PartitionService;
+import dev.gangway.log.node.PartitionService;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.ConnectionBudget;

@@ -1,0 +1,93 @@
+package dev.gangway.bridge;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+
+/** Finds the last committed record with a header in each partition of a topic. */
+final class LastRecords {
+    private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+    private static final long READ_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(15);
+
+    private final Consumer<byte[], byte[]> consumer;
+    private final String headerName;
+    private final Map<Integer, ConsumerRecord<byte[], byte[]>> records = new HashMap<>();
+    private final Map<TopicPartition, Long> skippedCounts = new HashMap<>();
+
+    private LastRecords(Consumer<byte[], byte[]> consumer, String headerName) {
+        this.consumer = consumer;
+        this.headerName = headerName;
+    }
+
+    /**
+     * Searches backwards from {@code endOffsets} in growing steps, since aborted transactions and other writers may follow.
+     *
+     * @param maxSkippedCount the search of a partition ends once it has read this many records without the header
+     */
+    static Map<Integer, ConsumerRecord<byte[], byte[]>> findRecords(
+            Consumer<byte[], byte[]> consumer,
+            Map<TopicPartition, Long> endOffsets,
+            String headerName,
+            long maxSkippedCount) {
+        LastRecords search = new LastRecords(consumer, headerName);
+        Map<TopicPartition, Long> startOffsets = consumer.beginningOffsets(endOffsets.keySet());
+        Map<TopicPartition, Long> unsearchedEnds = new HashMap<>(endOffsets);
+        for (long stepCount = 4; !unsearchedEnds.isEmpty(); stepCount *= 4) {
+            Map<TopicPartition, Long> stepEnds = new HashMap<>(unsearchedEnds);
+            consumer.assign(stepEnds.keySet());
+            for (Map.Entry<TopicPartition, Long> end : unsearchedEnds.entrySet()) {
+                end.setValue(Math.max(startOffsets.getOrDefault(end.getKey(), 0L), end.getValue() - stepCount));
+                consumer.seek(end.getKey(), end.getValue());
+            }
+            search.searchUntil(stepEnds);
+            unsearchedEnds
+                    .entrySet()
+                    .removeIf(end -> search.records.containsKey(end.getKey().partition())
+                            || search.skippedCounts.getOrDefault(end.getKey(), 0L) >= maxSkippedCount
+                            || end.getValue() <= startOffsets.getOrDefault(end.getKey(), 0L));
+        }
+        return search.records;
+    }
+
+    /** Returns the records with the last {@link SourcePosition} of each partition that has one. */
+    static Map<Integer, ConsumerRecord<byte[], byte[]>> findPositions(
+            Consumer<byte[], byte[]> consumer, Map<TopicPartition, Long> endOffsets, BridgeSettings settings) {
+        var records = findRecords(consumer, endOffsets, SourcePosition.HEADER, Long.MAX_VALUE);
+        consumer.beginningOffsets(endOffsets.keySet()).forEach((partition, startOffset) -> {
+            if (startOffset > 0 && !records.containsKey(partition.partition())) {
+                Sessions.reportLoss(
+                        settings,
+                        "retention may have deleted the bridge's position in " + partition
+                                + ", so starting again at --from could repeat or skip records");
+            }
+        });
+        return records;
+    }
+
+    /** Reads each partition up to its offset in {@code stepEnds}. */
+    private void searchUntil(Map<TopicPartition, Long> stepEnds) {
+        long lastRecordNs = System.nanoTime();
+        while (stepEnds.entrySet().stream().anyMatch(end -> consumer.position(end.getKey()) < end.getValue())) {
+            if (System.nanoTime() - lastRecordNs > READ_TIMEOUT_NS) {
+                throw new TimeoutException("cannot read the position from " + stepEnds.keySet());
+            }
+            for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL_TIMEOUT)) {
+                lastRecordNs = System.nanoTime();
+                TopicPartition partition = new TopicPartition(record.topic(), record.partition());
+                if (record.offset() >= stepEnds.getOrDefault(partition, 0L)) {
+                    continue;
+                }
+                if (record.headers().lastHeader(headerName) == null) {
+                    skippedCounts.merge(partition, 1L, Long::sum);
+                } else {
+                    records.put(record.partition(), record);
+                }
+            }
+        }
+    }
+}

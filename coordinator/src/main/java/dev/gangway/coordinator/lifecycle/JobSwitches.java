@@ -1,0 +1,261 @@
+package dev.gangway.coordinator.lifecycle;
+
+import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.Fence;
+import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.JobDefinition;
+import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.coordinator.topic.CorrectionTopics;
+import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.job.Decoding;
+import dev.gangway.protocol.job.InvalidJobException;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.JobSpecValidator;
+import dev.gangway.protocol.job.Watermarks;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds the changes by which a job changes its stages or stops at one watermark.
+ *
+ * <ol>
+ *   <li>Fence the job's shards, and record how far they are written.
+ *   <li>Run the previous definition up to that watermark, and commit it.
+ *   <li>Begin an attempt with the new definition, or stop.
+ * </ol>
+ *
+ * A change of the definition stays pending until that watermark is committed, also while the job is suspended or failed.
+ * Only a stop may come earlier, and each partition then ends at its own position.
+ */
+public final class JobSwitches {
+    private JobSwitches() {}
+
+    /** Whether the job may have rows beyond its committed epoch. */
+    public static boolean hasStarted(Job job) {
+        return job.findCommittedEpoch().epoch() > 0;
+    }
+
+    /** Whether a change of the job's stages needs a switch. A rebuilt job has rows before its first commit. */
+    public static boolean mayHaveRows(Job job) {
+        return hasStarted(job) || job.definition().rebuilt();
+    }
+
+    /**
+     * Precedes the change of the definition, if there is one. A pending switch keeps its watermark, unless a stage is
+     * being bootstrapped: the change may remove it, and its rows are owed until now.
+     */
+    public static void beginSwitch(
+            Transaction transaction, Job job, @Nullable JobState stopState, String reason, long timeMs) {
+        Fence.Switch pending = job.fence().pendingSwitch();
+        if (pending == null) {
+            fenceJob(transaction, job, new Fence.Switch(job.definition(), stopState, timeMs), reason);
+        } else if (stopState == null
+                && !pending.definition().listBootstrappingStages().isEmpty()) {
+            transaction
+                    .getMetadata()
+                    .listBootstraps(job)
+                    .forEach(bootstrap -> StageBootstraps.clearEndWatermark(transaction, bootstrap));
+            fenceJob(transaction, job, pending, reason);
+        } else if (stopState != null && pending.stopState() != JobState.CANCELED) {
+            transaction.addChange(new Change.UpdateFence(
+                    job.id(), job.fence().endWatermark(), new Fence.Switch(pending.definition(), stopState, timeMs)));
+        }
+    }
+
+    /** A stage that was added during the pending switch owes rows since then, also if {@code update} removes it. */
+    public static void retainInterimStages(Transaction transaction, Job job, JobSpec update) {
+        Fence.Switch pending =
+                transaction.getMetadata().getJob(job.id()).fence().pendingSwitch();
+        if (pending == null) {
+            return;
+        }
+        JobDefinition running = pending.definition();
+        for (JobDefinition.Stage stage : job.definition().listBootstrappingStages()) {
+            JobSpec.Window window = job.definition().findWindow(stage.stageId());
+            if (Stream.concat(running.spec().windows().stream(), update.windows().stream())
+                            .noneMatch(other -> other.outputTopic().equals(window.outputTopic()))
+                    && canComputeWindow(running.spec(), window)) {
+                running = running.addInterimStage(window, stage);
+            }
+        }
+        if (!running.equals(pending.definition())) {
+            transaction.addChange(new Change.UpdateFence(
+                    job.id(),
+                    job.fence().endWatermark(),
+                    new Fence.Switch(running, pending.stopState(), pending.timeMs())));
+        }
+    }
+
+    /** False if {@code window} needs a newer schema. The job has then stalled since its addition, so it owes no rows. */
+    private static boolean canComputeWindow(JobSpec spec, JobSpec.Window window) {
+        try {
+            JobSpecValidator.validateSpec(spec.replaceStages(spec.name(), spec.deduplicate(), List.of(window)));
+            return true;
+        } catch (InvalidJobException e) {
+            return false;
+        }
+    }
+
+    /**
+     * Gives a job of an earlier release its corrections. Its changelogs lack earlier late records, so {@code max_lateness}
+     * is 0 up to the watermark of a new fence.
+     */
+    public static void addCorrections(Transaction transaction, Job job) {
+        JobSpec spec = CorrectionTopics.defineTopic(
+                transaction, job.firstCopyId(), job.spec(), job.definition().outputShardIds());
+        transaction.addChange(new Change.DefineJob(
+                job.id(),
+                job.definition().replaceStages(spec.retainMaxLateness(job.spec()), stage -> stage),
+                job.submittedAtMs()));
+        fenceJob(transaction, job, job.fence().pendingSwitch(), "adding the corrections topic");
+    }
+
+    /** Restarts each copy with tasks on the same members. */
+    public static void fenceJob(Transaction transaction, Job job, Fence.@Nullable Switch pendingSwitch, String reason) {
+        transaction.addChange(new Change.FenceJob(job.id(), pendingSwitch));
+        for (Job copy : transaction.getMetadata().listCopies(job)) {
+            if (copy.state().occupiesSlots()) {
+                transaction.addChange(
+                        new Change.BeginAttempt(copy.id(), JobState.RECOVERING, reason, copy.findActiveGroup(), null));
+            }
+        }
+    }
+
+    /**
+     * Ends the pending switch at the committed watermark. The caller then deploys or stops the job.
+     *
+     * @param job its newest copy
+     * @param reached false if writers of the previous definition may still be running
+     */
+    public static void endSwitch(Transaction transaction, Job job, boolean reached, long timeMs) {
+        long watermark = job.findCommittedEpoch().watermark();
+        List<Job> bootstraps = transaction.getMetadata().listBootstraps(job);
+        List<Job> completeBootstraps = bootstraps.stream()
+                .filter(bootstrap -> StageBootstraps.canTakeOver(job, bootstrap, watermark))
+                .toList();
+        completeBootstraps.forEach(bootstrap -> StageBootstraps.deleteBootstrap(transaction, bootstrap));
+        job.listAllStages().stream()
+                .filter(stage -> job.definition().findStage(stage.stageId()) == null)
+                .forEach(stage -> transaction.addChange(new Change.DeleteTopic(stage.changelogTopicId())));
+        transaction.addChange(
+                reached
+                        ? new Change.UpdateFence(job.id(), job.fence().endWatermark(), null)
+                        : new Change.FenceJob(job.id(), null));
+
+        Map<Integer, Long> endsByTopicId = reached ? findRemovedStageEnds(job, bootstraps) : Map.of();
+        JobDefinition old = job.definition();
+        List<JobDefinition.Stage> stages = old.stages().stream()
+                .map(stage -> {
+                    if (stage.historyStart() == JobDefinition.Stage.NEXT_SWITCH) {
+                        return stage.replaceHistory(watermark, false);
+                    }
+                    Long endWatermark = endsByTopicId.get(stage.outputTopicId());
+                    long historyStart = endWatermark == null
+                            ? Watermarks.MIN
+                            : old.findWindow(stage.stageId()).findWindowStart(endWatermark);
+                    JobDefinition.Stage next = stage.replaceHistory(
+                            Math.max(stage.historyStart(), historyStart),
+                            stage.bootstrapping() && Job.findBootstrap(completeBootstraps, stage) == null);
+                    return endWatermark != null && keepsSizes(job, old.findWindow(stage.stageId()))
+                            ? next.replaceCorrectionsStart(stage.correctionsStart())
+                            : next;
+                })
+                .toList();
+        List<JobDefinition.RemovedStage> removedStages = old.removedStages().stream()
+                .map(removed -> {
+                    Long endWatermark = endsByTopicId.get(removed.outputTopicId());
+                    return endWatermark == null
+                            ? removed
+                            : removed.replaceHistoryStart(Math.max(
+                                    removed.historyStart(), removed.window().findWindowStart(endWatermark)));
+                })
+                .toList();
+        transaction.addChange(
+                new Change.DefineJob(job.id(), old.replaceStageLists(old.spec(), stages, removedStages), timeMs));
+        Long endWatermark = job.fence().endWatermark();
+        if (endWatermark != null && !job.fence().defersSwitch()) {
+            completeHistory(transaction, job.id(), Math.max(watermark, endWatermark), timeMs);
+        }
+    }
+
+    /** Whether the rows that the running stages have written to the topic of {@code window} are rows of that window. */
+    private static boolean keepsSizes(Job job, JobSpec.Window window) {
+        return job.findRunningDefinition().spec().windows().stream()
+                .filter(running -> running.outputTopic().equals(window.outputTopic()))
+                .allMatch(running -> running.hasSameSizes(window));
+    }
+
+    /** By output topic, the watermark up to which a removed stage has written every row. A later stage begins there. */
+    private static Map<Integer, Long> findRemovedStageEnds(Job job, List<Job> bootstraps) {
+        Map<Integer, Long> endsByTopicId = new HashMap<>();
+        long watermark = job.findCommittedEpoch().watermark();
+        for (JobDefinition.Stage stage : job.findRunningDefinition().stages()) {
+            Job bootstrap = Job.findBootstrap(bootstraps, stage);
+            long endWatermark =
+                    bootstrap == null ? watermark : Math.min(watermark, bootstrap.findBootstrapEndWatermark());
+            if (job.definition().findStage(stage.stageId()) == null
+                    && (!stage.bootstrapping()
+                            || (bootstrap != null && StageBootstraps.hasReached(bootstrap, endWatermark)))) {
+                endsByTopicId.put(stage.outputTopicId(), endWatermark);
+            }
+        }
+        return endsByTopicId;
+    }
+
+    /** Fixes the times from which the updated settings apply. No row at or after {@code watermark} is written. */
+    public static void completeHistory(Transaction transaction, long jobId, long watermark, long timeMs) {
+        Job job = transaction.getMetadata().getJob(jobId);
+        JobDefinition old = job.definition();
+        Decoding decoding = old.spec().source().decoding();
+        JobDefinition definition = old.replaceStages(old.spec().completeSwitch(watermark, timeMs), stage -> stage);
+        if (decoding.updates().awaitsLiveStart()) {
+            long startMs = Math.max(watermark, old.startMs());
+            definition = resolveFinalSwitch(definition, startMs)
+                    .replaceStages(suspendExpiry(definition.spec(), watermark, job.submittedAtMs()), stage -> stage)
+                    .restartAt(startMs, old.mapChangelogIds());
+        }
+        if (!definition.equals(old)) {
+            transaction.addChange(new Change.DefineJob(jobId, definition, timeMs));
+        }
+        for (Job bootstrap : transaction.getMetadata().listBootstraps(job)) {
+            StageBootstraps.updateBootstrap(
+                    transaction, transaction.getMetadata().getJob(jobId), bootstrap, timeMs);
+        }
+    }
+
+    /**
+     * A backfill that has read all input switches at {@link Watermarks#MAX}, or finishes before its switch. For the live job
+     * that continues it at {@code startMs}, that switch is at {@code startMs}.
+     */
+    private static JobDefinition resolveFinalSwitch(JobDefinition definition, long startMs) {
+        return definition.replaceStageLists(
+                definition.spec(),
+                definition.stages().stream()
+                        .map(stage -> stage.historyStart() == JobDefinition.Stage.NEXT_SWITCH
+                                ? stage.replaceHistory(startMs, false)
+                                : stage)
+                        .toList(),
+                definition.removedStages().stream()
+                        .map(removed -> removed.replaceHistoryStart(Math.min(
+                                removed.historyStart(), removed.window().findWindowStart(startMs))))
+                        .toList());
+    }
+
+    /**
+     * The rows of a backfill end up to one window after its last event. New events follow the backfill's submission, so
+     * nothing expires between it and {@code liveFromMs}. An earlier start would change how the backfill's own input replays.
+     */
+    private static JobSpec suspendExpiry(JobSpec spec, long liveFromMs, long submittedAtMs) {
+        JobSpec.Deduplicate deduplicate = spec.deduplicate();
+        if (deduplicate == null || liveFromMs == Watermarks.MIN) {
+            return spec;
+        }
+        Decoding decoding = spec.source().decoding();
+        return spec.replaceDecoding(decoding.replaceUpdates(decoding.updates()
+                .suspendExpiry(
+                        deduplicate.retentionMs(), submittedAtMs, spec.source().maxClockSkewMs())));
+    }
+}

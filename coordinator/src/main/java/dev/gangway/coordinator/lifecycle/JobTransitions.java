@@ -1,0 +1,131 @@
+package dev.gangway.coordinator.lifecycle;
+
+import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.coordinator.metadata.Submission;
+import dev.gangway.coordinator.metadata.Topic;
+import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.protocol.admin.AdminError;
+import dev.gangway.protocol.admin.JobState;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Builds the changes that stop a job. */
+public final class JobTransitions {
+    private static final int MAX_ENDED_JOBS = 32;
+
+    private JobTransitions() {}
+
+    /** Begins an attempt with no tasks in each copy. A job that ends also loses its changelogs. */
+    public static void stopJob(Transaction transaction, Job job, JobState state, String reason) {
+        transaction
+                .getMetadata()
+                .listCopies(job)
+                .forEach(copy -> transaction.addChange(new Change.BeginAttempt(copy.id(), state, reason, null, null)));
+        if (state.hasEnded()) {
+            long watermark = transaction.getMetadata().findCompleteWatermark(job);
+            if (watermark < job.progress().visibleWatermark()) {
+                transaction.addChange(new Change.RetractWatermark(job.id(), watermark));
+            }
+            StageBootstraps.deleteBootstraps(transaction, job);
+            job.listAllStages()
+                    .forEach(stage -> transaction.addChange(new Change.DeleteTopic(stage.changelogTopicId())));
+            if (job.fence().pendingSwitch() != null) {
+                transaction.addChange(new Change.FenceJob(job.id(), null));
+            }
+            removeEndedJobs(transaction, job.firstCopyId());
+        }
+    }
+
+    /**
+     * Makes a job that has not ended continue from its commit, and a stopped one stay stopped. The suspended attempt has
+     * no group, so workers drop the state that they have in memory. A worker that does not hear of it may compute other rows
+     * from the lost data, so it is fenced.  The metadata may also have lost the newest fence.
+     */
+    public static void restartWithoutState(Transaction transaction, Job job, String cause) {
+        // The transaction may have replaced the pending switch of the given job.
+        transaction.addChange(new Change.FenceJob(
+                job.id(), transaction.getMetadata().getJob(job.id()).fence().pendingSwitch()));
+        if (job.needsSlots()) {
+            stopJob(transaction, job, JobState.SUSPENDED, cause);
+            stopJob(transaction, job, JobState.WAITING_FOR_SLOTS, cause);
+        } else {
+            stopJob(transaction, job, job.state(), job.attempt().reason());
+        }
+        for (Job bootstrap : transaction.getMetadata().listBootstraps(job)) {
+            StageBootstraps.restartBootstrap(
+                    transaction, transaction.getMetadata().getJob(job.id()), bootstrap);
+        }
+    }
+
+    /** Cancels a job that has never committed, and deletes what its admission created, apart from the job's record. */
+    public static void withdrawJob(Transaction transaction, Submission submission, AdminError refusal) {
+        Metadata metadata = transaction.getMetadata();
+        Job job = metadata.getJob(submission.jobId());
+        transaction.addChange(new Change.PutSubmission(
+                new Submission(job.id(), submission.request().withRefusal(refusal), submission.setsInputSchema())));
+        endReaders(transaction, job, refusal);
+        stopJob(transaction, job, JobState.CANCELED, refusal.message());
+        List.copyOf(metadata.getTopics()).stream()
+                .filter(topic -> topic.jobId() == job.id())
+                .forEach(topic -> transaction.addChange(
+                        new Change.DeleteTopic(topic.info().id())));
+        int inputTopicId = job.definition().inputTopicId();
+        Topic input = metadata.getTopic(inputTopicId);
+        if (submission.setsInputSchema()
+                && !input.schemaDeclared()
+                && metadata.getJobs().stream()
+                        .noneMatch(other ->
+                                other.id() != job.id() && other.definition().inputTopicId() == inputTopicId)) {
+            transaction.addChange(new Change.PutTopic(input.replaceSchema(null)));
+        }
+    }
+
+    /** A withdrawn job has written no row, so its readers have no results to lose. */
+    private static void endReaders(Transaction transaction, Job writer, AdminError refusal) {
+        Metadata metadata = transaction.getMetadata();
+        for (Job candidate : metadata.getJobs()) {
+            Job reader = metadata.findJob(candidate.id());
+            Topic input = metadata.findTopic(candidate.definition().inputTopicId());
+            if (reader == null || reader.state().hasEnded() || input == null || input.jobId() != writer.id()) {
+                continue;
+            }
+            String reason = "the writer of input topic " + input.info().name() + " was withdrawn: " + refusal.message();
+            Submission submission = metadata.getRequests().findSubmission(reader.id());
+            if (submission == null) {
+                stopJob(transaction, reader, JobState.CANCELED, reason);
+            } else {
+                withdrawJob(transaction, submission, new AdminError(refusal.kind(), reason, null));
+            }
+        }
+    }
+
+    /** Stops the job where all of its partitions can end together, if it is running. */
+    public static void requestStop(Transaction transaction, Job job, JobState state, long timeMs) {
+        if (JobSwitches.hasStarted(job) && job.state() != JobState.SUSPENDED) {
+            JobSwitches.beginSwitch(transaction, job, state, "writing its last rows", timeMs);
+        } else {
+            stopJob(transaction, job, state, describeOperatorStop(state, true));
+        }
+    }
+
+    public static String describeOperatorStop(JobState state, boolean reached) {
+        return state.name().toLowerCase(Locale.ROOT) + " by the operator"
+                + (reached ? "" : "; some partitions may have rows beyond committed_watermark");
+    }
+
+    /** An ended job stays while it has an output topic, whose shards need its fence. */
+    private static void removeEndedJobs(Transaction transaction, long keptJobId) {
+        Metadata metadata = transaction.getMetadata();
+        Set<Long> writerIds = metadata.getTopics().stream().map(Topic::jobId).collect(Collectors.toSet());
+        List<Job> unused = metadata.getJobs().stream()
+                .filter(job -> job.state().hasEnded() && job.id() != keptJobId && !writerIds.contains(job.id()))
+                .toList();
+        for (Job job : unused.subList(0, Math.max(0, unused.size() - MAX_ENDED_JOBS))) {
+            transaction.addChange(new Change.DeleteJob(job.id()));
+        }
+    }
+}

@@ -1,0 +1,338 @@
+package dev.gangway.coordinator.lifecycle;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.Fence;
+import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.JobDefinition;
+import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.coordinator.metadata.TaskGroup;
+import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.coordinator.topic.TopicOperations;
+import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.job.Decoding;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds the changes of bootstraps. A <b>stage bootstrap</b> computes the stages that an update has added from retained input, so the
+ * job's other stages do not wait. It is a hidden job with its own source and deduplication on its parent's members. It
+ * writes the added stages' changelogs and rows until it has caught up, and the parent continues them after a switch.
+ */
+public final class StageBootstraps {
+    private StageBootstraps() {}
+
+    /**
+     * The stages for the next bootstrap of {@code parent}, among those that {@code bootstraps} lack. During a switch at {@code endWatermark}, those are the
+     * removed stages that owe rows. One with new sizes owes none, since its successor writes them, unless a rebuild may
+     * have left its partitions at different positions.
+     */
+    static List<JobDefinition.Stage> listDueStages(Job parent, List<Job> bootstraps, long endWatermark) {
+        JobDefinition running = parent.findRunningDefinition();
+        List<JobDefinition.Stage> queuedStages = running.listBootstrappingStages().stream()
+                .filter(stage -> Job.findBootstrap(bootstraps, stage) == null)
+                .toList();
+        if (parent.fence().pendingSwitch() == null) {
+            return queuedStages;
+        }
+        return queuedStages.stream()
+                .filter(stage -> parent.definition().findStage(stage.stageId()) == null
+                        && running.findWindow(stage.stageId()).findRowTime(stage.historyStart()) < endWatermark
+                        && (running.rebuilt()
+                                || parent.definition().stages().stream()
+                                        .noneMatch(other -> other.outputTopicId() == stage.outputTopicId())))
+                .toList();
+    }
+
+    /** Creates and starts a bootstrap for the {@link #listDueStages due stages}, if there are any. */
+    public static void createBootstrap(
+            Transaction transaction, Job parent, JobDefinition.ReadBack readBack, long endWatermark, long timeMs) {
+        List<JobDefinition.Stage> dueStages =
+                listDueStages(parent, transaction.getMetadata().listBootstraps(parent), endWatermark);
+        if (dueStages.isEmpty()) {
+            return;
+        }
+        long bootstrapId = transaction.getMetadata().getNextJobId();
+        // An earlier bootstrap may have written a stage's changelog, and released its beginning.
+        JobDefinition definition = parent.findRunningDefinition()
+                .replaceStages(stage -> dueStages.contains(stage)
+                        ? new JobDefinition.Stage(
+                                stage.stageId(),
+                                stage.outputTopicId(),
+                                addChangelog(transaction, parent, bootstrapId, stage.stageId()),
+                                stage.historyStart(),
+                                stage.correctionsStart(),
+                                stage.historyMs(),
+                                true)
+                        : stage);
+        Fence.Switch pending = parent.fence().pendingSwitch();
+        transaction.addChange(
+                pending == null
+                        ? new Change.DefineJob(parent.id(), definition, timeMs)
+                        : new Change.UpdateFence(
+                                parent.id(),
+                                parent.fence().endWatermark(),
+                                new Fence.Switch(definition, pending.stopState(), pending.timeMs())));
+        dueStages.forEach(stage -> transaction.addChange(new Change.DeleteTopic(stage.changelogTopicId())));
+        List<JobDefinition.Stage> stages = new ArrayList<>();
+        JobSpec.Deduplicate deduplicate = definition.spec().deduplicate();
+        if (deduplicate != null) {
+            stages.add(new JobDefinition.Stage(
+                    JobSpec.DEDUPLICATE_STAGE_ID,
+                    Deployment.NO_TOPIC,
+                    addChangelog(transaction, parent, bootstrapId, JobSpec.DEDUPLICATE_STAGE_ID),
+                    Watermarks.MIN,
+                    deduplicate.retentionMs(),
+                    false));
+        }
+        List<JobSpec.Window> windows = new ArrayList<>();
+        long startMs = Watermarks.MAX;
+        for (JobDefinition.Stage dueStage : dueStages) {
+            JobDefinition.Stage stage = requireNonNull(definition.findStage(dueStage.stageId()));
+            JobSpec.Window window = definition.findWindow(stage.stageId());
+            stages.add(stage);
+            windows.add(window);
+            startMs = Math.min(startMs, window.findRowTime(stage.historyStart()));
+        }
+        JobDefinition bootstrap = new JobDefinition(
+                buildSpec(definition.spec(), windows),
+                definition.inputTopicId(),
+                definition.inputPartitionCount(),
+                Deployment.NO_TOPIC,
+                List.copyOf(stages),
+                parent.definition().lastStageId(),
+                definition.outputShardIds(),
+                definition.changelogShardIds(),
+                startMs,
+                parent.firstCopyId(),
+                List.of(),
+                false,
+                readBack);
+        transaction.addChange(new Change.DefineJob(bootstrapId, bootstrap, timeMs));
+        transaction.addChange(new Change.InheritCheckpoints(bootstrapId, parent.id()));
+        setEndWatermark(transaction, parent, transaction.getMetadata().getJob(bootstrapId), endWatermark);
+        restartBootstrap(transaction, parent, transaction.getMetadata().getJob(bootstrapId));
+    }
+
+    private static int addChangelog(Transaction transaction, Job parent, long bootstrapId, int stageId) {
+        return TopicOperations.addTopic(
+                transaction,
+                parent.spec().name() + ":" + parent.firstCopyId() + ":changelog-" + stageId + "-fill-" + bootstrapId,
+                TopicKind.CHANGELOG,
+                parent.spec().maxParallelism(),
+                parent.definition().changelogShardIds(),
+                parent.firstCopyId(),
+                null);
+    }
+
+    /** Whether the bootstrap may have written rows. Until then it pins all input, so another bootstrap can replace it. */
+    public static boolean mayHaveRows(Job bootstrap) {
+        return hasStarted(bootstrap) && !bootstrap.checksStart();
+    }
+
+    public static void deleteBootstraps(Transaction transaction, Job parent) {
+        transaction.getMetadata().listBootstraps(parent).forEach(bootstrap -> deleteBootstrap(transaction, bootstrap));
+    }
+
+    public static void deleteBootstrap(Transaction transaction, Job bootstrap) {
+        transaction.addChange(new Change.DeleteJob(bootstrap.id()));
+        JobDefinition.Stage ids = bootstrap.definition().findStage(JobSpec.DEDUPLICATE_STAGE_ID);
+        if (ids != null) {
+            transaction.addChange(new Change.DeleteTopic(ids.changelogTopicId()));
+        }
+    }
+
+    /** Whether the bootstrap's first commit has shown how much input is retained, and its stages have started. */
+    public static boolean hasStarted(Job bootstrap) {
+        return bootstrap.definition().listBootstrappingStages().isEmpty();
+    }
+
+    public static boolean hasReached(Job bootstrap, long watermark) {
+        return hasStarted(bootstrap) && bootstrap.findEmittedWatermark() >= watermark;
+    }
+
+    /**
+     * Whether {@code parent} can continue the bootstrap's stages at {@code watermark}. Before its start, the parent may not
+     * know the ids that the bootstrap has read back.
+     */
+    public static boolean canTakeOver(Job parent, Job bootstrap, long watermark) {
+        return hasReached(bootstrap, watermark)
+                && (watermark >= parent.definition().startMs()
+                        || watermark <= bootstrap.definition().findReadFromMs());
+    }
+
+    /** Whether an update of {@code parent} removes or resizes a stage of the bootstrap. */
+    public static boolean hasRemovedStage(Job parent, Job bootstrap) {
+        return bootstrap.definition().stages().stream()
+                .anyMatch(stage -> parent.definition().findStage(stage.stageId()) == null);
+    }
+
+    /**
+     * Makes a bootstrap with a removed stage stop at {@code watermark}, unless it already has an end. The parent's switch may
+     * come later, and a bootstrap that is slower than its input would never reach that.
+     */
+    public static void setEndWatermark(Transaction transaction, Job parent, Job bootstrap, long watermark) {
+        if (hasRemovedStage(parent, bootstrap) && bootstrap.findBootstrapEndWatermark() == Watermarks.MAX) {
+            transaction.addChange(new Change.UpdateFence(bootstrap.id(), watermark, null));
+        }
+    }
+
+    /** Takes effect in the bootstrap's next attempt. */
+    static void clearEndWatermark(Transaction transaction, Job bootstrap) {
+        transaction.addChange(new Change.UpdateFence(bootstrap.id(), null, null));
+    }
+
+    /**
+     * Whether a bootstrap still has to write rows below {@code watermark} for a stage that an update of {@code parent} removes
+     * or resizes. Removing the stage is the remedy for a failed bootstrap, so such a bootstrap is not awaited.
+     */
+    public static boolean hasPendingRows(Metadata metadata, Job parent, long watermark) {
+        return metadata.listBootstraps(parent).stream()
+                .anyMatch(bootstrap -> bootstrap.state() != JobState.FAILED
+                        && !hasReached(bootstrap, Math.min(watermark, bootstrap.findBootstrapEndWatermark()))
+                        && hasRemovedStage(parent, bootstrap));
+    }
+
+    /** Gives the bootstrap its parent's settings, and removes the stages that the parent no longer has. It keeps its commit. */
+    static void updateBootstrap(Transaction transaction, Job parent, Job bootstrap, long timeMs) {
+        List<JobSpec.Window> windows = bootstrap.spec().windows().stream()
+                .filter(window -> parent.definition().findStage(window.stageId()) != null)
+                .toList();
+        if (windows.isEmpty()) {
+            deleteBootstrap(transaction, bootstrap);
+            return;
+        }
+        JobDefinition definition = bootstrap
+                .definition()
+                .replaceStageLists(
+                        buildSpec(parent.spec(), windows),
+                        bootstrap.definition().stages().stream()
+                                .filter(stage -> parent.definition().findStage(stage.stageId()) != null)
+                                .toList(),
+                        List.of());
+        if (!definition.equals(bootstrap.definition())) {
+            transaction.addChange(new Change.DefineJob(bootstrap.id(), definition, timeMs));
+            clearEndWatermark(transaction, bootstrap);
+            restartBootstrap(transaction, parent, transaction.getMetadata().getJob(bootstrap.id()));
+        }
+    }
+
+    private static JobSpec buildSpec(JobSpec parent, List<JobSpec.Window> windows) {
+        JobSpec.Deduplicate ids = parent.deduplicate();
+        return parent.replaceStages(
+                        parent.name() + " (fill)",
+                        ids == null ? null : new JobSpec.Deduplicate(ids.keyField(), ids.retentionMs(), null),
+                        List.copyOf(windows))
+                .replaceReplicas(1);
+    }
+
+    /** Starts the stages with the first windows that the retained input covers completely. */
+    public static void startStages(Transaction transaction, Job parent, Job bootstrap, long timeMs) {
+        long deletedThroughMs = bootstrap.progress().inputDeletedThroughMs();
+        long completeFromMs = bootstrap.definition().findCompleteFromMs(deletedThroughMs);
+        long historyStart = Math.max(completeFromMs, findAbsentFieldsEndMs(bootstrap.definition()));
+        long watermark = parent.findCommittedEpoch().watermark();
+        if (historyStart > watermark
+                && watermark >= parent.definition().startMs()
+                && !hasRemovedStage(parent, bootstrap)) {
+            abandonBootstrap(transaction, parent, timeMs);
+            return;
+        }
+        for (Job job : List.of(parent, bootstrap)) {
+            JobDefinition definition = job.definition()
+                    .replaceStages(stage -> stage.bootstrapping()
+                                    && bootstrap.definition().findStage(stage.stageId()) != null
+                            ? stage.replaceHistory(
+                                            Math.max(stage.historyStart(), historyStart), job.id() == parent.id())
+                                    .replaceCorrectionsStart(Math.max(stage.correctionsStart(), historyStart))
+                            : stage);
+            if (job.id() == parent.id()
+                    && !parent.checksStart()
+                    && bootstrap.definition().readBack() == JobDefinition.ReadBack.ALL
+                    && deletedThroughMs != Watermarks.MIN) {
+                definition = definition.replaceReadBack(JobDefinition.ReadBack.INCOMPLETE);
+            }
+            transaction.addChange(new Change.DefineJob(job.id(), definition, timeMs));
+        }
+        restartBootstrap(transaction, parent, bootstrap);
+    }
+
+    /** Under the former decoding rules, a field that a record's schema lacks is absent. Such records precede the result. */
+    private static long findAbsentFieldsEndMs(JobDefinition bootstrap) {
+        Decoding decoding = bootstrap.spec().source().decoding();
+        long appendTimeMs = decoding.formerSchemas().stream()
+                .filter(former -> former.untilWatermark() > Watermarks.MIN && former.lacksField(bootstrap.spec()))
+                .mapToLong(former ->
+                        Math.max(former.untilWatermark() + bootstrap.findWatermarkHistoryMs(), former.untilAppendMs()))
+                .reduce(Watermarks.MIN, Math::max);
+        long endMs = Math.min(appendTimeMs, decoding.rules().currentFromMs());
+        return endMs == Watermarks.MIN
+                ? endMs
+                : endMs + bootstrap.spec().source().maxClockSkewMs();
+    }
+
+    /** The bootstrap keeps its commit and pins its input. It continues at the parent's next restart, or {@code job resume}. */
+    public static void failBootstrap(Transaction transaction, Job bootstrap, String cause) {
+        transaction.addChange(new Change.BeginAttempt(bootstrap.id(), JobState.FAILED, cause, null, null));
+    }
+
+    /** Returns why the added stages of {@code parent} wait, or null unless a bootstrap has failed. */
+    public static @Nullable String describeFailure(Metadata metadata, Job parent) {
+        return metadata.listBootstraps(parent).stream()
+                .filter(bootstrap -> bootstrap.state() == JobState.FAILED)
+                .map(bootstrap -> "the added stages have failed, and only the others have rows: "
+                        + bootstrap.attempt().reason())
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Restarts each failed bootstrap of {@code parent}. */
+    public static void resumeBootstrap(Transaction transaction, Job parent) {
+        for (Job bootstrap : transaction.getMetadata().listBootstraps(parent)) {
+            if (bootstrap.state() == JobState.FAILED) {
+                restartBootstrap(transaction, parent, bootstrap);
+            }
+        }
+    }
+
+    /** The stages start empty instead, and emit only the windows that they see completely. */
+    private static void abandonBootstrap(Transaction transaction, Job parent, long timeMs) {
+        deleteBootstraps(transaction, parent);
+        JobSwitches.beginSwitch(transaction, parent, null, "starting the added stages", timeMs);
+        JobDefinition definition = parent.definition()
+                .replaceStages(stage ->
+                        stage.bootstrapping() ? stage.replaceHistory(JobDefinition.Stage.NEXT_SWITCH, false) : stage);
+        transaction.addChange(new Change.DefineJob(parent.id(), definition, timeMs));
+    }
+
+    /** The bootstrap's tasks go where the parent has the same key groups. It keeps no standby copies. */
+    public static void restartBootstrap(Transaction transaction, Job parent, Job bootstrap) {
+        Job copy = transaction.getMetadata().findActiveCopy(parent);
+        TaskGroup group = copy == null ? null : copy.findActiveGroup();
+        if (group == null) {
+            transaction.addChange(new Change.BeginAttempt(bootstrap.id(), JobState.SUSPENDED, "", null, null));
+            return;
+        }
+        List<TaskGroup.Stage> stages = Stream.concat(
+                        Stream.of(TaskGroup.SOURCE_STAGE_ID),
+                        bootstrap.definition().stages().stream().map(JobDefinition.Stage::stageId))
+                .map(stageId -> {
+                    TaskGroup.Stage tasks = group.getStageTasks(stageId);
+                    return new TaskGroup.Stage(stageId, tasks.taskCounts(), tasks.owners(), List.of());
+                })
+                .toList();
+        transaction.addChange(new Change.BeginAttempt(
+                bootstrap.id(),
+                JobState.RECOVERING,
+                "",
+                new TaskGroup(group.parallelism(), group.members(), stages),
+                null));
+    }
+}

@@ -1,0 +1,289 @@
+package dev.gangway.coordinator.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.gangway.coordinator.lifecycle.JobTransitions;
+import dev.gangway.coordinator.lifecycle.RowTimes;
+import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.Fence;
+import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.JobDefinition;
+import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.coordinator.metadata.Topic;
+import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.coordinator.update.JobDefinitions;
+import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.admin.Succession;
+import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.job.Decoding;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.registry.SchemaRegistry;
+import dev.gangway.runtime.SuccessorNames;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds the changes that end jobs which cannot continue, and submit a successor with new output topics for each.
+ *
+ * <ol>
+ *   <li>Add the jobs that read an output of a replaced job, recursively.
+ *   <li>From the last reader to the first writer, move each start back to the first row that the old topics may lack, and
+ *       to the first input that a reader's successor needs.
+ *   <li>From the first writer on, cancel each job and define its successor, which has its position in the slot order.
+ * </ol>
+ *
+ * A successor waits for slots like a job after a failure. That of a suspended or failed job is suspended.
+ */
+public final class Successors {
+    private record Replacement(long startMs, String cause) {}
+
+    private final Transaction transaction;
+    private final Metadata metadata;
+
+    /** A writer has a lower id than its readers, since its topic exists before their submission. */
+    private final NavigableMap<Long, Replacement> replacementsByJobId = new TreeMap<>();
+
+    private final Map<String, String> newTopicNames = new HashMap<>();
+
+    public Successors(Transaction transaction) {
+        this.transaction = transaction;
+        metadata = transaction.getMetadata();
+    }
+
+    /**
+     * Selects {@code job}, whose input topic exists. A job may be added more than once. If it has a successor already, that
+     * is selected only if it has started too late.
+     *
+     * @param lossTimeMs the log's clock at the last entry that survives; {@link Watermarks#MAX} if no entry is lost
+     */
+    public void addJob(Job job, long lossTimeMs, String cause) {
+        selectJob(metadata.getJob(job.firstCopyId()), Watermarks.MAX, lossTimeMs, cause);
+    }
+
+    /** Like {@link #addJob}, and the successor starts at {@code maxStartMs} at the latest. */
+    public void selectJob(Job job, long maxStartMs, long lossTimeMs, String cause) {
+        long startMs = Math.min(maxStartMs, Math.max(findFirstStartMs(job), findIntactWatermark(job, lossTimeMs)));
+        Succession succession = job.lineage().successor();
+        if (succession != null) {
+            Job successor = metadata.findJob(succession.successor());
+            if (successor != null
+                    && succession.equals(successor.lineage().predecessor())
+                    && startMs < succession.overlapFromMs()) {
+                selectJob(successor, startMs, lossTimeMs, cause);
+            }
+        } else if (job.state() != JobState.CANCELED) {
+            replacementsByJobId.merge(
+                    job.id(),
+                    new Replacement(startMs, cause),
+                    (first, second) -> new Replacement(Math.min(first.startMs(), second.startMs()), first.cause()));
+            for (Job reader : listReaders(metadata, job)) {
+                addJob(reader, lossTimeMs, "job " + job.spec().name() + ", which writes its input, has ended");
+            }
+        }
+    }
+
+    /** The rows before it are complete, and depend on no lost entry. Any record of a backfill may change its first row. */
+    private long findIntactWatermark(Job job, long lossTimeMs) {
+        if (job.spec().source().mode() == JobSpec.Mode.BACKFILL) {
+            return Watermarks.MIN;
+        }
+        return Math.min(
+                metadata.findCompleteWatermark(job),
+                lossTimeMs == Watermarks.MAX
+                        ? lossTimeMs
+                        : job.history().watermarks().findWatermarkBefore(lossTimeMs));
+    }
+
+    public boolean containsJob(Job job) {
+        return replacementsByJobId.containsKey(job.firstCopyId());
+    }
+
+    /**
+     * Throws an {@code UNAVAILABLE} refusal if too few log nodes are alive for the new shards. The topic limit does not apply.
+     *
+     * @param timeMs the log's time
+     */
+    public List<Succession> replaceJobs(long timeMs) {
+        Map<Long, Long> startsByJobId = new HashMap<>();
+        replacementsByJobId.descendingMap().forEach((jobId, replacement) -> {
+            Job job = metadata.getJob(jobId);
+            long startMs = replacement.startMs();
+            for (Job reader : listReaders(metadata, job)) {
+                long readFromMs =
+                        reader.definition().findReadFromMs(startsByJobId.getOrDefault(reader.id(), Watermarks.MIN));
+                startMs = Math.min(startMs, Math.max(findFirstStartMs(job), readFromMs));
+            }
+            startsByJobId.put(jobId, Watermarks.toReported(startMs));
+        });
+        List<Succession> successions = new ArrayList<>();
+        replacementsByJobId.forEach((jobId, replacement) -> {
+            Job job = metadata.findJob(jobId);
+            if (job != null && findStopState(job) == JobState.CANCELED) {
+                JobTransitions.stopJob(transaction, job, JobState.CANCELED, replacement.cause());
+                transaction.addChange(new Change.FenceJob(jobId, null));
+            } else if (job != null) {
+                long startMs = startsByJobId.getOrDefault(jobId, Watermarks.MIN);
+                successions.add(replaceJob(job, startMs, replacement.cause(), timeMs));
+            }
+        });
+        return successions;
+    }
+
+    public static List<Job> listReaders(Metadata metadata, Job writer) {
+        return metadata.getJobs().stream()
+                .filter(job -> !job.state().hasEnded())
+                .filter(job -> metadata.findTopic(job.definition().inputTopicId()) != null)
+                .filter(job ->
+                        metadata.getTopic(job.definition().inputTopicId()).jobId() == writer.firstCopyId())
+                .filter(job -> writer.definition().removedStages().stream()
+                        .noneMatch(stage ->
+                                stage.outputTopicId() == job.definition().inputTopicId()))
+                .toList();
+    }
+
+    /** The time of the job's first rows. A rebuild of its state has replaced that in its definition. */
+    public static long findFirstStartMs(Job job) {
+        Succession predecessor = job.lineage().predecessor();
+        return predecessor != null
+                ? predecessor.overlapFromMs()
+                : JobDefinitions.findStartMs(job.spec().source(), job.submittedAtMs());
+    }
+
+    /** The state in which the job is stopped or about to stop; null if its successor is to run. */
+    private static @Nullable JobState findStopState(Job job) {
+        Fence.Switch pending = job.fence().pendingSwitch();
+        if (pending != null && pending.stopState() != null) {
+            return pending.stopState();
+        }
+        return job.needsSlots() || job.state() == JobState.FINISHED ? null : JobState.SUSPENDED;
+    }
+
+    private Succession replaceJob(Job job, long startMs, String cause, long timeMs) {
+        String name = SuccessorNames.findUnusedName(
+                job.spec().name(),
+                SuccessorNames.readNumber(job.spec().name()) + 1,
+                candidate -> metadata.findJob(candidate) != null);
+        Map<String, String> topicNames = new TreeMap<>();
+        String inputTopic = job.spec().source().topic();
+        JobSpec renamed = job.spec()
+                .replaceNames(
+                        name,
+                        topic -> topic.equals(inputTopic)
+                                ? newTopicNames.getOrDefault(topic, topic)
+                                : chooseTopicName(topic, SuccessorNames.readNumber(name), topicNames));
+        newTopicNames.putAll(topicNames);
+        JobSpec spec = RowTimes.adoptRowTimes(
+                metadata, metadata.findTopic(renamed.source().topic()), inheritSettings(job, renamed, timeMs));
+        Succession succession =
+                new Succession(job.spec().name(), name, cause, topicNames, startMs, findRowsEndMs(job, timeMs));
+
+        long jobId = metadata.getNextJobId();
+        JobDefinition definition = JobDefinitions.defineJob(transaction, jobId, spec, startMs)
+                .replaceStages(stage -> inheritCorrections(stage, job));
+        topicNames.forEach(this::copySettings);
+        boolean isBackfill = spec.source().mode() == JobSpec.Mode.BACKFILL;
+        // Another input topic has other offsets.
+        boolean inheritsEndOffsets = spec.source().topic().equals(inputTopic)
+                && (isBackfill || spec.source().decoding().updates().liveFromMs() != null);
+        // A continuation suspends the expiry from the submission on, which must precede the records after the end
+        // offsets.
+        long submittedAtMs = isBackfill && inheritsEndOffsets ? job.submittedAtMs() : timeMs;
+        transaction.addChange(new Change.DefineJob(jobId, definition, submittedAtMs));
+        transaction.addChange(new Change.FenceJob(jobId, null));
+        if (inheritsEndOffsets) {
+            transaction.addChange(new Change.InheritCheckpoints(
+                    jobId, metadata.findNewestCopy(job).id()));
+        }
+        // A finished job has given up its position in the slot order.
+        long orderId = job.state().hasEnded() ? jobId : job.lineage().orderId();
+        transaction.addChange(new Change.PutLineage(jobId, new Job.Lineage(orderId, succession, null)));
+        if (spec.replicas() > 1) {
+            transaction.addChange(new Change.AddCopy(jobId));
+        }
+        JobTransitions.stopJob(
+                transaction,
+                metadata.getJob(jobId),
+                findStopState(job) == null ? JobState.WAITING_FOR_SLOTS : JobState.SUSPENDED,
+                "replaces job " + job.spec().name());
+
+        transaction.addChange(new Change.PutLineage(
+                job.id(), new Job.Lineage(job.lineage().orderId(), job.lineage().predecessor(), succession)));
+        if (!job.state().hasEnded()) {
+            JobTransitions.stopJob(transaction, job, JobState.CANCELED, cause + "; job " + name + " continues");
+            // Stops a worker that has not heard of the end.
+            transaction.addChange(new Change.FenceJob(job.id(), null));
+        }
+        return succession;
+    }
+
+    /** A late record from the start on also corrects the earlier rows, which only the old topics have. */
+    private static JobDefinition.Stage inheritCorrections(JobDefinition.Stage stage, Job predecessor) {
+        JobDefinition.Stage old = requireNonNull(predecessor.definition().findStage(stage.stageId()));
+        return new JobDefinition.Stage(
+                stage.stageId(),
+                stage.outputTopicId(),
+                stage.changelogTopicId(),
+                stage.historyStart(),
+                Math.min(stage.historyStart(), old.correctionsStart()),
+                stage.historyMs(),
+                false);
+    }
+
+    private String chooseTopicName(String topic, int minNumber, Map<String, String> chosenNames) {
+        String name = SuccessorNames.findUnusedName(
+                topic,
+                minNumber,
+                candidate -> metadata.findTopic(candidate) != null || chosenNames.containsValue(candidate));
+        chosenNames.put(topic, name);
+        return name;
+    }
+
+    /** Keeps the former settings and the registry's answers, so that equal input gives equal rows in the overlap. */
+    private JobSpec inheritSettings(Job job, JobSpec renamed, long timeMs) {
+        JobSpec spec = renamed.completeSwitch(
+                metadata.findNewestCopy(job).findCommittedEpoch().watermark(), timeMs);
+        Decoding old = spec.source().decoding();
+        SchemaRegistry registry = old.registry();
+        return spec.replaceDecoding(new Decoding(
+                false,
+                old.formerSchemas(),
+                registry == null ? null : new SchemaRegistry(registry.url(), registry.writerSchemas(), Map.of()),
+                old.updates(),
+                old.readsOutput(),
+                Decoding.CURRENT.rules()));
+    }
+
+    /** The rows of a running job follow the log's clock, those of a backfill or of its continuation may be ahead of it. */
+    private long findRowsEndMs(Job job, long timeMs) {
+        return job.spec().source().mode() == JobSpec.Mode.BACKFILL
+                ? Watermarks.MAX
+                : Math.max(
+                        timeMs,
+                        metadata.findNewestCopy(job).findCommittedEpoch().watermark());
+    }
+
+    private void copySettings(String oldName, String newName) {
+        Topic old = metadata.findTopic(oldName);
+        Topic topic = metadata.findTopic(newName);
+        if (old != null && topic != null) {
+            TopicInfo info = topic.info();
+            transaction.addChange(new Change.PutTopic(topic.replaceInfo(new TopicInfo(
+                    info.id(),
+                    newName,
+                    TopicKind.OUTPUT,
+                    info.partitionCount(),
+                    info.shardIds(),
+                    old.info().retentionMs(),
+                    old.info().retentionBytes(),
+                    old.info().partitionRetentionBytes(),
+                    info.rowTopics()))));
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package dev.gangway.coordinator.status;
+
+import dev.gangway.coordinator.membership.Membership;
+import dev.gangway.coordinator.shard.ShardHealth;
+import dev.gangway.protocol.cluster.ShardInfo;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Says why shards do not serve. */
+final class LogOutages {
+    private final Membership membership;
+    private final ShardHealth health;
+
+    LogOutages(Membership membership) {
+        this.membership = membership;
+        health = new ShardHealth(membership);
+    }
+
+    /** Null if all of {@code shards} serve, or if their leaders have yet to register with a new coordinator. */
+    @Nullable
+    String describeOutage(Collection<ShardInfo> shards) {
+        List<ShardInfo> unavailable =
+                shards.stream().filter(this::isUnavailable).toList();
+        if (shards.stream().anyMatch(this::needsApproval)) {
+            return "the log waits for lost data; see the warnings of the cluster's status";
+        } else if (unavailable.isEmpty()) {
+            return null;
+        }
+        List<String> downIds = unavailable.stream()
+                .flatMap(shard -> shard.replicas().stream())
+                .filter(nodeId -> membership.findLiveLogNode(nodeId) == null && !membership.isAwaited(nodeId))
+                .distinct()
+                .sorted()
+                .toList();
+        if (downIds.isEmpty()) {
+            return "shards of the log are unavailable, because no leader serves them";
+        }
+        return "shards of the log are unavailable, because " + String.join(", ", downIds)
+                + (downIds.size() == 1 ? " is down" : " are down");
+    }
+
+    boolean hasOutage(ShardInfo shard) {
+        return isUnavailable(shard) || needsApproval(shard);
+    }
+
+    private boolean isUnavailable(ShardInfo shard) {
+        return !membership.isAwaited(shard.leader()) && !health.isAvailable(shard);
+    }
+
+    private boolean needsApproval(ShardInfo shard) {
+        return health.getRecoveryReport(shard).waitsFor().needsApproval();
+    }
+}

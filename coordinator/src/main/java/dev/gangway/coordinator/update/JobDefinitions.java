@@ -1,0 +1,237 @@
+package dev.gangway.coordinator.update;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.gangway.coordinator.lifecycle.JobSwitches;
+import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.JobDefinition;
+import dev.gangway.coordinator.metadata.Topic;
+import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.coordinator.shard.ShardPlacer;
+import dev.gangway.coordinator.topic.CorrectionTopics;
+import dev.gangway.coordinator.topic.TopicOperations;
+import dev.gangway.protocol.admin.AdminError.Kind;
+import dev.gangway.protocol.admin.AdminException;
+import dev.gangway.protocol.admin.OutputSchemas;
+import dev.gangway.protocol.admin.TopicSchema;
+import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Creates the topics and shards of a new or updated job. A refusal is an {@link AdminException}. */
+public final class JobDefinitions {
+    private static final long MAX_SUBMISSION_DELAY_MS = 2_000;
+
+    private final Transaction transaction;
+    private final long jobId;
+    private final JobSpec spec;
+    private final ShardPlacer.JobShards shards;
+
+    private JobDefinitions(Transaction transaction, long jobId, JobSpec spec, ShardPlacer.JobShards shards) {
+        this.transaction = transaction;
+        this.jobId = jobId;
+        this.spec = spec;
+        this.shards = shards;
+    }
+
+    public static JobDefinition defineJob(Transaction transaction, long jobId, JobSpec spec, long startMs) {
+        Topic input = transaction.getMetadata().findTopic(spec.source().topic());
+        if (input == null) {
+            throw new AdminException(
+                    Kind.INVALID,
+                    "source.topic: " + spec.source().topic()
+                            + " does not exist; create it with 'gangway topic create'");
+        }
+        ChainedJobs.requireReadable(transaction.getMetadata(), input);
+        if (input.schema() == null) {
+            transaction.addChange(new Change.PutTopic(input.replaceSchema(OutputSchemas.getInputSchema(spec))));
+        }
+        JobDefinitions factory = new JobDefinitions(
+                transaction, jobId, spec, ShardPlacer.createJobShards(transaction, jobId, spec.maxParallelism()));
+        List<JobDefinition.Stage> stages = new ArrayList<>();
+        if (spec.deduplicate() != null) {
+            stages.add(factory.createDeduplicateStage(spec.deduplicate()));
+        }
+        spec.windows()
+                .forEach(window -> stages.add(factory.createWindowStage(
+                        window, factory.createCountTopic(window), window.findWindowStart(startMs))));
+        int exceptionsTopicId = factory.createOutputTopic(spec.exceptionsTopic(), OutputSchemas.JSON);
+        return new JobDefinition(
+                CorrectionTopics.defineTopic(transaction, jobId, spec, factory.shards.outputShardIds()),
+                input.info().id(),
+                input.info().partitionCount(),
+                exceptionsTopicId,
+                List.copyOf(stages),
+                findLastStageId(spec, 0),
+                factory.shards.outputShardIds(),
+                factory.shards.changelogShardIds(),
+                startMs,
+                0,
+                List.of(),
+                false,
+                JobDefinition.ReadBack.CHECKED);
+    }
+
+    /**
+     * How long a submission takes at least. With {@code latest} it waits for the watermark to reach the time of the
+     * submission, so that earlier events have no rows and every record after its return has.
+     */
+    public static long computeSubmissionDelayMs(JobSpec.Source source) {
+        return source.startFromMs() == JobSpec.Source.LATEST
+                ? Math.min(source.maxOutOfOrdernessMs(), MAX_SUBMISSION_DELAY_MS)
+                : 0;
+    }
+
+    /** {@code latest} is the watermark at the end of the submission. */
+    public static long findStartMs(JobSpec.Source source, long timeMs) {
+        return source.startFromMs() == JobSpec.Source.LATEST
+                ? timeMs + computeSubmissionDelayMs(source) - source.maxOutOfOrdernessMs()
+                : Math.max(Watermarks.MIN, source.startFromMs());
+    }
+
+    /** {@code spec} comes from {@link JobUpdates#mergeUpdate}. The output topic of a removed stage stays. */
+    public static JobDefinition redefineJob(Transaction transaction, Job job, JobSpec spec) {
+        JobDefinition old = job.definition();
+        JobDefinitions factory = new JobDefinitions(
+                transaction, job.id(), spec, new ShardPlacer.JobShards(old.outputShardIds(), old.changelogShardIds()));
+        List<JobDefinition.Stage> stages = new ArrayList<>();
+        if (spec.deduplicate() != null) {
+            stages.add(requireNonNull(old.findStage(JobSpec.DEDUPLICATE_STAGE_ID)));
+        }
+        List<JobDefinition.RemovedStage> removedStages = new ArrayList<>(old.removedStages());
+        removedStages.removeIf(removed -> transaction.getMetadata().findTopic(removed.outputTopicId()) == null);
+
+        List<Change> changelogDeletions = new ArrayList<>();
+        for (JobDefinition.Stage stage : old.stages()) {
+            if (stage.stageId() != JobSpec.DEDUPLICATE_STAGE_ID
+                    && spec.windows().stream().noneMatch(window -> window.stageId() == stage.stageId())) {
+                ChainedJobs.requireNoReader(transaction.getMetadata(), stage.outputTopicId());
+                removedStages.add(describeRemovedStage(job, stage));
+                if (job.fence().pendingSwitch() == null
+                        || job.findRunningDefinition().findStage(stage.stageId()) == null) {
+                    changelogDeletions.add(new Change.DeleteTopic(stage.changelogTopicId()));
+                }
+            }
+        }
+        // A stage with new sizes replaces the removed one in its topic.
+        for (JobSpec.Window window : spec.windows()) {
+            JobDefinition.Stage stage = old.findStage(window.stageId());
+            stages.add(stage != null ? stage : factory.addWindowStage(job, window, removedStages));
+        }
+        // These follow the new changelogs, because the deletion of a shard's last topic deletes the shard.
+        changelogDeletions.forEach(transaction::addChange);
+        return new JobDefinition(
+                CorrectionTopics.defineTopic(transaction, job.id(), spec, old.outputShardIds()),
+                old.inputTopicId(),
+                old.inputPartitionCount(),
+                old.exceptionsTopicId(),
+                List.copyOf(stages),
+                findLastStageId(spec, old.lastStageId()),
+                old.outputShardIds(),
+                old.changelogShardIds(),
+                old.startMs(),
+                0,
+                List.copyOf(removedStages),
+                old.rebuilt(),
+                old.readBack());
+    }
+
+    /** A lower bound suffices: the positions of the partitions keep a later stage from repeating rows. */
+    private static JobDefinition.RemovedStage describeRemovedStage(Job job, JobDefinition.Stage stage) {
+        JobSpec.Window window = job.definition().findWindow(stage.stageId());
+        long missingFrom = window.findWindowStart(job.findEmittedWatermark());
+        if (stage.historyStart() != JobDefinition.Stage.NEXT_SWITCH) {
+            missingFrom = stage.bootstrapping() ? stage.historyStart() : Math.max(missingFrom, stage.historyStart());
+        }
+        return new JobDefinition.RemovedStage(
+                window, stage.outputTopicId(), missingFrom, Math.min(stage.correctionsStart(), missingFrom));
+    }
+
+    /**
+     * A stage that an earlier update removed continues in its topic, and leaves {@code removedStages}. A backfill has no
+     * bootstrap, because a second reader would not end at the same offsets.
+     */
+    private JobDefinition.Stage addWindowStage(
+            Job job, JobSpec.Window window, List<JobDefinition.RemovedStage> removedStages) {
+        JobDefinition.RemovedStage removed = removedStages.stream()
+                .filter(candidate -> candidate.window().outputTopic().equals(window.outputTopic()))
+                .findFirst()
+                .orElse(null);
+        JobDefinition.Stage stage;
+        if (removed == null) {
+            long startMs = Math.max(
+                    job.findCommittedEpoch().watermark(), job.definition().startMs());
+            stage = createWindowStage(window, createCountTopic(window), window.findWindowStart(startMs));
+        } else {
+            JobUpdates.requireSameTopicRows(
+                    "the stage that wrote " + window.outputTopic() + " had another definition, and its ",
+                    spec,
+                    removed.window(),
+                    window);
+            ChainedJobs.requireNoReader(transaction.getMetadata(), removed.outputTopicId());
+            removedStages.remove(removed);
+            stage = createWindowStage(
+                    window,
+                    removed.outputTopicId(),
+                    window.findWindowStart(removed.window().findRowTime(removed.historyStart())));
+            if (removed.window().hasSameSizes(window)) {
+                stage = stage.replaceCorrectionsStart(removed.correctionsStart());
+            }
+            Topic topic = transaction.getMetadata().getTopic(removed.outputTopicId());
+            transaction.addChange(
+                    new Change.PutTopic(topic.replaceSchema(OutputSchemas.buildCountSchema(spec, window))));
+        }
+        if (!JobSwitches.mayHaveRows(job)) {
+            return stage;
+        }
+        return spec.source().mode() != JobSpec.Mode.BACKFILL
+                ? stage.replaceHistory(stage.historyStart(), true)
+                : stage.replaceHistory(JobDefinition.Stage.NEXT_SWITCH, false);
+    }
+
+    private static int findLastStageId(JobSpec spec, int earlierStageId) {
+        return spec.windows().stream().mapToInt(JobSpec.Window::stageId).reduce(earlierStageId, Math::max);
+    }
+
+    private JobDefinition.Stage createDeduplicateStage(JobSpec.Deduplicate deduplicate) {
+        String output = deduplicate.outputTopic();
+        return new JobDefinition.Stage(
+                JobSpec.DEDUPLICATE_STAGE_ID,
+                output == null ? Deployment.NO_TOPIC : createOutputTopic(output, OutputSchemas.getInputSchema(spec)),
+                createChangelog(JobSpec.DEDUPLICATE_STAGE_ID),
+                Watermarks.MIN,
+                deduplicate.retentionMs(),
+                false);
+    }
+
+    private JobDefinition.Stage createWindowStage(JobSpec.Window window, int outputTopicId, long historyStart) {
+        return new JobDefinition.Stage(
+                window.stageId(),
+                outputTopicId,
+                createChangelog(window.stageId()),
+                historyStart,
+                window.computeHistoryMs(),
+                false);
+    }
+
+    private int createCountTopic(JobSpec.Window window) {
+        return createOutputTopic(window.outputTopic(), OutputSchemas.buildCountSchema(spec, window));
+    }
+
+    private int createOutputTopic(String name, TopicSchema schema) {
+        TopicOperations.requireUnusedOutputName(transaction, jobId, name);
+        return TopicOperations.addTopic(
+                transaction, name, TopicKind.OUTPUT, spec.maxParallelism(), shards.outputShardIds(), jobId, schema);
+    }
+
+    /** The name is no valid topic name, so it never collides with a user's. */
+    private int createChangelog(int stageId) {
+        String name = spec.name() + ":" + jobId + ":changelog-" + stageId;
+        return TopicOperations.addTopic(
+                transaction, name, TopicKind.CHANGELOG, spec.maxParallelism(), shards.changelogShardIds(), jobId, null);
+    }
+}

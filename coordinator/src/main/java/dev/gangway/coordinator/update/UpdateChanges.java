@@ -1,0 +1,122 @@
+package dev.gangway.coordinator.update;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.gangway.coordinator.metadata.JobDefinition;
+import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.coordinator.metadata.Topic;
+import dev.gangway.protocol.job.AvroSchemas;
+import dev.gangway.protocol.job.JobSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.apache.avro.Schema;
+
+/** Describes the difference that an update makes to a job and its topics. */
+public final class UpdateChanges {
+    private UpdateChanges() {}
+
+    public static List<String> listChanges(Metadata before, Metadata after, long jobId) {
+        JobDefinition old = before.getJob(jobId).definition();
+        JobDefinition update = after.getJob(jobId).definition();
+        List<String> changes = new ArrayList<>();
+        addNumberChange(
+                changes, "parallelism", old.spec().parallelism(), update.spec().parallelism());
+        addNumberChange(
+                changes,
+                "min_parallelism",
+                old.spec().minParallelism(),
+                update.spec().minParallelism());
+        addNumberChange(
+                changes, "replicas", old.spec().replicas(), update.spec().replicas());
+        addNumberChange(
+                changes,
+                "source.max_out_of_orderness (ms)",
+                old.spec().source().maxOutOfOrdernessMs(),
+                update.spec().source().maxOutOfOrdernessMs());
+        addNumberChange(
+                changes,
+                "deduplicate.retention (ms)",
+                old.spec().buildRetention().currentMs(),
+                update.spec().buildRetention().currentMs());
+        if (old.spec().corrections() != null) {
+            addNumberChange(
+                    changes,
+                    "corrections.max_lateness (ms)",
+                    old.spec().buildMaxLateness().currentMs(),
+                    update.spec().buildMaxLateness().currentMs());
+        }
+        if (old.spec().source().mode() != update.spec().source().mode()) {
+            changes.add("continue the finished backfill as a live job, in the same topics");
+        }
+        String registryUrl = update.spec().source().decoding().findRegistryUrl();
+        if (!Objects.equals(registryUrl, old.spec().source().decoding().findRegistryUrl())) {
+            changes.add("change source.schema_registry to " + registryUrl);
+        }
+        if (registryUrl == null) {
+            listFields(update.spec()).stream()
+                    .skip(listFields(old.spec()).size())
+                    .forEach(field -> changes.add("append the optional field " + field.name() + " to source.schema"));
+        } else if (!Objects.equals(
+                old.spec().source().schema(), update.spec().source().schema())) {
+            changes.add("replace source.schema");
+        }
+        for (JobSpec.Window window : old.spec().windows()) {
+            if (update.findStage(window.stageId()) == null) {
+                changes.add("remove " + describeWindow(window) + "; the topic and its rows stay");
+            }
+        }
+        for (JobSpec.Window window : update.spec().windows()) {
+            if (old.findStage(window.stageId()) == null) {
+                changes.add("add " + describeWindow(window) + "; "
+                        + describeStart(old, requireNonNull(update.findStage(window.stageId()))));
+            }
+        }
+        for (Topic topic : after.getTopics()) {
+            Topic former = before.findTopic(topic.info().id());
+            if (former != null) {
+                addNumberChange(
+                        changes,
+                        "retention_ms of " + topic.info().name(),
+                        former.info().retentionMs(),
+                        topic.info().retentionMs());
+                addNumberChange(
+                        changes,
+                        "retention_bytes of " + topic.info().name(),
+                        former.info().retentionBytes(),
+                        topic.info().retentionBytes());
+            }
+        }
+        return changes;
+    }
+
+    private static void addNumberChange(List<String> changes, String field, long old, long update) {
+        if (old != update) {
+            changes.add("change " + field + " from " + old + " to " + update);
+        }
+    }
+
+    private static List<Schema.Field> listFields(JobSpec spec) {
+        String schema = spec.source().schema();
+        return schema == null ? List.of() : AvroSchemas.parseSchema(schema).getFields();
+    }
+
+    private static String describeWindow(JobSpec.Window window) {
+        return "the window stage " + window.outputTopic() + " (" + String.join(", ", window.countFields()) + " by "
+                + window.describeKey() + ")";
+    }
+
+    private static String describeStart(JobDefinition old, JobDefinition.Stage stage) {
+        boolean continues =
+                old.removedStages().stream().anyMatch(removed -> removed.outputTopicId() == stage.outputTopicId());
+        if (old.stages().stream().anyMatch(former -> former.outputTopicId() == stage.outputTopicId())) {
+            return "it replaces that stage in its topic";
+        }
+        String topic = continues ? "it continues in its old topic" : "its topic is new";
+        if (stage.historyStart() == JobDefinition.Stage.NEXT_SWITCH) {
+            return topic + ", and it emits only the windows that start after the update";
+        }
+        return topic + (continues ? ", and the rows since its removal are" : ", and its windows are")
+                + " computed from retained input";
+    }
+}

@@ -1,0 +1,119 @@
+package dev.gangway.coordinator.upgrade;
+
+import dev.gangway.coordinator.lifecycle.JobSwitches;
+import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.JobDefinition;
+import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.coordinator.recovery.StateRebuild;
+import dev.gangway.coordinator.recovery.Successors;
+import dev.gangway.coordinator.shard.ShardHealth;
+import dev.gangway.protocol.cluster.ShardReport;
+import dev.gangway.protocol.job.Corrections;
+import dev.gangway.protocol.job.Decoding;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.UpdateHistory;
+import dev.gangway.protocol.job.UpdatedDuration.FormerValue;
+import dev.gangway.protocol.job.Watermarks;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Repairs the live jobs without rows that releases up to 0.5.0 could make of a backfill. */
+final class ContinuationRepair {
+    /** A job whose start is nearer is left alone, since it might write rows before the repair's fence arrives. */
+    private static final long MIN_LEAD_MS = 300_000;
+
+    private ContinuationRepair() {}
+
+    /** {@code timeMs} is the log's time. Returns null if {@code job} needs no repair, or cannot have one now. */
+    static @Nullable Consumer<Transaction> planRepair(Metadata metadata, ShardHealth health, Job job, long timeMs) {
+        Decoding decoding = job.spec().source().decoding();
+        Long liveFromMs = decoding.updates().liveFromMs();
+        if (liveFromMs == null
+                || job.fence().endWatermark() == null
+                || job.fence().pendingSwitch() != null
+                || !Successors.listReaders(metadata, job).isEmpty()) {
+            return null;
+        }
+        JobDefinition definition = job.definition();
+        if (definition.stages().stream().anyMatch(stage -> isEndOfBackfill(stage.historyStart()))) {
+            return transaction -> bootstrapSilentStages(transaction, job, liveFromMs);
+        }
+        // The state that the job has now cannot be computed again once retention has deleted its input.
+        long maxDeletedThroughMs = job.progress().inputDeletedThroughMs();
+        boolean canStartEarlier = liveFromMs > timeMs + MIN_LEAD_MS
+                && !decoding.readsOutput()
+                && matchesReports(
+                        metadata, health, definition.listShardIds(), report -> report.endWatermark() < liveFromMs)
+                && matchesReports(
+                        metadata,
+                        health,
+                        metadata.getTopic(definition.inputTopicId()).info().shardIds(),
+                        report -> report.deletedThroughMs() <= maxDeletedThroughMs);
+        return canStartEarlier ? transaction -> continueAgain(transaction, job, liveFromMs) : null;
+    }
+
+    private static boolean matchesReports(
+            Metadata metadata, ShardHealth health, List<Integer> shardIds, Predicate<ShardReport> condition) {
+        return shardIds.stream()
+                .map(metadata::findShard)
+                .map(shard -> shard == null ? null : health.findServingReport(shard))
+                .allMatch(report -> report != null && condition.test(report));
+    }
+
+    private static boolean isEndOfBackfill(long historyStart) {
+        return historyStart > Watermarks.MAX / 2;
+    }
+
+    /** A stage that was updated after the backfill's last input still starts there. A bootstrap computes its live rows. */
+    private static void bootstrapSilentStages(Transaction transaction, Job job, long liveFromMs) {
+        JobDefinition definition = job.definition()
+                .replaceStages(stage ->
+                        isEndOfBackfill(stage.historyStart()) ? stage.replaceHistory(liveFromMs, true) : stage);
+        transaction.addChange(new Change.DefineJob(job.id(), definition, job.submittedAtMs()));
+        JobSwitches.fenceJob(transaction, job, null, "computing the rows of a stage that had none");
+    }
+
+    /** Undoes what the continuation at {@code liveFromMs} has stored. The next fence finds the end of the backfill's rows. */
+    private static void continueAgain(Transaction transaction, Job job, long liveFromMs) {
+        StateRebuild.rebuildState(transaction, job);
+        JobDefinition old = transaction.getMetadata().getJob(job.id()).definition();
+        JobDefinition definition = old.replaceStages(
+                        reopenHistory(old.spec(), liveFromMs), stage -> stage.replaceHistory(Watermarks.MIN, false))
+                .restartAt(Successors.findFirstStartMs(job), old.mapChangelogIds());
+        transaction.addChange(new Change.DefineJob(job.id(), definition, job.submittedAtMs()));
+        transaction.addChange(new Change.RetractWatermark(job.id(), Watermarks.MIN));
+    }
+
+    /** Every update since the continuation has switched at {@code liveFromMs}, and moves with it. */
+    private static JobSpec reopenHistory(JobSpec spec, long liveFromMs) {
+        Decoding old = spec.source().decoding();
+        UpdateHistory updates = old.updates();
+        JobSpec reopened = spec.replaceDecoding(new Decoding(
+                false,
+                old.formerSchemas().stream()
+                        .map(former -> former.untilWatermark() < liveFromMs
+                                ? former
+                                : new Decoding.FormerSchema(
+                                        former.schema(), Decoding.FormerSchema.NEXT_SWITCH, former.untilAppendMs()))
+                        .toList(),
+                old.registry(),
+                new UpdateHistory(
+                        updates.outOfOrderness(),
+                        updates.retentions().stream()
+                                .filter(value -> value.untilMs() < liveFromMs)
+                                .toList(),
+                        UpdateHistory.PENDING,
+                        updates.backfillEndMs()),
+                old.readsOutput(),
+                old.rules()));
+        Corrections corrections = spec.corrections();
+        return corrections == null
+                ? reopened
+                : reopened.replaceCorrections(
+                        corrections.replaceFormerMaxLateness(List.of(new FormerValue(0, UpdateHistory.PENDING))));
+    }
+}

@@ -1,0 +1,106 @@
+package dev.gangway.localrun;
+
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Finds a CSV column whose points are ambiguous: {@code 1.250} may be 1250, and the key {@code 1001.0} may be 1001.
+ * The column's other cells may settle that, so the check follows the last row. Each parser has its own instance.
+ */
+final class ColumnNotations {
+    /** Bits of a column's notations. */
+    private static final int INTEGER = 1;
+
+    private static final int THOUSANDS = 2;
+
+    /** Such as {@code 1.250}. As decimals they have a fixed width, which an integer in the column contradicts. */
+    private static final int THOUSANDS_WITH_ZERO = 4;
+
+    private static final int DECIMALS = 8;
+    private static final int TEXT = 16;
+
+    /** Added to the notation of a number with a point if a digit after it is not 0. */
+    private static final int FRACTION = 32;
+
+    private static final int GROUP_DIGITS = 3;
+
+    private final List<CsvFormat.Column> columns;
+    private final int[] notations;
+
+    /** The first line with a point in each column. */
+    private final long[] firstLines;
+
+    ColumnNotations(List<CsvFormat.Column> columns) {
+        this.columns = columns;
+        notations = new int[columns.size()];
+        firstLines = new long[columns.size()];
+        Arrays.fill(firstLines, Long.MAX_VALUE);
+    }
+
+    void addCell(long line, int column, byte[] text, int start, int end) {
+        int notation = findNotation(text, start, end);
+        notations[column] |= notation;
+        if (notation != INTEGER && notation != TEXT) {
+            firstLines[column] = Math.min(firstLines[column], line);
+        }
+    }
+
+    void addNotations(ColumnNotations other) {
+        for (int column = 0; column < notations.length; column++) {
+            notations[column] |= other.notations[column];
+            firstLines[column] = Math.min(firstLines[column], other.firstLines[column]);
+        }
+    }
+
+    private static int findNotation(byte[] text, int start, int end) {
+        int firstDigit = start < end && text[start] == '-' ? start + 1 : start;
+        int point = skipDigits(text, firstDigit, end);
+        if (point == firstDigit || (point < end && (text[point] != '.' || skipDigits(text, point + 1, end) < end))) {
+            return TEXT;
+        } else if (point == end) {
+            return INTEGER;
+        }
+        int fraction = 0;
+        for (int index = point + 1; index < end; index++) {
+            fraction |= text[index] == '0' ? 0 : FRACTION;
+        }
+        if (end - point - 1 == GROUP_DIGITS && point - firstDigit <= GROUP_DIGITS && text[firstDigit] != '0') {
+            return fraction | (text[end - 1] == '0' ? THOUSANDS_WITH_ZERO : THOUSANDS);
+        }
+        return fraction | DECIMALS;
+    }
+
+    private static int skipDigits(byte[] text, int start, int end) {
+        int position = start;
+        while (position < end && text[position] >= '0' && text[position] <= '9') {
+            position++;
+        }
+        return position;
+    }
+
+    /** Throws {@link InputFileException}. Locales with a thousands point rarely have a comma as their delimiter. */
+    void requireUnambiguousPoints(char delimiter) {
+        for (int index = 0; index < notations.length; index++) {
+            CsvFormat.Column column = columns.get(index);
+            boolean mayHaveThousands = delimiter == ','
+                    ? hasNotation(index, THOUSANDS_WITH_ZERO) && hasNotation(index, INTEGER)
+                    : hasNotation(index, THOUSANDS | THOUSANDS_WITH_ZERO);
+            if (column.isNumber() && mayHaveThousands && !hasNotation(index, DECIMALS)) {
+                throw InputFileException.createForLine(
+                        firstLines[index],
+                        "field " + column.field() + ": the point may separate thousands or decimals, as in 1.250;"
+                                + " export the column without thousands separators, or with four decimals");
+            }
+            if (column.hasSpellings() && firstLines[index] != Long.MAX_VALUE && !hasNotation(index, FRACTION | TEXT)) {
+                throw InputFileException.createForLine(
+                        firstLines[index],
+                        "field " + column.field() + ": all values are integers, so 1001.0 may stand for the key 1001;"
+                                + " export the column as integers, or use JSON Lines to keep it as text");
+            }
+        }
+    }
+
+    private boolean hasNotation(int column, int bits) {
+        return (notations[column] & bits) != 0;
+    }
+}

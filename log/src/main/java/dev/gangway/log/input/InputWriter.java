@@ -1,0 +1,287 @@
+package dev.gangway.log.input;
+
+import dev.gangway.log.clock.LogClock;
+import dev.gangway.log.fault.ClientQueueMonitor;
+import dev.gangway.log.fault.FaultReporter;
+import dev.gangway.log.fault.ProducerMonitor;
+import dev.gangway.log.node.NodeServices;
+import dev.gangway.log.node.PartitionService.ProduceResult;
+import dev.gangway.log.node.PartitionService.ProducedBatch;
+import dev.gangway.log.node.PartitionService.Status;
+import dev.gangway.log.partition.PartitionTable;
+import dev.gangway.log.partition.ProducerTable;
+import dev.gangway.log.partition.ShardState;
+import dev.gangway.log.partition.StoredBatchReader;
+import dev.gangway.log.replication.FlushPolicy;
+import dev.gangway.log.replication.Leader;
+import dev.gangway.log.replication.LocalNode;
+import dev.gangway.log.storage.Buffers;
+import dev.gangway.log.storage.EntryType;
+import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.log.FaultReport;
+import dev.gangway.protocol.log.RecordBatches;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Builds the entries of an input shard during one term: producers' batches, clock entries and log events.
+ *
+ * <p>Invariant: the clock advances only in {@link #advanceClock}, which first writes the events that are due. So an
+ * event's time is above that of every earlier entry, and no reader sees a time inside a fault before its event.
+ */
+public final class InputWriter {
+
+    private final NodeServices services;
+    private final LocalNode node;
+    private final Leader leader;
+    private final ShardState state;
+    private final int topicId;
+    private final MissingSequences missingSequences;
+    private final LogClock clock;
+    private final ReadClock readClock;
+    private final ClientQueueMonitor clientQueues;
+    private final FaultReporter faults;
+    private final ReportRepeater repeater;
+    private final ProducerMonitor producers;
+
+    private final List<Long> closedProducerIds = new ArrayList<>();
+
+    private record Answer(Consumer<ProduceResult> callback, ProduceResult result) {}
+
+    /** {@code readClockListener} runs when {@link #getReadClockMs} advances without a commit. */
+    public InputWriter(NodeServices services, Leader leader, TopicInfo topic, int shardId, Runnable readClockListener) {
+        this.services = services;
+        node = services.node();
+        missingSequences = new MissingSequences(node::getNanoTime);
+        clock = services.clock();
+        this.leader = leader;
+        repeater = new ReportRepeater(leader.getStore());
+        state = leader.getStore().getState();
+        topicId = topic.id();
+        producers = new ProducerMonitor(topic, shardId);
+        readClock = new ReadClock(node.getLoop(), leader, services.faults(), producers, topicId, readClockListener);
+        clientQueues = services.faults().getClientQueues();
+        long clockAgeMs = state.getClockMs() == 0 ? -1 : Math.max(0, clock.getTimeMs() - state.getClockMs());
+        faults = new FaultReporter(services.faults(), leader, topicId, clockAgeMs);
+        if (hasRecords(topic, shardId)) {
+            faults.recordAppend();
+        }
+    }
+
+    private boolean hasRecords(TopicInfo topic, int shardId) {
+        PartitionTable partitions = state.getPartitions();
+        return IntStream.range(0, topic.partitionCount())
+                .filter(partition -> topic.findShardId(partition) == shardId)
+                .anyMatch(partition -> partitions.getNextOffset(partitions.findOrdinal(topicId, partition)) > 0);
+    }
+
+    /** A batch is checked against the entries before its own, so a repeated partition starts another entry. */
+    public void appendBatches(long connectionId, List<ProducedBatch> batches) {
+        BitSet partitions = new BitSet();
+        int firstIndex = 0;
+        for (int index = 0; index < batches.size(); index++) {
+            int partition = batches.get(index).partition();
+            if (partitions.get(partition)) {
+                appendEntry(connectionId, batches.subList(firstIndex, index));
+                partitions.clear();
+                firstIndex = index;
+            }
+            partitions.set(partition);
+        }
+        appendEntry(connectionId, batches.subList(firstIndex, batches.size()));
+    }
+
+    public MissingSequences getSequenceGaps() {
+        return missingSequences;
+    }
+
+    /** Topic ids count from 1, so the topology shows whether an older topic was deleted, though not its name. */
+    private boolean followsDeletedTopic() {
+        return node.getTopology().topics().stream()
+                        .filter(other -> other.id() < topicId)
+                        .count()
+                < topicId - 1;
+    }
+
+    public static ProduceResult createRefusal(Status status) {
+        return new ProduceResult(status, -1, -1);
+    }
+
+    /** Appends those of {@code batches} that are next in their sequence, and answers all of them. */
+    private void appendEntry(long connectionId, List<ProducedBatch> batches) {
+        int bodyBytes = 0;
+        for (ProducedBatch batch : batches) {
+            bodyBytes += PartitionTable.BATCH_PREFIX_BYTES + batch.data().readableBytes();
+        }
+        faults.recordAppend();
+        long timeMs = advanceClock();
+        ByteBuf entry = leader.allocateEntry(EntryType.INPUT_BATCHES, bodyBytes);
+        List<Answer> answers = new ArrayList<>(batches.size());
+        for (ProducedBatch batch : batches) {
+            int ordinal = state.getPartitions().findOrdinal(topicId, batch.partition());
+            ProducerTable.SequenceCheck check = state.getProducers()
+                    .checkSequence(ordinal, batch.data(), batch.data().readerIndex(), timeMs);
+            if (missingSequences.requiresRetry(connectionId, batch.partition(), batch.data(), check.verdict())) {
+                answers.add(requestRetry(batch, check.verdict(), Status.NOT_LEADER));
+                continue;
+            }
+            // The producer may have sent its earlier batches to a deleted topic of the same name.
+            boolean continuesFormerTopic =
+                    check.verdict() == ProducerTable.Verdict.UNKNOWN_PRODUCER && followsDeletedTopic();
+            switch (continuesFormerTopic ? ProducerTable.Verdict.NEXT : check.verdict()) {
+                case TABLE_FULL -> answers.add(requestRetry(batch, check.verdict(), Status.NO_SPACE));
+                case OUT_OF_ORDER, UNKNOWN_PRODUCER ->
+                    answers.add(new Answer(batch.callback(), createRefusal(Status.OUT_OF_ORDER_SEQUENCE)));
+                case OLD_DUPLICATE ->
+                    answers.add(new Answer(batch.callback(), createRefusal(Status.DUPLICATE_SEQUENCE)));
+                case STALE_EPOCH ->
+                    answers.add(new Answer(batch.callback(), createRefusal(Status.STALE_PRODUCER_EPOCH)));
+                case DUPLICATE ->
+                    answers.add(new Answer(
+                            batch.callback(), new ProduceResult(Status.OK, check.baseOffset(), check.appendTimeMs())));
+                case NEXT, EVICTED_PRODUCER -> {
+                    long endOffset = state.getPartitions().getNextOffset(ordinal);
+                    long baseOffset = Math.max(endOffset, leader.getOffsetFloor());
+                    if (expectsOtherOffset(batch.data(), endOffset)) {
+                        answers.add(new Answer(batch.callback(), createRefusal(Status.OFFSET_OUT_OF_RANGE)));
+                    } else {
+                        writeBatch(entry, connectionId, batch, baseOffset, timeMs);
+                        answers.add(new Answer(batch.callback(), new ProduceResult(Status.OK, baseOffset, timeMs)));
+                    }
+                }
+            }
+        }
+        // Even without a batch, the entry carries the time that advanceClock has accounted for.
+        leader.appendEntry(
+                entry,
+                timeMs,
+                clientQueues.hasLimitedProducer(topicId) ? FlushPolicy.IMMEDIATE : FlushPolicy.AFTER_INTERVAL);
+        // A refusal waits too: a deposed leader lacks the batches that its successor has accepted.
+        leader.awaitCommit(committed -> answers.forEach(
+                answer -> answer.callback.accept(committed ? answer.result : createRefusal(Status.NOT_LEADER))));
+    }
+
+    /** The watermark waits for the retry as after any {@code REFUSAL}, since the disks have space. */
+    private Answer requestRetry(ProducedBatch batch, ProducerTable.Verdict verdict, Status status) {
+        if (!missingSequences.followsFinalGap(batch.partition(), batch.data())) {
+            if (verdict != ProducerTable.Verdict.OUT_OF_ORDER) {
+                // No reader knows the refused producer.
+                faults.extendIrregularPeriod(ProducerMonitor.MIN_IRREGULAR_MEMORY_MS);
+            }
+            // With MAX_DELAY_MS, each hold would inherit the previous start, and the watermark would stop.
+            long maxAgeMs = verdict == ProducerTable.Verdict.TABLE_FULL
+                    ? FaultReport.MAX_REFUSED_AGE_MS
+                    : FaultReport.MAX_DELAY_MS - 1;
+            services.reportRefusal(topicId, List.of(batch), Status.NOT_LEADER, maxAgeMs);
+        }
+        return new Answer(batch.callback(), createRefusal(status));
+    }
+
+    private static boolean expectsOtherOffset(ByteBuf batch, long endOffset) {
+        int index = batch.readerIndex();
+        return (batch.getShort(index + RecordBatches.ATTRIBUTES_OFFSET) & RecordBatches.EXPECTED_OFFSET_FLAG) != 0
+                && batch.getLong(index + RecordBatches.BASE_OFFSET_OFFSET) != endOffset;
+    }
+
+    private void writeBatch(ByteBuf entry, long connectionId, ProducedBatch batch, long baseOffset, long timeMs) {
+        int partition = batch.partition();
+        int index = entry.writeInt(topicId).writeInt(partition).writerIndex();
+        entry.writeBytes(batch.data(), batch.data().readerIndex(), batch.data().readableBytes());
+        if (!ProducerTable.hasSequence(entry, index)) {
+            entry.setLong(index + RecordBatches.PRODUCER_ID_OFFSET, createProducerId(connectionId));
+            entry.setInt(index + RecordBatches.BASE_SEQUENCE_OFFSET, -1);
+        }
+        long producerId = entry.getLong(index + RecordBatches.PRODUCER_ID_OFFSET);
+        if (!closedProducerIds.isEmpty()) {
+            closedProducerIds.remove(Long.valueOf(producerId));
+        }
+        int attributes = (entry.getShort(index + RecordBatches.ATTRIBUTES_OFFSET)
+                        & ~(RecordBatches.LEADER_FLAGS | RecordBatches.EXPECTED_OFFSET_FLAG))
+                | RecordBatches.LOG_APPEND_TIME_FLAG;
+        int baseSequence = entry.getInt(index + RecordBatches.BASE_SEQUENCE_OFFSET);
+        attributes |= producers.recordAppend(
+                producerId, baseSequence, connectionId, partition, batch.data().readableBytes(), timeMs);
+        entry.setLong(index + RecordBatches.BASE_OFFSET_OFFSET, baseOffset);
+        entry.setInt(index + RecordBatches.LEADER_EPOCH_OFFSET, StoredBatchReader.NO_LEADER_EPOCH);
+        entry.setShort(index + RecordBatches.ATTRIBUTES_OFFSET, attributes);
+        // With a log append time, consumers ignore the base timestamp.
+        entry.setLong(index + RecordBatches.BASE_TIMESTAMP_OFFSET, readClock.updateTimeMs(timeMs));
+        entry.setLong(index + RecordBatches.MAX_TIMESTAMP_OFFSET, timeMs);
+        entry.setInt(index + RecordBatches.CRC_OFFSET, RecordBatches.computeCrc(entry, index));
+    }
+
+    /** The identity of a producer without an id. The random incarnation separates nodes and restarts. */
+    private long createProducerId(long connectionId) {
+        return ((node.getIncarnation() + connectionId) & Long.MAX_VALUE) | 1L << 62;
+    }
+
+    public void closeConnection(long connectionId) {
+        closedProducerIds.addAll(producers.removeProducers(connectionId, clock.getTimeMs()));
+    }
+
+    /** Returns the time of the next entry. */
+    private long advanceClock() {
+        long previousMs = state.getClockMs();
+        long timeMs = clock.getTimeMs();
+        if (timeMs <= previousMs || !clock.isStorable()) {
+            return previousMs;
+        }
+        FaultReport report = repeater.selectReport(faults.pollReport(), timeMs);
+        ProducerMonitor.Transitions transitions = producers.advanceClock(timeMs);
+        if (report != null || !closedProducerIds.isEmpty() || !transitions.isEmpty()) {
+            ByteBuf entry = leader.allocateEntry(EntryType.EVENTS, 64);
+            writeLongs(entry, report == null ? List.of() : List.of(report.encodeReport()));
+            writeLongs(entry, closedProducerIds);
+            writeLongs(entry, transitions.resumedProducerIds());
+            writeLongs(entry, transitions.pausedProducerIds());
+            closedProducerIds.clear();
+            leader.appendEntry(entry, timeMs, FlushPolicy.IMMEDIATE);
+        }
+
+        return timeMs;
+    }
+
+    private static void writeLongs(ByteBuf entry, List<Long> values) {
+        Buffers.writeLongs(entry, values.stream().mapToLong(Long::longValue).toArray());
+    }
+
+    /** With {@code writesEvents}, writes the events that no batch or clock entry has carried, so that the log has them without a reader too. */
+    public void handleTick(boolean writesEvents, boolean usedByJob) {
+        faults.extendIrregularPeriod(producers.pollIrregularForMs());
+        if (writesEvents
+                && (faults.isReportDue() || (usedByJob && repeater.detectDeletion()) || !closedProducerIds.isEmpty())
+                && leader.isResponsive()) {
+            advanceClock();
+        }
+        producers.removeIdleProducers(state.getClockMs());
+    }
+
+    /**
+     * Writes a clock entry if the clock has reached {@code minClockMs} and no entry has. So a lightly loaded shard syncs
+     * once for each barrier, and not at all without readers.
+     *
+     * @return the time after which to call again; 0 if the log has such an entry, which the read clock will soon reach
+     */
+    public long advanceClockTo(long minClockMs) {
+        if (state.getClockMs() < minClockMs && clock.getTimeMs() >= minClockMs && leader.isElected()) {
+            long timeMs = advanceClock();
+            if (timeMs > state.getClockMs()) {
+                leader.appendEntry(leader.allocateEntry(EntryType.CLOCK, 0), timeMs, FlushPolicy.AFTER_INTERVAL);
+            }
+        }
+        if (state.getClockMs() < minClockMs) {
+            return Math.max(clock.isStorable() ? 1 : NodeServices.TICK_MS, minClockMs - clock.getTimeMs());
+        }
+        readClock.requestAdvance();
+        return 0;
+    }
+
+    /** See {@link ReadClock#getCommittedMs}. */
+    public long getReadClockMs() {
+        return readClock.getCommittedMs();
+    }
+}

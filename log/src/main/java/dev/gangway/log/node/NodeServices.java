@@ -1,0 +1,98 @@
+package dev.gangway.log.node;
+
+import dev.gangway.log.clock.LogClock;
+import dev.gangway.log.fault.FaultDetector;
+import dev.gangway.log.node.PartitionService.ProducedBatch;
+import dev.gangway.log.node.PartitionService.Status;
+import dev.gangway.log.replication.LocalNode;
+import dev.gangway.log.replication.NodeReport;
+import dev.gangway.log.replication.PeerMonitor;
+import dev.gangway.log.replication.SpaceReport;
+import dev.gangway.log.space.DiskBudget;
+import dev.gangway.protocol.cluster.ShardInfo;
+import dev.gangway.protocol.log.FaultReport;
+import dev.gangway.runtime.Disk;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * What all shards of a node share.
+ *
+ * @param erasurePermit lets one shard at a time rewrite a segment
+ */
+public record NodeServices(
+        LocalNode node,
+        LogClock clock,
+        FaultDetector faults,
+        DiskBudget budget,
+        PeerMonitor peers,
+        Semaphore erasurePermit) {
+    public static final long TICK_MS = 50;
+
+    public static NodeServices createServices(LocalNode node, Disk disk, long diskLimitBytes) {
+        LogClock clock = new LogClock(node, disk);
+        FaultDetector faults = new FaultDetector(node, disk);
+        PeerMonitor peers = new PeerMonitor(
+                node,
+                (peerId, pong) -> {
+                    clock.addReport(peerId, pong.pingSentNs(), pong.clock());
+                    faults.addReport(peerId, pong.pingSentNs(), pong.report());
+                },
+                faults::recordPeerEnd,
+                faults::recordConnectTimeout);
+        return new NodeServices(node, clock, faults, new DiskBudget(disk, diskLimitBytes), peers, new Semaphore(1));
+    }
+
+    /** Tells every leader of the topic at once, since their watermarks are about to pass the refused records. */
+    public void reportRefusal(int topicId, List<ProducedBatch> batches, Status status) {
+        reportRefusal(topicId, batches, status, FaultReport.MAX_DELAY_MS);
+    }
+
+    public void reportRefusal(int topicId, List<ProducedBatch> batches, Status status, long maxAgeMs) {
+        long nowMs = node.getLoop().getCurrentTimeMs();
+        long createdMs =
+                batches.stream().mapToLong(ProducedBatch::getCreationTimeMs).reduce(nowMs, Math::min);
+        long ageMs = Math.min(nowMs - Math.max(0, createdMs), maxAgeMs);
+        NodeReport.Refusal refusal = new NodeReport.Refusal(topicId, status == Status.NO_SPACE, ageMs);
+        if (faults.recordRefusal(refusal)) {
+            peers.pingPeers(refusal);
+        }
+    }
+
+    /** Whether a majority of the replicas has space for the shard. Replicas that do not answer cause no refusal. */
+    public boolean hasSpace(ShardInfo shard, Predicate<SpaceReport> isRefused) {
+        int refusingCount = 0;
+        int acceptingCount = 0;
+        for (String replicaId : shard.replicas()) {
+            SpaceReport report = replicaId.equals(node.getId()) ? budget.getReport() : peers.findSpace(replicaId);
+            if (report != null && isRefused.test(report)) {
+                refusingCount++;
+            } else if (report != null) {
+                acceptingCount++;
+            }
+        }
+        return refusingCount == 0 || acceptingCount >= shard.countMajority();
+    }
+
+    /** Of this node, and of the peers that answer. */
+    public List<SpaceReport> listSpaceReports() {
+        return node.getTopology().nodes().stream()
+                .map(info -> info.id().equals(node.getId()) ? budget.getReport() : peers.findSpace(info.id()))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** The sizes of a topic in its other shards, as far as their leaders answer. */
+    public List<SpaceReport.TopicSize> findOtherShardSizes(int topicId, int shardId) {
+        return listSpaceReports().stream()
+                .flatMap(report -> report.topicSizes().stream())
+                .filter(size -> size.topicId() == topicId && size.shardId() != shardId)
+                .collect(Collectors.toMap(SpaceReport.TopicSize::shardId, size -> size, (first, second) -> first))
+                .values()
+                .stream()
+                .toList();
+    }
+}

@@ -1,0 +1,128 @@
+package dev.gangway.log.retention;
+
+import dev.gangway.log.partition.PartitionTable;
+import dev.gangway.protocol.cluster.RetentionPin;
+import dev.gangway.protocol.cluster.ShardInfo;
+import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.cluster.TopicKind;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/** What the retention settings of a shard's topics, and the pins of jobs, mean for its partitions and segments. */
+public record RetentionPolicy(ShardInfo shard, List<TopicInfo> topics, List<RetentionPin> pins) {
+    private static final int MIN_SEGMENTS_PER_LIMIT = 8;
+    private static final int MIN_SEGMENTS_PER_DISK = 64;
+    private static final long MIN_SEGMENT_BYTES = 64 << 10;
+    private static final long MIN_SEGMENT_MS = 1_000;
+    private static final long MAX_SEGMENT_MS = TimeUnit.HOURS.toMillis(1);
+    private static final long CHANGELOG_SEGMENT_MS = TimeUnit.MINUTES.toMillis(1);
+    private static final long MIN_ERASE_DELAY_MS = 5_000;
+    private static final long MAX_ERASE_DELAY_MS = TimeUnit.MINUTES.toMillis(5);
+
+    public RetentionPolicy {
+        Set<Integer> topicIds = topics.stream().map(TopicInfo::id).collect(Collectors.toSet());
+        pins = pins.stream().filter(pin -> topicIds.contains(pin.topicId())).toList();
+    }
+
+    /** The ordinals of those partitions of {@code topic} that have had a batch. */
+    static int[] findOrdinals(TopicInfo topic, PartitionTable partitions) {
+        return partitions
+                .listPartitions(topic.id())
+                .map(partition -> partitions.findOrdinal(topic.id(), partition))
+                .toArray();
+    }
+
+    /** By ordinal, the first offset that a job needs, or {@link Long#MAX_VALUE}. */
+    long[] findPinnedOffsets(PartitionTable partitions) {
+        long[] offsets = new long[partitions.getOrdinalCount()];
+        Arrays.fill(offsets, Long.MAX_VALUE);
+        forEachPinnedOrdinal(
+                partitions,
+                (pin, partition, ordinal) -> offsets[ordinal] = Math.min(
+                        offsets[ordinal],
+                        partition < pin.offsets().length ? Math.max(0, pin.offsets()[partition]) : 0));
+        return offsets;
+    }
+
+    /** By ordinal of a changelog, the timestamp above which a job needs the batches, or {@link Long#MAX_VALUE}. */
+    long[] findPinnedTimestamps(PartitionTable partitions) {
+        long[] timestampsMs = new long[partitions.getOrdinalCount()];
+        Arrays.fill(timestampsMs, Long.MAX_VALUE);
+        forEachPinnedOrdinal(
+                partitions,
+                (pin, partition, ordinal) ->
+                        timestampsMs[ordinal] = Math.min(timestampsMs[ordinal], pin.afterTimestampMs()));
+        return timestampsMs;
+    }
+
+    private interface PinVisitor {
+        void visitOrdinal(RetentionPin pin, int partition, int ordinal);
+    }
+
+    private void forEachPinnedOrdinal(PartitionTable partitions, PinVisitor visitor) {
+        for (TopicInfo topic : topics) {
+            for (RetentionPin pin : pins) {
+                for (int partition = 0;
+                        pin.topicId() == topic.id() && partition < topic.partitionCount();
+                        partition++) {
+                    int ordinal = partitions.findOrdinal(topic.id(), partition);
+                    if (ordinal != PartitionTable.NO_ORDINAL) {
+                        visitor.visitOrdinal(pin, partition, ordinal);
+                    }
+                }
+            }
+        }
+    }
+
+    /**
+     * By ordinal, how long an expired record waits before it is erased. Most segments expire whole in that time, which
+     * saves the rewrite.
+     */
+    long[] findEraseDelaysMs(PartitionTable partitions) {
+        long[] delaysMs = new long[partitions.getOrdinalCount()];
+        Arrays.fill(delaysMs, MIN_ERASE_DELAY_MS);
+        for (TopicInfo topic : topics) {
+            long delayMs =
+                    getSizeLimitBytes(topic) == Long.MAX_VALUE ? topic.retentionMs() / MIN_SEGMENTS_PER_LIMIT : 0;
+            for (int ordinal : findOrdinals(topic, partitions)) {
+                delaysMs[ordinal] = Math.max(MIN_ERASE_DELAY_MS, Math.min(MAX_ERASE_DELAY_MS, delayMs));
+            }
+        }
+        return delaysMs;
+    }
+
+    /** The segment size at which one segment is a small part of the topics' size limits and of the disk. */
+    long limitSegmentBytes(long configuredBytes, long capacityBytes) {
+        long limitBytes = (long)
+                topics.stream().mapToDouble(RetentionPolicy::getSizeLimitBytes).sum();
+        return Math.min(
+                configuredBytes,
+                Math.max(
+                        MIN_SEGMENT_BYTES,
+                        Math.min(limitBytes / MIN_SEGMENTS_PER_LIMIT, capacityBytes / MIN_SEGMENTS_PER_DISK)));
+    }
+
+    /** About the most that {@code topic} retains in one shard. */
+    private static long getSizeLimitBytes(TopicInfo topic) {
+        double topicBytes = Math.min(
+                topic.retentionBytes() == TopicInfo.UNLIMITED ? Double.MAX_VALUE : (double) topic.retentionBytes(),
+                topic.partitionRetentionBytes() == TopicInfo.UNLIMITED
+                        ? Double.MAX_VALUE
+                        : (double) topic.partitionRetentionBytes() * topic.partitionCount());
+        return (long) (topicBytes / topic.shardIds().size());
+    }
+
+    /** How long after its first batch a segment is sealed. */
+    long getSegmentMs() {
+        return shard.kind() == TopicKind.CHANGELOG
+                ? CHANGELOG_SEGMENT_MS
+                : Math.min(MAX_SEGMENT_MS, Math.max(MIN_SEGMENT_MS, getLongestRetentionMs() / MIN_SEGMENTS_PER_LIMIT));
+    }
+
+    long getLongestRetentionMs() {
+        return topics.stream().mapToLong(TopicInfo::retentionMs).max().orElse(0);
+    }
+}

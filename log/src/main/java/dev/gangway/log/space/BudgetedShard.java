@@ -1,0 +1,21 @@
+package dev.gangway.log.space;
+
+import dev.gangway.log.replication.Replica;
+import dev.gangway.log.replication.SpaceReport;
+import dev.gangway.protocol.cluster.ShardInfo;
+import dev.gangway.protocol.cluster.TopicInfo;
+import java.util.List;
+
+/** What {@link DiskBudget} reads from a shard on this node. */
+public interface BudgetedShard {
+    ShardInfo getInfo();
+
+    List<TopicInfo> getTopics();
+
+    Replica getReplica();
+
+    /** The bytes of input that some job has not processed. */
+    long getUnprocessedBytes();
+
+    List<SpaceReport.TopicSize> getTopicSizes();
+}

@@ -1,0 +1,271 @@
+package dev.gangway.operators.format.encoder;
+
+import dev.gangway.operators.BatchSink;
+import dev.gangway.operators.format.bytes.ByteWriter;
+import dev.gangway.operators.format.bytes.Bytes;
+import dev.gangway.operators.format.bytes.Decimals;
+import dev.gangway.operators.format.bytes.LengthPrefix;
+import dev.gangway.operators.format.value.Key;
+import dev.gangway.protocol.log.RecordBatches;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes rows as uncompressed Kafka record batches without a producer id. Reusable: call {@link #start}, append any
+ * number of rows, then {@link #finishBatch}. A batch exceeds {@link #SPLIT_BYTES} only if it has a single row.
+ */
+public final class RecordBatchWriter {
+    public static final int SPLIT_BYTES = 512 * 1024;
+
+    /** Above the size of a record without its value; a key's text has at most 512 bytes. */
+    private static final int MAX_RECORD_OVERHEAD_BYTES = 600;
+
+    /** Above the size of a JSON count row with the longest key and field names, all escaped. */
+    private static final int MAX_COUNT_ROW_BYTES = 32 * 1024;
+
+    private static final byte NULL_LENGTH = 1;
+    private static final byte NO_HEADERS = 0;
+    /** The attributes, the key length and the header count. */
+    private static final int KEYLESS_FIXED_BYTES = 3;
+    /** The largest length whose zigzag varint is one byte. */
+    private static final int MAX_SHORT_LENGTH = 63;
+
+    /** A row that encodes itself directly into the batch. */
+    public interface RowContent {
+        void writeKey(ByteWriter output);
+
+        void writeValue(ByteWriter output);
+    }
+
+    private final ByteWriter batch = new ByteWriter(1024);
+    private final LengthPrefix recordLength = new LengthPrefix();
+    private final LengthPrefix keyLength = new LengthPrefix();
+    private final LengthPrefix valueLength = new LengthPrefix();
+    private final CRC32C crc = new CRC32C();
+    private final long minTimestampMs;
+    private @Nullable BatchSink sink;
+    private int partition;
+    private long timestampMs;
+    private long baseTimestampMs;
+    private long maxTimestampMs;
+    private int recordCount;
+
+    /** The offsets of the current short record, and of its value's length. */
+    private int shortRowStart;
+
+    private int shortValuePrefix;
+
+    public RecordBatchWriter() {
+        this(0);
+    }
+
+    /** Batches that no Kafka client reads may have a {@code minTimestampMs} below 0. */
+    public RecordBatchWriter(long minTimestampMs) {
+        this.minTimestampMs = minTimestampMs;
+    }
+
+    /** Rows get the timestamp {@code timestampMs} until {@link #setTimestampMs} is called. */
+    public void start(BatchSink sink, int partition, long timestampMs) {
+        this.sink = sink;
+        this.partition = partition;
+        this.timestampMs = timestampMs;
+        resetBatch();
+    }
+
+    /** Drops the reference to the sink, until the next {@link #start}. */
+    public void releaseSink() {
+        sink = null;
+    }
+
+    /**
+     * Sets the timestamp of the following rows; it does not decrease within a batch. Kafka has no negative timestamps,
+     * so such rows get 0 and a batch of their own, whose base offset holds the true value until the log assigns offsets.
+     */
+    public void setTimestampMs(long timestampMs) {
+        if (this.timestampMs < 0 && timestampMs != this.timestampMs) {
+            finishBatch();
+        }
+        this.timestampMs = timestampMs;
+    }
+
+    /** The timestamp of the first row of a batch that this class wrote, even if it is negative. */
+    public static long readBaseTimestampMs(byte[] batch, int offset) {
+        return Long.reverseBytes(Bytes.getLong(batch, offset + RecordBatches.BASE_OFFSET_OFFSET))
+                + Long.reverseBytes(Bytes.getLong(batch, offset + RecordBatches.BASE_TIMESTAMP_OFFSET));
+    }
+
+    /** Appends a row of another batch: its key, value and headers, each with its length. */
+    public void appendEncodedRow(byte[] fields, int offset, int length) {
+        batch.truncate(reserveRecord(length));
+        recordLength.beginContent(batch);
+        batch.truncate(putRecordHeader(batch.getArray(), batch.getLength(), 2 * recordCount++));
+        batch.writeBytes(fields, offset, length);
+        recordLength.endContent(batch);
+    }
+
+    /** Appends a row whose record key is the text form of {@code key}, or null. */
+    public void appendRow(@Nullable Key key, byte[] value, int offset, int length) {
+        if (key == null) {
+            appendKeylessRow(value, offset, length);
+            return;
+        }
+        beginRecord(key, length);
+        batch.writeZigzag(length);
+        batch.writeBytes(value, offset, length);
+        endRecord();
+    }
+
+    /** Without a key, the record's length is known in advance. */
+    private void appendKeylessRow(byte[] value, int offset, int length) {
+        int position = reserveRecord(length);
+        byte[] array = batch.getArray();
+        int offsetDelta = 2 * recordCount++;
+        int recordBytes = KEYLESS_FIXED_BYTES
+                + Bytes.getVarintSize(2 * (timestampMs - baseTimestampMs))
+                + Bytes.getVarintSize(offsetDelta)
+                + Bytes.getVarintSize(2L * length)
+                + length;
+        position = putRecordHeader(array, Bytes.putVarint(array, position, 2L * recordBytes), offsetDelta);
+        array[position] = NULL_LENGTH;
+        position = Bytes.putVarint(array, position + 1, 2L * length);
+        Bytes.copyPadded(value, offset, array, position, length);
+        array[position + length] = NO_HEADERS;
+        batch.truncate(position + length + 1);
+    }
+
+    /**
+     * A faster {@link #appendCountRow} for the most frequent rows: Avro with an integer key, whose lengths all take one
+     * byte. Appends nothing and returns false if the row is longer.
+     */
+    public boolean appendShortAvroRow(long key, long windowEnd, long[] counts, int countsOffset, int countsEnd) {
+        int position = startShortAvroRow(key);
+        byte[] array = batch.getArray();
+        position = Bytes.putPaddedVarint(array, position, Bytes.encodeZigzag(windowEnd));
+        for (int index = countsOffset; index < countsEnd; index++) {
+            position = Bytes.putPaddedVarint(array, position, Bytes.encodeZigzag(counts[index]));
+        }
+        return finishShortAvroRow(position);
+    }
+
+    /** Writes a record up to the key field of its value, and returns the offset of the next field in {@link #getArray}. */
+    int startShortAvroRow(long key) {
+        shortRowStart = reserveRecord(MAX_COUNT_ROW_BYTES);
+        byte[] array = batch.getArray();
+        int keyPrefix = putRecordHeader(array, shortRowStart + 1, 2 * recordCount);
+        shortValuePrefix = Decimals.putDecimal(array, keyPrefix + 1, key);
+        array[keyPrefix] = (byte) (2 * (shortValuePrefix - keyPrefix - 1));
+        return Bytes.putPaddedVarint(array, shortValuePrefix + 1, Bytes.encodeZigzag(key));
+    }
+
+    byte[] getArray() {
+        return batch.getArray();
+    }
+
+    /** Discards the record and returns false if it is not short. */
+    boolean finishShortAvroRow(int valueEnd) {
+        if (valueEnd - shortRowStart > MAX_SHORT_LENGTH) {
+            batch.truncate(shortRowStart);
+            return false;
+        }
+        byte[] array = batch.getArray();
+        array[shortRowStart] = (byte) (2 * (valueEnd - shortRowStart));
+        array[shortValuePrefix] = (byte) (2 * (valueEnd - shortValuePrefix - 1));
+        array[valueEnd] = NO_HEADERS;
+        batch.truncate(valueEnd + 1);
+        recordCount++;
+        return true;
+    }
+
+    /** Appends a count row, which {@code encoder} writes directly into the batch. */
+    public void appendCountRow(CountRowEncoder encoder, Key key, long windowEnd, long[] counts, int countsOffset) {
+        beginRecord(key, MAX_COUNT_ROW_BYTES);
+        valueLength.beginContent(batch);
+        encoder.writeRow(key, windowEnd, counts, countsOffset, batch);
+        valueLength.endContent(batch);
+        endRecord();
+    }
+
+    public void appendRow(RowContent row) {
+        beginRecordKey(MAX_COUNT_ROW_BYTES);
+        row.writeKey(batch);
+        keyLength.endContent(batch);
+        valueLength.beginContent(batch);
+        row.writeValue(batch);
+        valueLength.endContent(batch);
+        endRecord();
+    }
+
+    public void appendRow(@Nullable Key key, ByteWriter value) {
+        appendRow(key, value.getArray(), 0, value.getLength());
+    }
+
+    /** Writes the unfinished batch, if it has rows. More rows may be appended afterwards. */
+    public void finishBatch() {
+        if (recordCount == 0) {
+            return;
+        }
+        byte[] array = batch.getArray();
+        int length = batch.getLength();
+        Arrays.fill(array, 0, RecordBatches.PRODUCER_ID_OFFSET, (byte) 0);
+        // -1 stands for no producer id, no producer epoch and no sequence.
+        Arrays.fill(array, RecordBatches.PRODUCER_ID_OFFSET, RecordBatches.RECORD_COUNT_OFFSET, (byte) -1);
+        Bytes.putIntBigEndian(array, RecordBatches.LENGTH_OFFSET, length - RecordBatches.LENGTH_PREFIX_BYTES);
+        array[RecordBatches.MAGIC_OFFSET] = RecordBatches.MAGIC;
+        Bytes.putIntBigEndian(array, RecordBatches.LAST_OFFSET_DELTA_OFFSET, recordCount - 1);
+        Bytes.putLongBigEndian(array, RecordBatches.BASE_OFFSET_OFFSET, Math.min(0, baseTimestampMs));
+        Bytes.putLongBigEndian(array, RecordBatches.BASE_TIMESTAMP_OFFSET, Math.max(minTimestampMs, baseTimestampMs));
+        Bytes.putLongBigEndian(array, RecordBatches.MAX_TIMESTAMP_OFFSET, Math.max(minTimestampMs, maxTimestampMs));
+        Bytes.putIntBigEndian(array, RecordBatches.RECORD_COUNT_OFFSET, recordCount);
+        crc.reset();
+        crc.update(array, RecordBatches.ATTRIBUTES_OFFSET, length - RecordBatches.ATTRIBUTES_OFFSET);
+        Bytes.putIntBigEndian(array, RecordBatches.CRC_OFFSET, (int) crc.getValue());
+        Objects.requireNonNull(sink, "start was not called").writeBatch(partition, array, 0, length);
+        resetBatch();
+    }
+
+    /**
+     * Reserves space for a record, in a new batch if necessary, and returns its offset. The caller truncates the rest.
+     */
+    private int reserveRecord(int maxValueBytes) {
+        int maxBytes = MAX_RECORD_OVERHEAD_BYTES + maxValueBytes;
+        if (batch.getLength() + maxBytes > SPLIT_BYTES) {
+            finishBatch();
+        }
+        baseTimestampMs = recordCount == 0 ? timestampMs : baseTimestampMs;
+        maxTimestampMs = timestampMs;
+        return batch.reserveBytes(maxBytes);
+    }
+
+    /** Writes the attributes, and the zigzag forms of the timestamp delta and the offset delta. */
+    private int putRecordHeader(byte[] array, int offset, int offsetDelta) {
+        array[offset] = 0;
+        return Bytes.putVarint(
+                array, Bytes.putVarint(array, offset + 1, 2 * (timestampMs - baseTimestampMs)), offsetDelta);
+    }
+
+    private void beginRecord(Key key, int maxValueBytes) {
+        beginRecordKey(maxValueBytes);
+        key.writeText(batch);
+        keyLength.endContent(batch);
+    }
+
+    private void beginRecordKey(int maxValueBytes) {
+        batch.truncate(reserveRecord(maxValueBytes));
+        recordLength.beginContent(batch);
+        batch.truncate(putRecordHeader(batch.getArray(), batch.getLength(), 2 * recordCount++));
+        keyLength.beginContent(batch);
+    }
+
+    private void endRecord() {
+        batch.writeByte(NO_HEADERS);
+        recordLength.endContent(batch);
+    }
+
+    private void resetBatch() {
+        recordCount = 0;
+        batch.clear();
+        batch.reserveBytes(RecordBatches.HEADER_BYTES);
+    }
+}

@@ -1,0 +1,146 @@
+package dev.gangway.worker.state;
+
+import dev.gangway.operators.stage.KeyGroupState;
+import dev.gangway.operators.state.ChangelogBatches;
+import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.job.Watermarks;
+import java.util.List;
+
+/**
+ * The in-memory state of one key group with its version. It outlives attempts.
+ *
+ * <p>Invariant: the state has exactly the changelog entries with an effective time below {@code appliedThrough}.
+ * Those below {@code committedThrough} are known to be committed. Every attempt computes the same state.
+ */
+public final class VersionedKeyGroup {
+    /** A few times the work that new batches cause, so that a backlog of stored ones shrinks without a pause. */
+    private static final long COPY_WORK_PER_BYTE = 2;
+
+    private static final long MIN_COPY_WORK = 1 << 14;
+
+    private final KeyGroupId id;
+    private final KeyGroupState state;
+    private long appliedThrough = Watermarks.MIN;
+    private long committedThrough = Watermarks.MIN;
+    private long releasedThrough = Watermarks.MIN;
+    /** The replica has never had the entries that only output up to this position depends on. */
+    private long startPosition = Watermarks.MIN;
+
+    private boolean storesOnly = true;
+
+    /** Whether the state may also have a part of the step at {@link #appliedThrough}, which an undo removes. */
+    private boolean hasIncompleteStep;
+
+    VersionedKeyGroup(KeyGroupId id, KeyGroupState state) {
+        this.id = id;
+        this.state = state;
+    }
+
+    public KeyGroupState getState() {
+        return state;
+    }
+
+    public KeyGroupId getId() {
+        return id;
+    }
+
+    public long getAppliedThrough() {
+        return appliedThrough;
+    }
+
+    /** Ignores the entries that the state already has. The caller applies all parts of a step before any other call. */
+    public void applyBatch(byte[] batch) {
+        addBatch(batch, false);
+    }
+
+    /**
+     * Brings a copy up to date with at least one committed batch. It only stores them, which leaves the index and the
+     * counts to its promotion, until it has reached {@code maxStoredBytes}. From then on it indexes the stored ones
+     * gradually.
+     */
+    void followBatches(List<byte[]> batches, long maxStoredBytes) {
+
+        storesOnly &= state.getMemory().getUsedBytes() < maxStoredBytes;
+        long byteCount = 0;
+        for (byte[] batch : batches) {
+            addBatch(batch, true);
+            byteCount += batch.length;
+        }
+
+        state.followAsCopy(
+                appliedThrough,
+                storesOnly ? 0 : (int) Math.min(Integer.MAX_VALUE, MIN_COPY_WORK + COPY_WORK_PER_BYTE * byteCount));
+        markCommitted(appliedThrough, appliedThrough);
+    }
+
+    private void addBatch(byte[] batch, boolean storeOnly) {
+        for (byte[] slice : ChangelogBatches.sliceBatch(batch, appliedThrough, Long.MAX_VALUE)) {
+            if (storeOnly) {
+                state.storeChangelog(slice, 0, slice.length);
+            } else {
+                state.applyChangelog(slice, 0, slice.length);
+            }
+        }
+        if (!ChangelogBatches.isContinued(batch)) {
+            markApplied(ChangelogBatches.getTimestamp(batch));
+        }
+    }
+
+    /** Records that the state has every entry below {@code watermark}. */
+    public void markApplied(long watermark) {
+        hasIncompleteStep &= watermark <= appliedThrough;
+        appliedThrough = Math.max(appliedThrough, watermark);
+    }
+
+    public void markIncomplete() {
+        hasIncompleteStep = true;
+    }
+
+    /**
+     * Records a commit, and frees the memory behind it.
+     *
+     * @param position up to which the key group's output is committed; at most {@code watermark}
+     */
+    public void markCommitted(long watermark, long position) {
+        committedThrough = Math.min(appliedThrough, watermark);
+        releasedThrough = Math.max(releasedThrough, Math.min(appliedThrough, position));
+        state.releaseUndoHistory(releasedThrough);
+    }
+
+    /** Makes a new replica skip the part of the changelog that no output after {@code position} depends on. */
+    void startAt(long position) {
+        startPosition = position;
+        resetVersion(Math.max(Watermarks.MIN, state.findHistoryStart(position)), position);
+    }
+
+    boolean isCommitted() {
+        return committedThrough == appliedThrough && !hasIncompleteStep;
+    }
+
+    /**
+     * Undoes what {@code base} has not committed.
+     *
+     * @return false if the replica is too old, began too late, or has freed too much, to continue from {@code position}
+     */
+    boolean undoTo(Deployment.CommittedEpoch base, long position) {
+        long watermark = Math.min(base.watermark(), appliedThrough);
+        if (position < startPosition
+                || Math.min(watermark, position) < releasedThrough
+                || watermark < state.findHistoryStart(position)) {
+            return false;
+        }
+        resetVersion(watermark, position);
+        return true;
+    }
+
+    boolean isAhead(long watermark) {
+        return appliedThrough > watermark;
+    }
+
+    private void resetVersion(long watermark, long position) {
+        state.undoToWatermark(watermark, position);
+        hasIncompleteStep = false;
+        appliedThrough = watermark;
+        committedThrough = watermark;
+    }
+}
