@@ -1,4 +1,4 @@
-"""The tuned configurations of the peers. journal/peers.md says how they were chosen."""
+"""The tuned configurations of the peers. journal/measurements/peers.md says how they were chosen."""
 
 from dataclasses import dataclass, replace
 from typing import Optional

@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 /**
  * Divides the members into cells of consecutive indexes. In each round one member of a cell is its relay, and only
  * relays exchange frames between cells. With √n cells a round takes about 3n frames instead of n². Cells of one member
- * are a direct mesh. See journal/shuffle-routing.md.
+ * are a direct mesh. See journal/decisions/shuffle-routing.md.
  */
 public final class Cells {
     /** Up to this size the messages of a mesh cost less than the time of two more hops. */

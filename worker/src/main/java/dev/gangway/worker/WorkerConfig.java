@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param loopAddresses the shuffle address of each data loop
  * @param memoryLimitBytes for the state of all jobs, divided equally among the data loops
  * @param standbyCopies false, from the system property {@code gangway.standbyCopies}, saves the CPU and memory of
- *     standby copies, and makes a restart read lost state from the changelog (journal/recovery.md)
+ *     standby copies, and makes a restart read lost state from the changelog (journal/decisions/recovery.md)
  */
 public record WorkerConfig(
         String nodeId,

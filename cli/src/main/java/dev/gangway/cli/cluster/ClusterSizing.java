@@ -67,7 +67,8 @@ record ClusterSizing(ClusterSettings settings, HostResources host) {
             options.add("-XX:-UseTransparentHugePages");
         }
         if (isOversubscribedWorker(role)) {
-            // Saves 12 s of compiler CPU per worker, for half again as much CPU per event; see journal/jvm-options.md.
+            // Saves 12 s of compiler CPU per worker, for half again as much CPU per event; see
+            // journal/decisions/jvm-options.md.
             options.add(C1_ONLY_OPTION);
             options.addAll(EARLY_COMPILATION_OPTIONS);
         }

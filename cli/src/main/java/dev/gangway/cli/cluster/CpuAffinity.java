@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 
 /**
  * Spreads many workers evenly over the CPUs. A barrier wakes them all at once, and Linux then queues them on a few CPUs
- * while a quarter of the host idles. See journal/message-cost.md.
+ * while a quarter of the host idles. See journal/decisions/message-cost.md.
  *
  * @param cpus the numbers of the CPUs that this process may use
  */

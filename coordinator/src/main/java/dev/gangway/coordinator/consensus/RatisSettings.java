@@ -13,7 +13,7 @@ import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 import org.jspecify.annotations.Nullable;
 
-/** The Ratis settings that differ from its defaults. See journal/consensus-tuning.md. */
+/** The Ratis settings that differ from its defaults. See journal/decisions/consensus-tuning.md. */
 final class RatisSettings {
     private static final SizeInBytes MAX_APPEND_SIZE = SizeInBytes.valueOf("4MB");
 

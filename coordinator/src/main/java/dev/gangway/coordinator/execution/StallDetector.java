@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Excludes the live node that keeps an attempt from advancing. It follows what the members at the lowest durable
- * watermark wait for: a log node, nothing, or other workers. See journal/fewer-heuristics.md.
+ * watermark wait for: a log node, nothing, or other workers. See journal/decisions/fewer-heuristics.md.
  */
 final class StallDetector {
     static final long CHECK_INTERVAL_MS = 250;

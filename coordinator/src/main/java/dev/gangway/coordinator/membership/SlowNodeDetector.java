@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 
 /**
  * Excludes the nodes that are far slower than their peers. A node's <em>delay</em> is the round trip of a probe through
- * its event loop, plus the time that its own work takes. See journal/fewer-heuristics.md.
+ * its event loop, plus the time that its own work takes. See journal/decisions/fewer-heuristics.md.
  */
 public final class SlowNodeDetector {
     public static final String CAUSE = "is far slower than its peers";
@@ -23,7 +23,7 @@ public final class SlowNodeDetector {
      * A node is slow if, for two thirds of {@code periodMs}, its delay reaches {@code limitMs} and
      * {@link #OUTLIER_FACTOR} times the median. If the median reaches {@code limitMs} too, the cluster is overloaded.
      * Twice the delay needs half the period, down to {@code minPeriodMs}. So every move has the same excess delay to
-     * pay for it. See journal/leader-changes.md.
+     * pay for it. See journal/decisions/leader-changes.md.
      *
      * @param probeIntervalMs does not divide the 100 ms period of a CPU quota, so the probes meet all of its phases
      */

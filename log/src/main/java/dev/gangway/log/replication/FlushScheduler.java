@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Groups a leader's entries into flushes. A flush costs a sync on every replica and two messages for each follower,
  * whatever its size, so the interval after a flush grows with its entry count: a lightly loaded shard barely waits, and
- * a busy one reaches the maximum. See journal/log-group-commit.md.
+ * a busy one reaches the maximum. See journal/decisions/log-group-commit.md.
  */
 final class FlushScheduler {
     private static final long INTERVAL_PER_ENTRY_NS = 2_000_000;

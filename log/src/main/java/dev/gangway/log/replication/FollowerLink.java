@@ -19,7 +19,7 @@ final class FollowerLink implements PeerConnection.Listener {
 
     /**
      * A recovering follower's backlog always fills its window, and live entries of other shards wait behind it in the
-     * network and the disk. See journal/several-hosts.md.
+     * network and the disk. See journal/measurements/several-hosts.md.
      */
     private static final long MAX_UNSYNCED_BACKLOG_BYTES = CHUNK_BYTES;
 

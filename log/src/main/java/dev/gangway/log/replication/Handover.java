@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  *
  * <p>No request in flight then fails, the election copies nothing, and no replica is truncated and reloaded. Safety does
- * not depend on any of this, since the network may delay an appointment as well. See journal/leader-changes.md.
+ * not depend on any of this, since the network may delay an appointment as well. See journal/decisions/leader-changes.md.
  */
 final class Handover {
     static final long TIMEOUT_MS = 50;

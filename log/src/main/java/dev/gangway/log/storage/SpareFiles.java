@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The log files of a replica's deleted segments, {@code shards/ID/spare-N}, which its next segments overwrite. That
- * allocates no block, changes no file size and discards nothing; see journal/log-disk.md.
+ * allocates no block, changes no file size and discards nothing; see journal/decisions/log-disk.md.
  *
  * <p>A stale entry never parses: it declares its position, and a file is reused only for a segment with a larger base.
  */

@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 /**
  * Runs the log's produce, replicate, append and fetch code on sample data, so that its classes are loaded and
  * compiled before the first client arrives. The nodes have no socket and no file, and share no state with a real one.
- * See journal/log-warm-up.md.
+ * See journal/decisions/log-warm-up.md.
  *
  * <p>A round sends one request of every producer, member and consumer. An unexpected response throws on the event loop.
  */

@@ -10,7 +10,7 @@ public interface KeyGroupState {
 
     /**
      * Like {@link #applyChangelog}, for a copy: it keeps the entries in the least memory and time, and leaves the hash
-     * index and the counts to their first use. See journal/standby-state.md.
+     * index and the counts to their first use. See journal/decisions/standby-state.md.
      */
     void storeChangelog(byte[] batch, int offset, int length);
 
@@ -24,7 +24,7 @@ public interface KeyGroupState {
     /** Builds now what the first barrier would otherwise build from the stored entries. */
     default void completeIndex() {}
 
-    /** The size of stored entries that one thread indexes or counts in about 300 ms. See journal/standby-state.md. */
+    /** The size of stored entries that one thread indexes or counts in about 300 ms. See journal/decisions/standby-state.md. */
     long getMaxPromotedBytes();
 
     /** The length of the changelog that a restore applies, unless an update has changed it recently. */

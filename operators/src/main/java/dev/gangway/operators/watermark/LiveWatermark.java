@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stays {@code max_out_of_orderness} behind the log's read clock, the start of each {@linkplain FaultHolds fault's hold} and
- * each {@linkplain ProducerHold producer's hold}. journal/watermark-holds.md compares the alternatives. After a batch with a
+ * each {@linkplain ProducerHold producer's hold}. journal/decisions/watermark-holds.md compares the alternatives. After a batch with a
  * {@link ProgressHeader}, it follows that progress instead.
  *
  * <p>Why the clock values that a reader happens to see do not matter: between two batches or log events the bound

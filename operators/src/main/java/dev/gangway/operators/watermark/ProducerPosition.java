@@ -12,7 +12,7 @@ import dev.gangway.protocol.job.Watermarks;
  * one, since the log's clock bounds the watermark anyway. After an old record or a long gap, it is the median of its
  * latest records, so that neither resent duplicates nor event times that are ahead move it. That trails by up to eight
  * records, so a producer that is only slightly behind also advances with the clock, as far as its last record.
- * journal/producer-position.md has the alternatives.
+ * journal/decisions/producer-position.md has the alternatives.
  */
 final class ProducerPosition {
     private static final long NONE = Watermarks.MIN;

@@ -6,7 +6,7 @@ import dev.gangway.protocol.log.Fault;
 import dev.gangway.testsupport.KnownIssue;
 import org.junit.jupiter.api.Test;
 
-/** Expected failures for the kinds of late record that journal/late-record-classes.md lists as remaining. */
+/** Expected failures for the kinds of late record that journal/decisions/late-record-classes.md lists as remaining. */
 class KnownLateRecordsTest extends PartitionDriver {
     private void expectLateRecord(String issueId) throws Exception {
         KnownIssue.expectFailure(

@@ -163,7 +163,7 @@ public final class CoordinatorClient implements CoordinatorSession {
 
     /**
      * Doubles the timeout for a coordinator that is silent repeatedly. It may be overloaded, and nodes that register
-     * again at a fixed interval would keep it so. See journal/latency-on-hosts.md.
+     * again at a fixed interval would keep it so. See journal/measurements/latency-on-hosts.md.
      */
     private void recordSilence() {
         registrationTickLimit = address.equals(silentAddress)

@@ -11,7 +11,7 @@ import java.util.function.Function;
 /**
  * The fields of one record type, in order and big-endian. It replaces CBOR for the messages of every epoch: on a host
  * with many workers each message finds the CPU caches cold, so its cost follows the size of the code that encodes it.
- * See journal/epoch-cost.md.
+ * See journal/decisions/epoch-cost.md.
  *
  * @param writer takes the buffer and the value
  * @param reader throws {@link IndexOutOfBoundsException} if the buffer ends early

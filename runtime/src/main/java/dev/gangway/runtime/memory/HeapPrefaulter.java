@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * includes their page faults, which on a virtual machine take several times as long as the copying. This thread keeps
  * the pages just above the used size resident. Unlike {@code -XX:+AlwaysPreTouch} it neither delays the start nor takes
  * memory that the job does not need. The system call changes no content and blocks no safepoint. See
- * journal/page-faults.md.
+ * journal/decisions/page-faults.md.
  */
 public final class HeapPrefaulter {
     private static final Logger LOG = LoggerFactory.getLogger(HeapPrefaulter.class);

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes the frames of one task to a socket with one system call, from a buffer that the thread's connections share.
  * Netty's pipeline needs a buffer, a promise and a queue entry for each part of a frame, which costs more than the copy
- * when the CPU caches are cold. See journal/message-cost.md.
+ * when the CPU caches are cold. See journal/decisions/message-cost.md.
  *
  * <p>Thread ownership: the channel's thread, which is also the event loop.
  */

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  * store them. Without a limit those rows would queue in the log nodes, where producers and other jobs wait behind them.
  *
  * <p>The window is at least the member's share of the group's budget, by partitions. It grows while the shard answers
- * quickly, so that a hot partition can use what the others leave. See journal/backlog.md.
+ * quickly, so that a hot partition can use what the others leave. See journal/decisions/backlog.md.
  */
 final class AppendWindow {
     /** About 50 ms of a log node's throughput. */

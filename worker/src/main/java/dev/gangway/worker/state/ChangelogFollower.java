@@ -118,7 +118,7 @@ public final class ChangelogFollower {
                 0, () -> applySlice(replica, response.batches().iterator(), continues));
     }
 
-    /** A copy takes at most half of the time of a loop with tasks; more raised their latency (journal/recovery.md). */
+    /** A copy takes at most half of the time of a loop with tasks; more raised their latency (journal/decisions/recovery.md). */
     private void applySlice(VersionedKeyGroup replica, Iterator<byte[]> batches, boolean continues) {
         if (!batches.hasNext()) {
             endResponse(replica, continues);

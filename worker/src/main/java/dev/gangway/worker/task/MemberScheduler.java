@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Divides a data loop's time among the members of its jobs, by weighted fair queueing. The runnable member with the
  * least virtual time runs for one quantum, and then the loop polls its sockets. A member that uses less than its share
- * therefore waits for one quantum at most, and no time stays unused. See journal/job-isolation.md.
+ * therefore waits for one quantum at most, and no time stays unused. See journal/decisions/job-isolation.md.
  */
 public final class MemberScheduler {
     static final long EXCLUSIVE_QUANTUM_NS = TimeUnit.MILLISECONDS.toNanos(2);

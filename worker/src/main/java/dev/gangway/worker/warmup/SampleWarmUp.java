@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Compiles a worker's data path before the first real event, by repeating {@link WarmUpRun}s on synthetic input. It has
  * its own event loop, an in-memory network and a private log, so no real job can observe it. See
- * journal/worker-warm-up.md.
+ * journal/decisions/worker-warm-up.md.
  *
  * <p>Transitions: the default job to the first real job's format, and either to stopped. Each job runs for at most
  * {@code duration}. The public methods may be called from any thread.

@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
 /**
  * Starts the reads of consumers with a backlog in turn, at a limited rate. Live traffic then waits behind about one small
  * response in the event loop and on the network link, and not behind a large one for each such consumer. See
- * journal/backlog-reads.md.
+ * journal/decisions/backlog-reads.md.
  */
 final class BacklogPacer {
     static final int READ_BYTES = 512 << 10;

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <p>librdkafka closes its connection to a broker whose address changes, and retries the requests on it. So a
  * <em>redirect</em> advertises a failed node's broker id at this node's address, which the client can reach and whose
  * certificate it has accepted. Other clients get none: they would keep the connection, and ask it for metadata.
- * journal/redirect.md has the clients' rules.
+ * journal/decisions/redirect.md has the clients' rules.
  */
 public final class ClientView {
     /** The brokers that have failed since this connection's first request. */

@@ -43,7 +43,7 @@ public final class Bytes {
 
     /**
      * Copies between two different arrays, and may overwrite up to 23 bytes after the target range. For a key or a
-     * short record, whole words are faster than {@link System#arraycopy}; journal/operator-cpu.md has the measurements.
+     * short record, whole words are faster than {@link System#arraycopy}; journal/decisions/operator-cpu.md has the measurements.
      */
     public static void copyPadded(byte[] source, int sourceOffset, byte[] target, int targetOffset, int length) {
         int availableBytes = Math.min(source.length - sourceOffset, target.length - targetOffset);

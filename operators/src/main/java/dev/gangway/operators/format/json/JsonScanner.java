@@ -15,7 +15,7 @@ import java.util.Arrays;
 
 /**
  * Validates RFC 8259 JSON in place and reports where each value lies, without allocation. It replaces a streaming
- * parser on the data path; journal/json-decoding.md has the measurements. Invalid text throws {@link
+ * parser on the data path; journal/decisions/json-decoding.md has the measurements. Invalid text throws {@link
  * MalformedDataException}.
  */
 public final class JsonScanner {

@@ -1,0 +1,162 @@
+# Journal
+
+Each entry records a problem, what was tried, and what failed. It describes the code at the time of writing, with the class names of that time.
+The [manual](../README.md) describes the present.
+
+| directory | content |
+|---|---|
+| [decisions/](#decisions) | one design decision in each file |
+| [measurements/](#measurements) | benchmark runs, promise checks and reviews |
+| [bugs/](#bugs) | each bug's cause, by subject |
+
+## Decisions
+
+### Execution and state
+
+- [00-failure-in-a-group](decisions/00-failure-in-a-group.md): A task group fails as a unit, as in other engines with a pipelined shuffle, so its restart is made cheap.
+- [epoch-is-a-watermark](decisions/epoch-is-a-watermark.md): An epoch is a watermark, which needs no aligned barriers and no snapshot of held records.
+- [positions](decisions/positions.md): Each output partition stores a position and accepts a range only there, so no row waits for a commit.
+- [publish-before-commit](decisions/publish-before-commit.md): Rows stayed invisible until their epoch committed. **Superseded** by [positions](decisions/positions.md).
+- [epoch-length](decisions/epoch-length.md): The epoch interval grew from 10 ms at 16 members to 25 ms at 150, and stretched under load. **Partly superseded** by [positions](decisions/positions.md): rows no longer wait for an epoch.
+- [epoch-cost](decisions/epoch-cost.md): An epoch's cost on a worker is mostly cache misses after each wake-up; what reduced it. **Partly superseded** by [message-cost](decisions/message-cost.md): pinning, rejected here, was adopted.
+- [message-cost](decisions/message-cost.md): `cluster start` pins each worker of a crowded host to a pair of CPUs.
+- [shuffle-routing](decisions/shuffle-routing.md): A mesh up to 16 members, and relays in cells above that; a grid was tried first.
+- [hot-keys](decisions/hot-keys.md): Counts are combined before the second shuffle, and a lagging window key group delays no commit.
+- [held-records](decisions/held-records.md): Records wait for the watermark in time buckets, and are copied once. **Partly superseded** by [large-steps](decisions/large-steps.md): deduplication sorts the records of each millisecond.
+- [deferred-input](decisions/deferred-input.md): Beyond a budget, a source scans held input and leaves it in the log.
+- [large-steps](decisions/large-steps.md): A step that exceeds the memory limit is divided by one canonical order.
+- [state-tables](decisions/state-tables.md): State is time-ordered entry logs with hash indexes. **Partly superseded** by [operator-cpu](decisions/operator-cpu.md): `CountTable` and the restore of ids were replaced.
+- [operator-cpu](decisions/operator-cpu.md): The changes that cut the operators' CPU time by 23%, and those that did not.
+- [memory-accounting](decisions/memory-accounting.md): A tree of accounts per data loop counts memory at each allocation.
+- [job-isolation](decisions/job-isolation.md): Scheduling keeps one job's backlog from delaying another on the same data loop.
+- [idle-jobs](decisions/idle-jobs.md): An idle job makes long fetches, and the coordinator wakes its members.
+- [window-rules](decisions/window-rules.md): `JobPlan` alone connects stages, and window stages have rules and aggregates.
+- [corrections](decisions/corrections.md): Rows stay final, and a corrections topic makes them exact after late records.
+- [corrections-checks](decisions/corrections-checks.md): The life of the corrections topic, and the checks that share no code with the engine.
+
+### Recovery and placement
+
+- [recovery](decisions/recovery.md): Standbys, scattered over the members, bound the restore after a failure.
+- [standby-state](decisions/standby-state.md): A small standby stores entries only, and builds its index when it takes over.
+- [restart-path](decisions/restart-path.md): What shortened the phases of a restart.
+- [two-copies](decisions/two-copies.md): With `replicas: 2`, a second job record runs the same definition and writes the same rows.
+- [placement](decisions/placement.md): A lost member's key groups are scattered, and a planned move balances them later.
+- [backlog](decisions/backlog.md): What limits the drain of a backlog and the first commit after a restart.
+- [admission](decisions/admission.md): A submission starts whole or leaves nothing.
+- [failure-detection](decisions/failure-detection.md): Adaptive timeouts find a silent node, and the members' waits show whom to blame. **Partly superseded** by [fewer-heuristics](decisions/fewer-heuristics.md): several rules were merged or removed.
+- [slow-nodes](decisions/slow-nodes.md): The rules of release 0.2.0 for nodes that are slow but alive. **Superseded** by [fewer-heuristics](decisions/fewer-heuristics.md).
+- [fewer-heuristics](decisions/fewer-heuristics.md): Two detectors decide on exclusions: one from probes, one from the members' waits.
+- [timeliness](decisions/timeliness.md): Status derives a verdict from the watermark's lag, and stores delays and outages.
+
+### Watermarks and late records
+
+- [active-producers](decisions/active-producers.md): In release 0.2.0, only active producers held the watermark. **Superseded** by [watermark-holds](decisions/watermark-holds.md) and [deleting-legacy-rules](decisions/deleting-legacy-rules.md).
+- [watermark-holds](decisions/watermark-holds.md): The log reports faults, and each one holds the watermark while producers may still retry.
+- [producer-position](decisions/producer-position.md): A producer's position ignores outliers of event time on both sides.
+- [read-clock](decisions/read-clock.md): The watermark does not pass the time up to which the leader has read its sockets.
+- [redirect](decisions/redirect.md): Live log nodes redirect clients away from a silent host.
+- [clock-steps](decisions/clock-steps.md): The log's clock adopts a step only after 10 s, and retention does not count it.
+- [late-record-classes](decisions/late-record-classes.md): A late record is a bug if some node had evidence in time, and otherwise a limit.
+- [late-record-attempts](decisions/late-record-attempts.md): Prototypes against the open late records, none of which was kept.
+- [deleting-legacy-rules](decisions/deleting-legacy-rules.md): The rules of 0.1.0 and 0.2.0 are deleted, and a job that needs them gets a successor.
+
+### Log
+
+- [log-storage](decisions/log-storage.md): Replicas have identical segments, each of which starts with a snapshot.
+- [log-replication](decisions/log-replication.md): One quorum rule for elections and commits, and everything visible is an entry.
+- [log-recovery](decisions/log-recovery.md): A replica distinguishes absent data from lost data, and votes once it has the tail.
+- [log-group-commit](decisions/log-group-commit.md): The interval between flushes grows with their entries, up to 8 ms.
+- [log-disk](decisions/log-disk.md): What limits the disk, and how segment files are written.
+- [log-cpu](decisions/log-cpu.md): The changes that reduced the CPU time of a log node's loop.
+- [log-bytes](decisions/log-bytes.md): The stored format stays, since headers are only 7% of the bytes.
+- [log-warm-up](decisions/log-warm-up.md): A log node compiles its data path on a scratch cluster.
+- [backlog-reads](decisions/backlog-reads.md): Consumers' reads of a backlog are paced while the node has live traffic.
+- [leader-changes](decisions/leader-changes.md): Changes of a shard's leader are made rare and cheap.
+- [replica-moves](decisions/replica-moves.md): A new replica catches up before it votes; placement policy is separate from safety.
+- [retention](decisions/retention.md): Each topic has its own retention in shared shards, and a full disk refuses writes instead of deleting.
+- [lagging-rows-space](decisions/lagging-rows-space.md): The disk budget keeps space for a job's lagging rows.
+- [kafka-endpoint](decisions/kafka-endpoint.md): The endpoint validates every record; its other choices for stock clients.
+
+### Coordinator and data loss
+
+- [coordinator-metadata](decisions/coordinator-metadata.md): The leader decides on proposed state, and each command names its predecessor.
+- [consensus-tuning](decisions/consensus-tuning.md): The Ratis settings that determine commit latency and failover time.
+- [coordinator-rejoin](decisions/coordinator-rejoin.md): Every start of a coordinator is a new incarnation, with new Ratis storage. **Partly superseded** by [coordinator-damage](decisions/coordinator-damage.md): a new group starts from the union of the stored logs.
+- [coordinator-damage](decisions/coordinator-damage.md): A commit record distinguishes damage from a torn write, and recovery merges the stored logs.
+- [ratis-append-window](decisions/ratis-append-window.md): A lock closes the race between Ratis's check of an append and the append.
+- [log-as-witness](decisions/log-as-witness.md): Log nodes and coordinators store each other's positions, so that either detects a rollback of the other.
+- [forked-histories](decisions/forked-histories.md): A restore takes a new cluster id, and the operator decides a fork.
+- [successors](decisions/successors.md): An accepted loss ends the job, and submits a successor with new output topics.
+- [conditional-commands](decisions/conditional-commands.md): A command is conditional on the state that its client can have seen.
+- [http-api](decisions/http-api.md): Netty serves the API, and the client polls all coordinators in parallel.
+
+### Formats, schemas and updates
+
+- [json-decoding](decisions/json-decoding.md): `JsonScanner` validates in place, since Jackson is slower and allocates.
+- [schema-changes](decisions/schema-changes.md): How a job decodes records of a changed schema, and replays them as before. **Partly superseded** by [deleting-legacy-rules](decisions/deleting-legacy-rules.md): the rules for keys of release 0.2.0 were deleted.
+- [schema-registry](decisions/schema-registry.md): A job stores the registry's answers, so that a replay classifies records as before.
+- [missing-schema-ids](decisions/missing-schema-ids.md): One stored range covers all missing schema ids.
+- [missing-window-keys](decisions/missing-window-keys.md): A missing window key concerns only its stage.
+- [unusable-values](decisions/unusable-values.md): A value that a rule cannot read becomes an `invalid_value` row.
+- [updated-settings](decisions/updated-settings.md): A job keeps the former values of updated settings; continued backfills and chained jobs.
+
+### Bridges, commands and deployment
+
+- [kafka-bridge](decisions/kafka-bridge.md): Bridges copy each record once, with their position stored in the target.
+- [export-sequences](decisions/export-sequences.md): Sequence numbers in the exported rows reveal a lost export position.
+- [job-run](decisions/job-run.md): `job run` replaces the shuffle with an external sort, on all cores and in bounded memory.
+- [local-cluster](decisions/local-cluster.md): A marker on the command line identifies a node's process, and `cluster stop` sends SIGKILL.
+- [deployment](decisions/deployment.md): Addresses, probes and certificates on container platforms.
+- [runtime](decisions/runtime.md): Which threads do socket I/O, how Netty's loop is kept fair, and how failed syncs are handled.
+- [jvm-options](decisions/jvm-options.md): The collector, compiler and start options of each kind of process.
+- [page-faults](decisions/page-faults.md): A thread touches the heap in advance, so that collections have no page faults.
+- [worker-warm-up](decisions/worker-warm-up.md): A worker compiles its data path on synthetic input.
+
+### Tests and tools
+
+- [simulation](decisions/simulation.md): One seeded simulation runs the production code of a whole cluster.
+- [chaos](decisions/chaos.md): Faults in real processes come in rounds, with a wait for recovery after each.
+- [verifier](decisions/verifier.md): The verifier recounts every row of a running job, independently of the engine.
+- [late-record-causes](decisions/late-record-causes.md): `verify` also compares with the plain recount, and attributes each difference to late records.
+- [parallel-tests](decisions/parallel-tests.md): Modules, test classes and seeds run in parallel.
+- [benchmark-clients](decisions/benchmark-clients.md): How the load generator stays on schedule beside 150 workers.
+
+## Measurements
+
+- [audit](measurements/audit.md): Code audit.
+- [baseline](measurements/baseline.md): The baseline.
+- [damage-check](measurements/damage-check.md): An independent check of damage, loss and upgrades.
+- [design-review-0.4.0](measurements/design-review-0.4.0.md): Design review and manual after release 0.3.0.
+- [feature-check](measurements/feature-check.md): Updates, bridges and the registry in the simulation.
+- [final-check](measurements/final-check.md): The repeated check of the promises.
+- [latency-on-hosts](measurements/latency-on-hosts.md): Where the latency goes on several hosts.
+- [peers](measurements/peers.md): Comparing with Flink and Kafka Streams.
+- [promise-check-0.3.0](measurements/promise-check-0.3.0.md): The promise check after the redesign.
+- [promise-check-0.4.0](measurements/promise-check-0.4.0.md): The promise check of release 0.4.0.
+- [promise-check-0.6.0](measurements/promise-check-0.6.0.md): The promise check of release 0.6.0.
+- [protocol-review](measurements/protocol-review.md): Review of what the code assumes about Kafka, Avro and the schema registry.
+- [release-0.2.0-hosts](measurements/release-0.2.0-hosts.md): Measurements up to release 0.2.0: several hosts.
+- [release-0.2.0-one-host](measurements/release-0.2.0-one-host.md): Measurements up to release 0.2.0: one host and peers.
+- [release-0.2.0-operators](measurements/release-0.2.0-operators.md): Measurements up to release 0.2.0: the operators.
+- [release-0.2.0-soak](measurements/release-0.2.0-soak.md): Measurements up to release 0.2.0: soak runs.
+- [several-hosts](measurements/several-hosts.md): What several hosts showed.
+- [test-audit-0.5.0](measurements/test-audit-0.5.0.md): Audit of changed tests and promises.
+
+## Bugs
+
+| directory | subject |
+|---|---|
+| [bridges](bugs/bridges) | import from and export to Kafka |
+| [clocks](bugs/clocks) | wrong clocks and the log's time |
+| [coordinator](bugs/coordinator) | metadata, the API, status and node operations |
+| [data-loss](bugs/data-loss) | backups, restores, forks and accepted losses |
+| [job-run](bugs/job-run) | `job run` and CSV input |
+| [job-updates](bugs/job-updates) | updates, stage bootstraps, backfills and chained jobs |
+| [kafka-clients](bugs/kafka-clients) | the Kafka protocol, producers and consumer groups |
+| [late-records](bugs/late-records) | watermark holds and producers |
+| [log](bugs/log) | storage, replication, retention and disk space |
+| [schemas](bugs/schemas) | Avro, JSON, conditions and the schema registry |
+| [tests](bugs/tests) | races in tests, and simulation seeds |
+| [upgrades](bugs/upgrades) | data and jobs of earlier releases |
+| [verifier](bugs/verifier) | `verify` and `load` |
+| [workers](bugs/workers) | memory, restarts, exclusions and placement |

@@ -1,54 +1,0 @@
-# starved-producer: a client that timed out on answered requests lost its hold
-
-**Found by** the promise check: `sparse-80k` had 2,190 unexplained late records, and `sticky-100k` had 654. The data of those runs was gone, so the traces below are of reproductions with the same symptoms.
-
-## sparse-80k
-
-Five runs on 6 to 12 cores, four of them without the faults, did not show it. Producer 0's I/O thread then shared one core with ten busy loops for 9 s. That gave 19,828 late records, all of that producer, with 935 unexplained.
-A replay of the stored shards through `LiveWatermark` gave the same count.
-
-All were in one shard. The client closed its connection 46 ms after an append, with three answered requests that it had not completed. The check sets the recommended `request.timeout.ms=1000`.
-The leader stored `PRODUCER_CLOSED`, which ends the hold. The next new batch came 2,478 ms after the last one, beyond `producer_timeout`. The producer was then no longer steady, so 15,230 records under 2 s old were late too.
-It had no gap of over 500 ms in the other shards, so this is [class 1](late-record-classes.md).
-
-**Wrong guess.** The event times that are ahead (K10) played no part.
-
-| replay | late records |
-|---|---|
-| as stored | 19,828 |
-| without the close | 19,828 |
-| with `producer_timeout: 5s` | 19,828 |
-| both | 0 |
-
-**Open.** A fix must ignore a close that follows an append at once, which would stall results whenever a producer ends. It must also hold beyond `producer_timeout`.
-`KnownLateRecordsTest.backlogThatFollowsAGapBeyondProducerTimeoutIsOnTime` and `tools/known-issues/run K7` are the expected failures.
-
-## A pause within `producer_timeout`: fixed
-
-The same close broke the promise for pauses of 1 to 2 s. The load was that of `sparse-30k` without its faults, and its process was stopped five times for 1.3 s. Each rule ran on a busy host.
-
-| a close ends the hold | late records of about 1.04M |
-|---|---|
-| if no request is unanswered, as before | 125,735 |
-| and it is no TCP reset. Most of these closes still looked orderly | 88,715 |
-| and, instead, the last append was within 500 ms. Some clients sent one more request first | 1,918 and 4,381 |
-| **and no silence of over 500 ms ended in the last 500 ms** | 0. Beside other tests on its cores, a run had no early close event, but 33,410 when two producers fell over 2 s behind |
-
-The leader omits the event, so no format and no reader's rule changes.
-
-**Cost.** A steady producer that really ends after such a silence holds like one that has crashed. A request timeout below 500 ms is not covered.
-
-**Test.** `ClockAndEventsTest.recordsNoCloseThatFollowsAPauseBeyondTheRequestTimeout`.
-
-## sticky-100k
-
-Nine runs had no unexplained record. Four of them had 141 to 161,554 that were sent late. A run in which one I/O thread lacked CPU for 3 s had 169 unexplained ones, in two groups. A packet capture showed:
-
-| records | silence on the connection | the client meanwhile |
-|---|---|---|
-| 69 | 121 ms | waited 40 ms for a core, and then its process paused for 75 ms |
-| 100 | 105 ms | its process paused for about 95 ms |
-
-The log had answered the earlier requests within 44 ms. The check calls these records unexplained because its client ran for over 10 ms before the pause.
-The leader saw both silences, so they are class 1. They outlast its [wait of 100 ms](bug-fleet-restart.md), and a longer one would break the latency promise.
-They stay open as F108 and fleet-restart, with the expected failures in `ProducerMonitorTest` and `tools/known-issues/run K7`.

@@ -1,0 +1,26 @@
+# F78: a power loss of all log hosts stops results for about 70 s (a limit; fixed for one silent host)
+
+**Found** in the fault tests (K26), and shown by a model tester. A single silent host has the same stall. Both miss the promised 60 s.
+
+**Cause.** The hold of a silence lasts `failover_timeout`, 75 s, because a client whose requests the lost host has acknowledged sends nothing more. It gets no reset, and waits for its own timeout.
+
+**Attempt.** Live nodes now make idempotent producers [refresh their metadata](bug-F70-stale-metadata-after-hold.md), in the hope that they leave the silent node sooner. They did not: a request in flight waited for its
+timeout. These runs had that refusal and a `failover_timeout` of 50 s. Each is one run, with 6 partitions and default timeouts:
+
+| power loss | client | longest acknowledgement, s | late records |
+|---|---|---|---|
+| one leader's host | Java | 30.0 | 0 |
+| the same | librdkafka | 61.0 | 1,988 |
+| the same | librdkafka, idempotent | 61.1 | 6,177 |
+| all hosts, which reboot at once | Java | 30.2 | 0 |
+| the same | librdkafka | 9.9 | 0 |
+| the same | librdkafka, idempotent | 61.3 | 17,992 |
+
+**A wrong proof.** From these runs we concluded that no hold within the promise keeps librdkafka's records on time. But that client had an unchanged address for the broker. It closes its connection as soon as the address changes,
+so one live node suffices to move it: see [the redirect](../../decisions/redirect.md).
+
+**What holds.** After a power loss of all hosts no node has a connection on which to tell a client anything, and librdkafka's `socket.timeout.ms` is 60 s. So the default stays, for that case and for the producers that leave no evidence.
+
+**Not tried.** A rebooted host could provoke a reset by connecting from its own port to each former client. That needs every client's address on disk, fails behind NAT, and does nothing for a host that stays down.
+
+**What users can do.** [Tuned clients](../../../docs/kafka-clients.md#short-stalls) allow a short `failover_timeout`.

@@ -1,79 +1,0 @@
-# Moving clients off a silent host
-
-## Problem
-
-A log host that neither answers nor resets its connections stopped results for `failover_timeout`, 75 s, against a promise of 60 s. librdkafka waits 60 s for a request, and Java 30 s.
-[F78](bug-F78-power-loss-stall.md) called that unavoidable.
-
-## What the clients do
-
-From the source of librdkafka 2.0.2, 2.3.0, 2.5.0 and 2.13.2. Java's rules are from its behaviour in these runs and in [F70](bug-F70-stale-metadata-after-hold.md).
-
-| client | rule |
-|---|---|
-| every librdkafka | closes the connection of a broker whose address changes (`RD_KAFKA_OP_NODE_UPDATE`), retries its requests, and refreshes its metadata |
-| from 2.5 | applies the endpoints of any Produce or Fetch response in which a partition names a leader, also a successful one |
-| from 2.10 | drops the brokers that Metadata omits, and with them its group's connection |
-| before 2.10 | finds a broker with an unknown id by its address, and changes that broker's id. Its group has a connection of its own, which no address change reaches |
-| Java | ignores hints on success, and waits `request.timeout.ms` for any request. A new client tries one bootstrap server at a time, for about 10 s |
-
-## The redirect
-
-| option | outcome |
-|---|---|
-| a closed port, as in the prototype | rejected: another process may own it, and a port mapping does not carry it |
-| a second port on each node | rejected: every firewall, mapping and service would need it |
-| **the answering node's `kafka_address`** | chosen. The client has just reached it, and has accepted its certificate. An older librdkafka gets it only for a broker that was alive during the connection, so that it knows the id |
-| the same for every client | rejected: Java and the Python clients keep their connection by id, and would ask the silent host for metadata |
-
-A node that returns needs nothing: Metadata and hints name its own address again.
-
-The redirect replaced the refusal of idempotent librdkafka producers. Java still needs that refusal. Consumers keep their one error too: a consumer that uses the silent node only for its group has no connection that an address change would close, and so refreshes nothing.
-
-**What failed.** In the first run, a producer sent its last two records and began to close 70 ms after the failure, before the failover. It got no further response, and waited 61 s. Its responses now wait for the failover, as Metadata did.
-That leaves the 300 ms before the failure is detected.
-
-## The end of the hold
-
-| option | outcome |
-|---|---|
-| a shorter `failover_timeout` | rejected: it makes the records of every other client late |
-| a rule in the reader | rejected: it sees one partition, and needs a new stored format |
-| wait until every connection to a live node has had its redirect | rejected by arithmetic: a burst of five records misses one of three nodes with a probability of 13%, so some of 20 idle producers stay unconfirmed beyond 60 s |
-| close idle connections, so that their clients refresh | rejected: librdkafka may send that request to the silent node, and Java may then [retry only that node](bug-F70-stale-metadata-after-hold.md) |
-| **the log compares rosters, and reports the silence as ended** | chosen. Readers and stored formats are unchanged. [The rules](../docs/log.md#the-end-of-a-silence) |
-
-Default librdkafka producers have no id, so they are only counted, and one that starts counts in place of one that waits. A connection that has long used few partitions is therefore never taken to have returned.
-
-**What failed.** The successor stopped counting at the number that it expected. Its peer had a copy of the roster from another moment, expected more, and held for 75 s in one of three runs, although every client had moved in 3 s (`FailoverEvidenceTest`).
-
-## Java producers that start
-
-The fleet restarts a tenth of its producers, with the silent host among their bootstrap servers. A third of them wait 8 to 17 s for it, and send nothing to any other node meanwhile.
-They were nearly all of the late records of release 0.5.0 in that test, and they arise at a constant rate for as long as the host is silent.
-
-So for such a topic, an earlier end of the hold means more late records, and no evidence can precede them. Right rows win: a Java producer that closes or starts keeps the hold at `failover_timeout`.
-The cost falls also on topics that bootstrap through a load balancer, which the log cannot tell.
-
-## Measured
-
-[Performance](../docs/performance.md#faults) has the stalls. These are the longest acknowledgements with default settings and one silent leader, over TLS with a certificate for each node's own host name, in one run on overloaded cores.
-
-| client | s |
-|---|---|
-| librdkafka 2.13.2 and 2.6.1, idempotent or not | 4.5 to 5.3, most of it the failover itself |
-| 2.0.2, idempotent; not idempotent | 4.9; 60.3 |
-| 2.3.0, idempotent; not idempotent | 4.0 to 5.3; 5.4, by chance, since in another run it waited for the node's return |
-| aiokafka; kafka-python | 40.1; 30.2, their request timeouts |
-
-With the node's return after 10 s, the redirected clients took 1.6 to 2.4 s, and all others, kafkajs included, under 14 s. No client lost or repeated a record in either run. kafkajs did not finish the first one within 160 s, and overload spoiled the control run.
-
-The fault matrix, with 40 producers. Late records are those after the fault:
-
-| load | 0.5.0: stall, s; late records | now | without the rule for Java producers that start |
-|---|---|---|---|
-| librdkafka 2.13.2 | 75; 13, 4, 10 | 5 to 12; 2, 2, 0, 2 | |
-| Java, keyed | 75; 12 | 75; 656 | 49; 191 |
-| Java, keyless | 75; 452, 480 | 75; 351 | 61; 600, on overloaded cores |
-
-Java's counts depend on which restarts draw the silent host, so these few runs compare nothing: with 100 producers, 0.5.0 had 141 to 1,228. The case for that rule is the argument above.
