@@ -6,7 +6,7 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import org.junit.jupiter.api.Test;
 
-/** The simulation's {@code ArchitectureTest} covers every other module, but does not depend on this one. */
+/** The simulation's {@code ArchitectureTest} covers the other modules, but does not depend on those of the commands. */
 class PackageCyclesTest {
     @Test
     void packagesHaveNoCycles() {
@@ -15,6 +15,10 @@ class PackageCyclesTest {
                 .beFreeOfCycles()
                 .check(new ClassFileImporter()
                         .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
-                        .importPackages("dev.gangway.cli"));
+                        .importPackages(
+                                "dev.gangway.cli",
+                                "dev.gangway.bridge",
+                                "dev.gangway.commandsupport",
+                                "dev.gangway.localrun"));
     }
 }

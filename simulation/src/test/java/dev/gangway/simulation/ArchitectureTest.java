@@ -4,6 +4,7 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPac
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
@@ -12,9 +13,14 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.properties.HasName;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Keeps the protocol logic runnable in the simulation, the verifier independent of what it verifies, and the packages acyclic. */
@@ -91,6 +97,26 @@ class ArchitectureTest {
     @Test
     void packagesHaveNoCycles() {
         slices().matching("dev.gangway.(**)").should().beFreeOfCycles().check(CLASSES);
+    }
+
+    /** Reads the sources, because the class path lacks the modules of the commands. */
+    @Test
+    void everyProductionPackageHasAPackageInfo() throws IOException {
+        List<Path> sourceRoots;
+        try (Stream<Path> modules = Files.list(Path.of(".."))) {
+            sourceRoots = modules.map(module -> module.resolve("src/main/java"))
+                    .filter(Files::isDirectory)
+                    .toList();
+        }
+        assertThat(sourceRoots).isNotEmpty();
+        for (Path sourceRoot : sourceRoots) {
+            try (Stream<Path> files = Files.walk(sourceRoot)) {
+                assertThat(files.filter(file -> file.toString().endsWith(".java"))
+                                .map(file -> file.resolveSibling("package-info.java"))
+                                .distinct())
+                        .allSatisfy(file -> assertThat(file).content().startsWith("/**"));
+            }
+        }
     }
 
     private static void forbidDependency(String classPattern) {

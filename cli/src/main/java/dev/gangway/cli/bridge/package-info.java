@@ -1,0 +1,2 @@
+/** The {@code bridge} commands and their options. */
+package dev.gangway.cli.bridge;

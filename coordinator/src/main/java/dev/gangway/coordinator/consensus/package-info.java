@@ -1,0 +1,2 @@
+/** The replicated metadata log on Apache Ratis, and its recovery from empty, old or damaged directories. */
+package dev.gangway.coordinator.consensus;

@@ -1,0 +1,2 @@
+/** Handles Kafka's requests for metadata, topics and configurations. */
+package dev.gangway.log.kafka.admin;

@@ -1,0 +1,2 @@
+/** Handles Kafka's fetch and offset search requests, and paces reads of a backlog. */
+package dev.gangway.log.kafka.fetch;

@@ -1,0 +1,2 @@
+/** Handles Kafka's produce requests, and validates their batches. */
+package dev.gangway.log.kafka.produce;

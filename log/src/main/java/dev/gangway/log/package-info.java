@@ -1,0 +1,2 @@
+/** Assembles a log node from its shards and its Kafka endpoint. */
+package dev.gangway.log;

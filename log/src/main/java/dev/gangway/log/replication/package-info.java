@@ -1,0 +1,2 @@
+/** Replicates a shard: elections, commits, catch-up, and the repair of damaged or missing segments. */
+package dev.gangway.log.replication;

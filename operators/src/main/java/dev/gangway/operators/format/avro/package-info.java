@@ -1,0 +1,2 @@
+/** Validates, reads and transcodes Avro binary datums, and writes keys as datums. */
+package dev.gangway.operators.format.avro;

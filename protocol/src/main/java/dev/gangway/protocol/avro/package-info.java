@@ -1,0 +1,2 @@
+/** Limits, names and projections of Avro schemas. */
+package dev.gangway.protocol.avro;

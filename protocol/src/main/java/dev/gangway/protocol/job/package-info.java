@@ -1,0 +1,2 @@
+/** The job model, and the parser and validation of job files. */
+package dev.gangway.protocol.job;

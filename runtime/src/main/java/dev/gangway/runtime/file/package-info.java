@@ -1,0 +1,2 @@
+/** Implements the disk interface on a file system. */
+package dev.gangway.runtime.file;

@@ -1,0 +1,2 @@
+/** Pushes keyed records between members, with credits and barriers, directly or through relays. */
+package dev.gangway.shuffle;

@@ -1,0 +1,2 @@
+/** Implements the runtime interfaces on a deterministic, seeded simulator with faults. */
+package dev.gangway.simulatedruntime;

@@ -1,0 +1,2 @@
+/** Code that the tests of several modules share. */
+package dev.gangway.testsupport;

@@ -1,0 +1,2 @@
+/** Measures the latency of output rows, and its timeline around faults. */
+package dev.gangway.verifier.latency;

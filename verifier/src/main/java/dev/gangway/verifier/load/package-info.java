@@ -1,0 +1,2 @@
+/** The load generator: events, their schedule and the producers that send them. */
+package dev.gangway.verifier.load;

@@ -1,0 +1,2 @@
+/** Runs sample jobs on synthetic input, so that the JIT compiler has compiled the data path before the first event. */
+package dev.gangway.worker.warmup;
