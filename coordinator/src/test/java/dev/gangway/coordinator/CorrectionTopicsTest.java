@@ -46,7 +46,7 @@ class CorrectionTopicsTest {
         cluster.callAdmin(
                 admin -> admin.createTopic(new AdminRequest.CreateTopic("create", TOPIC, 1, null, null, null)));
         assertRefused(
-                () -> cluster.submitJob(JOB.replaceCorrections(new Corrections(TOPIC, true, 1_000, List.of()))),
+                () -> cluster.submitJob(JOB.replaceCorrections(new Corrections(TOPIC, true, 1_000))),
                 Kind.CONFLICT,
                 "output topic " + TOPIC);
 
@@ -54,7 +54,7 @@ class CorrectionTopicsTest {
         assertThat(cluster.submitJob(job).corrections().outputTopic()).isEqualTo(TOPIC + "-3");
         assertThat(cluster.updateJob(job).corrections().outputTopic()).isEqualTo(TOPIC + "-3");
         assertRefused(
-                () -> cluster.updateJob(job.replaceCorrections(new Corrections("other", true, 1_000, List.of()))),
+                () -> cluster.updateJob(job.replaceCorrections(new Corrections("other", true, 1_000))),
                 Kind.INVALID,
                 "corrections.output cannot be updated");
     }
@@ -103,7 +103,7 @@ class CorrectionTopicsTest {
     @Test
     void updateOfMaxLatenessAppliesFromItsSwitch() {
         long watermark = cluster.submitJob(JOB).committedWatermark();
-        cluster.updateJob(JOB.replaceCorrections(new Corrections(TOPIC, false, 1_000, List.of())));
+        cluster.updateJob(JOB.replaceCorrections(new Corrections(TOPIC, false, 1_000)));
         cluster.runForMs(1_000);
 
         JobSpec deployed = cluster.checker.getLastDeployment("job").spec();

@@ -11,7 +11,10 @@ import dev.gangway.simulation.client.EventSource;
 import dev.gangway.simulation.client.PartitionWriter;
 import dev.gangway.simulation.client.ProducerSettings;
 import dev.gangway.testsupport.KnownIssue;
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -38,13 +41,7 @@ class FormerStageCorrectionsTest {
         fixture.runForSeconds(3);
         long eventTimeMs = fixture.getJob(JOB).committedWatermark() - 100;
         fixture.callAdmin((service, id) -> service.updateJob(new AdminRequest.UpdateJob(id, update)));
-        String event = "{\"event_id\":\"late\",\"card_id\":1,\"merchant_id\":1,\"event_time\":" + eventTimeMs + "}";
-        new PartitionWriter(
-                        fixture.cluster,
-                        fixture.history,
-                        new ProducerSettings(1, TOPIC, ProducerSettings.Traffic.IRREGULAR, 1_000),
-                        0)
-                .addBatch(List.of(new EventSource.Value(event.getBytes(UTF_8), false)));
+        sendEvent(eventTimeMs);
         fixture.runForSeconds(6);
         fixture.verifyRecords();
 
@@ -55,13 +52,47 @@ class FormerStageCorrectionsTest {
         List<String> exceptions = listValues(JOB + "-exceptions");
         assertThat(corrections).anyMatch(value -> value.contains(CARDS.outputTopic()));
         assertThat(exceptions).singleElement().asString().contains("\"reason\":\"late\"");
+        assertThat(corrections.stream().anyMatch(value -> value.contains(MERCHANTS.outputTopic()))
+                        || exceptions.get(0).contains("not corrected"))
+                .as("the merchant's row is corrected or reported")
+                .isTrue();
+    }
+
+    /** The exception precedes the update, and the stage ends before the round that would correct its row. */
+    @Test
+    void recordOfTheLastRoundOfARemovedStageIsCorrected() throws Exception {
+        fixture.submitJob(RecoveryFixture.createSpec(JOB, List.of(CARDS, MERCHANTS)));
+        fixture.runForSeconds(3);
+        fixture.simulator.runFor(Duration.ofMillis(1_200 - fixture.simulator.getCurrentTimeMs() % 1_000));
+        sendEvent(fixture.getJob(JOB).committedWatermark() - 100);
+        fixture.simulator.runUntil(
+                () -> IntStream.range(0, 4)
+                        .anyMatch(partition -> fixture.findEndOffset(JOB + "-exceptions", partition) > 0),
+                Duration.ofSeconds(5));
+        JobSpec update = RecoveryFixture.createSpec(JOB, List.of(CARDS));
+        fixture.callAdmin((service, id) -> service.updateJob(new AdminRequest.UpdateJob(id, update)));
+        fixture.runForSeconds(6);
+        fixture.verifyRecords();
+
+        List<String> corrections = listValues(JOB + "-corrections");
+        assertThat(corrections).anyMatch(value -> value.contains(CARDS.outputTopic()));
+        assertThat(listValues(JOB + "-exceptions")).singleElement().asString().doesNotContain("not corrected");
         KnownIssue.expectFailure(
-                "uncorrected-former-stage",
-                "corrected or reported",
-                () -> assertThat(corrections.stream().anyMatch(value -> value.contains(MERCHANTS.outputTopic()))
-                                || exceptions.get(0).contains("not corrected"))
-                        .as("the merchant's row is corrected or reported")
-                        .isTrue());
+                "uncorrected-last-round",
+                "is corrected",
+                () -> assertThat(corrections)
+                        .as("the merchant's row is corrected")
+                        .anyMatch(value -> value.contains(MERCHANTS.outputTopic())));
+    }
+
+    private void sendEvent(long eventTimeMs) {
+        String event = "{\"event_id\":\"late\",\"card_id\":1,\"merchant_id\":1,\"event_time\":" + eventTimeMs + "}";
+        new PartitionWriter(
+                        fixture.cluster,
+                        fixture.history,
+                        new ProducerSettings(1, TOPIC, ProducerSettings.Traffic.IRREGULAR, 1_000),
+                        0)
+                .addBatch(List.of(new EventSource.Value(event.getBytes(UTF_8), false)));
     }
 
     private List<String> listValues(String topic) {

@@ -155,7 +155,7 @@ final class JobOperations {
         if (JobSwitches.hasStarted(job)) {
             spec = spec.replaceDecoding(
                     merged.decoding().replaceUpdates(merged.decoding().updates().addChanges(job.spec(), spec)));
-            spec = spec.retainMaxLateness(job.spec());
+            spec = spec.retainMaxLateness(job.spec()).recordStageEnds(job.spec());
         }
         spec = JobSchemas.moveRegistry(transaction, job, spec, update);
         validateSpec(spec);

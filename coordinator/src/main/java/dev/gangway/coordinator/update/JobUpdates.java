@@ -63,7 +63,11 @@ public final class JobUpdates {
             requireEqual("corrections.output", old, update, Corrections::outputTopic);
         }
         return new Corrections(
-                old.outputTopic(), old.explicitOutput(), update.maxLatenessMs(), old.formerMaxLateness());
+                old.outputTopic(),
+                old.explicitOutput(),
+                update.maxLatenessMs(),
+                old.formerMaxLateness(),
+                old.stageEndsMs());
     }
 
     private static void requireEqualSource(JobSpec.Source old, JobSpec.Source update) {

@@ -159,10 +159,7 @@ public final class JobFileParser {
                             + "ms, since a later record is expired and never counted; found " + maxLatenessMs + "ms");
         }
         return new Corrections(
-                output.map(YamlField::readText).orElse(defaults.outputTopic()),
-                output.isPresent(),
-                maxLatenessMs,
-                List.of());
+                output.map(YamlField::readText).orElse(defaults.outputTopic()), output.isPresent(), maxLatenessMs);
     }
 
     private static JobSpec.Source readSource(YamlField field, Path file) {

@@ -207,14 +207,17 @@ public record JobSpec(
                         corrections.maxLatenessMs())));
     }
 
+    /** Records whether a window stage of {@code old} ends at the next switch. */
+    public JobSpec recordStageEnds(JobSpec old) {
+        boolean keepsStages = old.windows.stream()
+                .allMatch(former -> windows.stream().anyMatch(window -> window.stageId() == former.stageId()));
+        return corrections == null || keepsStages ? this : replaceCorrections(corrections.addStageEnd());
+    }
+
     /** Applies the updated settings from {@code watermark} on, before which the log's clock was at most {@code timeMs}. */
     public JobSpec completeSwitch(long watermark, long timeMs) {
         return replaceDecoding(source.decoding().completeSwitch(watermark, timeMs))
-                .replaceCorrections(
-                        corrections == null
-                                ? null
-                                : corrections.replaceFormerMaxLateness(UpdateHistory.endPendingValue(
-                                        corrections.formerMaxLateness(), durationMs -> watermark)));
+                .replaceCorrections(corrections == null ? null : corrections.completeSwitch(watermark));
     }
 
     public JobSpec replaceSource(Source newSource) {

@@ -97,9 +97,9 @@ class JobFileParserTest {
     void readsCorrections() throws Exception {
         assertThat(parseText(JOB + "corrections: {output: fixes, max_lateness: 30s}")
                         .corrections())
-                .isEqualTo(new Corrections("fixes", true, 30_000, List.of()));
+                .isEqualTo(new Corrections("fixes", true, 30_000));
         assertThat(parseText(JOB + "corrections: {max_lateness: 0}").corrections())
-                .isEqualTo(new Corrections("velocity-corrections", false, 0, List.of()));
+                .isEqualTo(new Corrections("velocity-corrections", false, 0));
         assertThat(parseText(JOB.replace("5m", "20s")).buildMaxLateness().currentMs())
                 .isEqualTo(20_000);
         assertThat(parseText(JOB.replace("5m", "1h")).buildMaxLateness().currentMs())

@@ -87,7 +87,7 @@ public final class JobShapes {
         return job.replaceCorrections(
                 job.maxParallelism() % 2 == 0
                         ? defaults
-                        : new Corrections(defaults.outputTopic(), false, maxLatenessMs, List.of()));
+                        : new Corrections(defaults.outputTopic(), false, maxLatenessMs));
     }
 
     private static JobSpec.Window generateWindow(RandomGenerator random, String jobName, int stageId) {
