@@ -14,6 +14,7 @@ import dev.gangway.protocol.log.Fault;
 import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.protocol.log.RecordBatches;
+import dev.gangway.testsupport.KnownIssue;
 import io.netty.buffer.ByteBuf;
 import java.util.HashMap;
 import java.util.List;
@@ -140,6 +141,20 @@ class ProducerFailoverTest {
         new Producer(3, REDIRECTED, isIdempotent).sendBatch(MOVED_PARTITION);
 
         assertThat(isSilentAt(4_000)).isEqualTo(isAwaited);
+    }
+
+    /** The quiet producer's last record waits for log1, and it sends no request to a node that could redirect it. */
+    @Test
+    void producerThatStartsIsNotCountedForAQuietOneWithoutAnId() throws Exception {
+        startProducer(1, REDIRECTED, false, MOVED_PARTITION);
+        cutPower();
+
+        new Producer(2, REDIRECTED, false).sendBatch(MOVED_PARTITION);
+
+        KnownIssue.expectFailure(
+                "quiet-anonymous-producer",
+                "silence",
+                () -> assertThat(isSilentAt(10_000)).as("silence").isTrue());
     }
 
     /** Its requests to the silent node may have begun until the refusal, and even a batch for a moved shard ends none. */
