@@ -10,13 +10,16 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from dataclasses import asdict
 from pathlib import Path
 from typing import Any, Callable, Optional
 
+from .critical_path import Pause, summarize_trace
 from .engines import create_cluster
 from .faults import FaultInjector
-from .job_file import find_fields, write_job_file
+from .job_file import find_fields, write_append_time_job, write_job_file
 from .options import REPOSITORY, parse_options
+from .recordings import Recordings
 from .summary import compute_delivered_rate, format_summary
 from .tools import Tools
 from .usage import compute_usage, measure_directory_bytes, take_snapshot
@@ -39,6 +42,9 @@ class Benchmark:
         self.report_directory = directory / "reports"
         self.report_directory.mkdir()
         self.faults_file = self.report_directory / "faults.txt"
+        self.recordings = Recordings(directory / "recordings") if options.trace else None
+        if self.recordings:
+            options.cluster_options += [f"--jvm-option={option}" for option in self.recordings.list_java_options("nodes")]
         self.cluster = create_cluster(options, directory / "cluster")
         self.job_file = write_job_file(options, self.report_directory)
         job_text = self.job_file.read_text(encoding="utf-8")
@@ -52,7 +58,7 @@ class Benchmark:
         print(f"starting a cluster in {self.cluster.directory}", file=sys.stderr)
         self.cleanup.callback(self.cluster.stop_cluster)
         self.cluster.start_log(options, self.input_topic)
-        self.cluster.start_job(options, self.job_file)
+        self.cluster.start_job(options, write_append_time_job(self.job_file) if options.append_time else self.job_file)
         status = self.cluster.fetch_status()
         tools = Tools(REPOSITORY / "bin/gangway", self.report_directory, self.cluster.create_client_arguments(), options.tool_cores)
         self.cleanup.callback(tools.stop_tools)
@@ -61,7 +67,10 @@ class Benchmark:
         executor = self.cleanup.enter_context(ThreadPoolExecutor(max(len(options.fault), 1)))
         cancellation = threading.Event()
         self.cleanup.callback(cancellation.set)
-        injector = FaultInjector(self.cluster, self.job_name, self.faults_file, load_start_s, cancellation)
+        pauses: list[Pause] = []
+        injector = FaultInjector(
+            self.cluster, self.job_name, self.faults_file, load_start_s, cancellation, tools.processes["load"].pid, pauses
+        )
         injections = [executor.submit(injector.inject_fault, fault) for fault in options.fault]
         usage = self.measure_usage(tools, status, load_start_s)
         for injection in injections:
@@ -71,6 +80,7 @@ class Benchmark:
         del load["acknowledged_blocks"]
         latency = tools.await_report("latency")["latency"]
         job = self.cluster.fetch_job_status(self.job_name)
+        trace = self.read_trace(self.recordings, pauses, load_start_s) if self.recordings else None
         disk_bytes = measure_directory_bytes(self.cluster.directory)
         if options.recount == "deferred":
             self.start_recount(tools)
@@ -87,6 +97,7 @@ class Benchmark:
             "load": load,
             "latency": latency,
             "usage": usage,
+            "trace": trace,
             "disk_bytes": disk_bytes,
             "job": job,
         }
@@ -108,7 +119,15 @@ class Benchmark:
         arguments += ["--string-ids"] * options.string_ids + ["--string-cards"] * options.string_cards
         if options.ramp:
             arguments += ["--burst-factor", RAMP_FACTOR, "--burst-start", "0s", "--burst-duration", f"{options.ramp}s"]
-        return tools.start_load("load", options.rate, arguments + options.load_options)
+        java_options = self.recordings.list_java_options("load") if self.recordings else []
+        return tools.start_load("load", options.rate, arguments + options.load_options, " ".join(java_options))
+
+    def read_trace(self, recordings: Recordings, stops: list[Pause], load_start_s: float) -> dict[str, Any]:
+        trace = recordings.read_trace(self.cluster.fetch_status()["nodes"])
+        trace.pauses.extend(stops)
+        if self.options.output:
+            (self.report_directory / "trace.json").write_text(json.dumps(asdict(trace)))
+        return summarize_trace(trace, 1000 * (load_start_s + self.options.warm_up), 1000 * (load_start_s + self.options.seconds - 1))
 
     def start_recount(self, tools: Tools) -> None:
         heap_option = f" -Xmx{self.options.recount_heap}" if self.options.recount_heap else ""

@@ -2,6 +2,7 @@
 
 import argparse
 import os
+import random
 import re
 import signal
 import sys
@@ -13,17 +14,21 @@ from pathlib import Path
 from typing import Any, Optional
 
 from .cluster import Cluster
+from .critical_path import Pause
 
 FAULT_SYNTAX = (
-    "ACTION:TARGET@SECOND[+DURATION]; repeatable. ACTION is kill, pause, slow, drain, remove or suspend. "
-    "TARGET is worker, all-workers, log-leader, coordinator-leader, or node ids separated by commas; that of suspend is job. "
-    "After DURATION seconds the nodes restart, resume or are undrained; slow and suspend need it"
+    "ACTION:TARGET@SECOND[+DURATION]; repeatable. ACTION is kill, pause, slow, jitter, drain, remove or suspend. "
+    "TARGET is worker, all-workers, log-leader, all-logs, coordinator-leader, load, or node ids separated by commas; that of suspend is job. "
+    "After DURATION seconds the nodes restart, resume or are undrained; slow, jitter and suspend need it"
 )
 # A status command takes time, so targets are chosen ahead of the fault.
 SELECTION_LEAD_S = 3
 # A slow node alternates between these, so it misses no heartbeat timeout.
 SLOW_PAUSE_S = 0.25
 SLOW_RUN_S = 0.03
+# Jitter stops one of the targets at a time, for a random duration and after a random interval.
+JITTER_PAUSE_RANGE_S = (0.02, 0.2)
+JITTER_INTERVAL_RANGE_S = (1, 3)
 
 
 @dataclass(frozen=True)
@@ -35,8 +40,8 @@ class Fault:
 
 
 def parse_fault(text: str) -> Fault:
-    match = re.fullmatch(r"(kill|pause|slow|drain|remove|suspend):([\w,-]+)@(\d+(?:\.\d+)?)(?:\+(\d+(?:\.\d+)?))?", text)
-    if not match or (match[1] in ("slow", "suspend") and not match[4]):
+    match = re.fullmatch(r"(kill|pause|slow|jitter|drain|remove|suspend):([\w,-]+)@(\d+(?:\.\d+)?)(?:\+(\d+(?:\.\d+)?))?", text)
+    if not match or (match[1] in ("slow", "jitter", "suspend") and not match[4]):
         raise argparse.ArgumentTypeError(f"'{text}' is not {FAULT_SYNTAX}")
     return Fault(match[1], match[2], float(match[3]), float(match[4]) if match[4] else None)
 
@@ -48,6 +53,8 @@ class FaultInjector:
     faults_file: Path
     load_start_s: float
     cancellation: threading.Event
+    load_pid: int
+    pauses: list[Pause]
 
     def inject_fault(self, fault: Fault) -> None:
         start_s = self.load_start_s + fault.start_s
@@ -62,6 +69,8 @@ class FaultInjector:
             return
         if fault.action == "slow":
             self.slow_nodes(nodes, label, start_s + (fault.duration_s or 0))
+        elif fault.action == "jitter":
+            self.jitter_nodes(nodes, label, start_s + (fault.duration_s or 0))
         elif fault.action in ("drain", "remove"):
             self.drain_nodes(nodes, label, fault)
         else:
@@ -76,11 +85,22 @@ class FaultInjector:
     def slow_nodes(self, nodes: list[dict[str, Any]], label: str, end_s: float) -> None:
         self.record_event(f"slow {label}")
         while self.wait_until(time.time() + SLOW_RUN_S) and time.time() < end_s:
-            for node in nodes:
-                os.kill(node["pid"], signal.SIGSTOP)
-            time.sleep(SLOW_PAUSE_S)
-            for node in nodes:
-                os.kill(node["pid"], signal.SIGCONT)
+            self.pause_briefly(nodes, SLOW_PAUSE_S)
+
+    def jitter_nodes(self, nodes: list[dict[str, Any]], label: str, end_s: float) -> None:
+        self.record_event(f"jitter {label}")
+        generator = random.Random(label)
+        while self.wait_until(time.time() + generator.uniform(*JITTER_INTERVAL_RANGE_S)) and time.time() < end_s:
+            self.pause_briefly([generator.choice(nodes)], generator.uniform(*JITTER_PAUSE_RANGE_S))
+
+    def pause_briefly(self, nodes: list[dict[str, Any]], duration_s: float) -> None:
+        start_ms = 1000 * time.time()
+        for node in nodes:
+            os.kill(node["pid"], signal.SIGSTOP)
+        time.sleep(duration_s)
+        for node in nodes:
+            os.kill(node["pid"], signal.SIGCONT)
+            self.pauses.append(Pause(node["id"], "stop", start_ms, 1000 * time.time()))
 
     def drain_nodes(self, nodes: list[dict[str, Any]], label: str, fault: Fault) -> None:
         self.record_event(f"{fault.action} {label}")
@@ -107,8 +127,10 @@ class FaultInjector:
         if target == "worker":
             group = self.cluster.fetch_job_status(self.job_name)["workers"]
             selected = [node for node in nodes if node["id"] in group][:1]
-        elif target == "all-workers":
-            selected = [node for node in nodes if node["role"] == "worker"]
+        elif target in ("all-workers", "all-logs"):
+            selected = [node for node in nodes if target == f"all-{node['role']}s"]
+        elif target == "load":
+            selected = [{"id": "load", "pid": self.load_pid}]
         elif target == "coordinator-leader":
             selected = [node for node in nodes if node["role"] == "coordinator" and node["leader"]]
         elif target == "log-leader":

@@ -38,6 +38,14 @@ def write_job_file(options: argparse.Namespace, directory: Path) -> Path:
     return path
 
 
+def write_append_time_job(job_file: Path) -> Path:
+    """The verifier keeps job_file, so that it measures unique rows from their event_time."""
+    path = job_file.with_name("append-time-job.yaml")
+    text = remove_field(remove_field(job_file.read_text(encoding="utf-8"), "event_time"), "max_out_of_orderness")
+    path.write_text(text, encoding="utf-8")
+    return path
+
+
 def find_fields(text: str, name: str) -> list[str]:
     return re.findall(rf"^[ -]*{name}: *(\S+)", text, flags=re.MULTILINE)
 

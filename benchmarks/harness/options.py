@@ -16,6 +16,8 @@ PEER_DRAIN_S = 8
 def configure_peer(parser: argparse.ArgumentParser, options: argparse.Namespace) -> None:
     if options.format != "avro" or options.string_ids or options.string_cards or options.retention or options.max_out_of_orderness:
         parser.error(f"--engine={options.engine} runs only the unchanged example job")
+    if options.trace:
+        parser.error(f"--engine={options.engine} does not support --trace")
     if options.replicas > 1:
         parser.error(f"--engine={options.engine} does not support --replicas={options.replicas}")
     if any((fault.action, fault.target, fault.duration_s) != ("kill", "worker", None) for fault in options.fault):
@@ -49,6 +51,7 @@ def parse_options() -> argparse.Namespace:
     job.add_argument("--replicas", type=int, choices=[1, 2], default=1, help="copies of the task group")
     job.add_argument("--max-parallelism", type=int, help="key groups")
     job.add_argument("--max-out-of-orderness", help="replaces the job's value; 'default' removes the field")
+    job.add_argument("--append-time", action="store_true", help="removes event_time; the latency of unique rows is then that from their scheduled send")
     job.add_argument("--retention", help="deduplication retention, such as 30s")
     job.add_argument("--topic-retention", help="retention of the input and output topics, such as 30s")
 
@@ -76,6 +79,7 @@ def parse_options() -> argparse.Namespace:
             f"--{name}-options", type=shlex.split, action="extend", default=[], metavar="'OPTIONS'",
             help=f"passed to 'gangway {command}'; write --{name}-options='--name value'",
         )
+    tools.add_argument("--trace", action="store_true", help="attributes the latency of the median and the slowest barriers to steps, nodes and pauses")
     tools.add_argument("--output", type=Path, help="directory that receives summary.json, all reports and node logs")
 
     options = parser.parse_args()
@@ -85,6 +89,10 @@ def parse_options() -> argparse.Namespace:
     options.source_mode = "bridged" if options.engine == BRIDGED_GANGWAY else None
     if options.engine != GANGWAY:
         configure_peer(parser, options)
+    if options.append_time:
+        if options.engine != GANGWAY or options.recount != "none":
+            parser.error(f"--append-time requires --engine={GANGWAY} and --recount=none")
+        options.load_options += ["--disorder", "0ms"]
     if options.ramp > options.warm_up:
         parser.error(f"--ramp={options.ramp} must not exceed --warm-up={options.warm_up}")
     if options.warm_up >= options.seconds:

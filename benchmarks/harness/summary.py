@@ -1,11 +1,12 @@
 """Formats the result of a run. The verdict and the headline figures come last."""
 
-from itertools import accumulate
+from itertools import accumulate, chain
 from statistics import linear_regression
-from typing import Any
+from typing import Any, Optional
 
 GIB = 1 << 30
 LISTED_THREAD_POOL_COUNT = 10
+LISTED_CAUSE_COUNT = 8
 TIMELINE_INTERVAL_S = 5
 FIRST_SECOND_COUNT = 10
 
@@ -20,7 +21,18 @@ def compute_delivered_rate(latency: dict[str, Any], start_s: float, end_s: float
 
 
 def format_summary(summary: dict[str, Any]) -> str:
-    return "\n".join([*format_mismatches(summary), *format_usage(summary), *format_latency(summary), format_result(summary)])
+    parts = [format_mismatches(summary), format_usage(summary), format_latency(summary), format_trace(summary["trace"])]
+    return "\n".join([*chain(*parts), format_result(summary)])
+
+
+def format_trace(trace: Optional[dict[str, Any]]) -> list[str]:
+    if not trace:
+        return []
+    segments = list(next(iter(trace["groups"].values())))
+    lines = [f"{'path (ms)':<12}" + "".join(f"{segment:>9}" for segment in segments)]
+    lines += [f"{name:<12}" + "".join(f"{mean_ms:>9.1f}" for mean_ms in group.values()) for name, group in trace["groups"].items()]
+    causes = list(trace["excess_shares"].items())[:LISTED_CAUSE_COUNT]
+    return lines + ["excess of the slowest 1%: " + ", ".join(f"{cause} {share:.0%}" for cause, share in causes)]
 
 
 def format_mismatches(summary: dict[str, Any]) -> list[str]:

@@ -42,11 +42,11 @@ class Tools:
         with suppress(OSError):
             Path(f"/proc/{self.processes[name].pid}/autogroup").write_text(str(niceness))
 
-    def start_load(self, name: str, rate: int, arguments: list[Any]) -> float:
+    def start_load(self, name: str, rate: int, arguments: list[Any], extra_java_options: str = "") -> float:
         """Returns the time of the load's first event, in epoch seconds."""
         producer_count = max(rate // EVENTS_PER_PRODUCER, 4)
         heap_mib = producer_count * LOAD_HEAP_MIB_PER_PRODUCER
-        java_options = LOAD_JAVA_OPTIONS.format(heap=heap_mib, young=heap_mib // 4)
+        java_options = LOAD_JAVA_OPTIONS.format(heap=heap_mib, young=heap_mib // 4) + " " + extra_java_options
         self.start_tool(name, ["load", "--rate", rate, "--producers", producer_count, *arguments], java_options)
         match = self.wait_until(lambda: re.search(r"start_time_ms=(\d+) ", self.get_output_path(name).read_text()))
         return int(match[1]) / 1000

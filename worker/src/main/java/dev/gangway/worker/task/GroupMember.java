@@ -107,7 +107,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
                     this::failPermanently);
             changelog = new ChangelogFetcher(services.loop(), services.log(), deployment);
 
-            stopwatch = new BarrierStopwatch(services.loop());
+            stopwatch = new BarrierStopwatch(services.loop(), deployment.attempt(), memberIndex);
 
             source = new SourceTask(this, stopwatch, budget);
             stages = new PlanTasks(this, changelog, stopwatch, replicas, budget);

@@ -343,6 +343,7 @@ final class SourceTask {
         /** From when the pacer has found nothing to read until the next response or job watermark. */
         boolean paused;
 
+        TraceEvents.InputRead inputEvent = new TraceEvents.InputRead();
         long progressNs;
         long requestWatermark = Watermarks.MIN;
         /** Doubles while the watermark stands still, so that a hold does not cost a request for each millisecond. */
@@ -413,8 +414,10 @@ final class SourceTask {
                                 minClockMs,
                                 untilFirstRecord,
                                 plan.positions()),
-                        (response, payload) ->
-                                readInput(new FetchedInput((LogResponse.Input) response, payload, plan.cursors())));
+                        (response, payload) -> {
+                            inputEvent = BarrierStopwatch.startInput(shardId, minClockMs);
+                            readInput(new FetchedInput((LogResponse.Input) response, payload, plan.cursors()));
+                        });
             }
         }
 
@@ -468,6 +471,7 @@ final class SourceTask {
                 }
             }
             input.release();
+            stopwatch.finishInput(inputEvent, partitionsByIndex.values());
             for (LogResponse.InputPartition description : input.getDescriptions()) {
                 Objects.requireNonNull(partitionsByIndex.get(description.partition()))
                         .setLogEndOffset(description.endOffset());
