@@ -20,6 +20,14 @@
       <artifactId>gangway-operators</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-redis</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.gangway</groupId>
       <artifactId>gangway-simulated-runtime</artifactId>
       <scope>test</scope>

@@ -10,6 +10,16 @@ spec:
   ports:
     - {name: shuffle, port: 7200}
 ---
+# Any worker answers for any key.
+apiVersion: v1
+kind: Service
+metadata:
+  name: lookup
+spec:
+  selector: {app.kubernetes.io/name: gangway, app.kubernetes.io/component: worker}
+  ports:
+    - {name: lookup, port: 6379}
+---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:

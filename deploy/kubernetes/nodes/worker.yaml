@@ -2,6 +2,7 @@ id: ${POD_NAME}
 role: worker
 address: ${POD_NAME}.worker.${POD_NAMESPACE}.svc:7200
 listen_address: 0.0.0.0:7200
+lookup_address: ${POD_NAME}.worker.${POD_NAMESPACE}.svc:6379
 health_address: 0.0.0.0:7900
 slots: 16
 data_loops: 2

@@ -3,6 +3,7 @@ package dev.gangway.coordinator;
 import dev.gangway.coordinator.admin.LeaderAdminService;
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.execution.JobExecutor;
+import dev.gangway.coordinator.execution.LookupRoutePublisher;
 import dev.gangway.coordinator.execution.SchemaSupervisor;
 import dev.gangway.coordinator.membership.LogSession;
 import dev.gangway.coordinator.membership.Membership;
@@ -56,6 +57,7 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
     private final MovePlanner movePlanner;
     private final SwitchSupervisor switches;
     private final TopologyPublisher publisher;
+    private final LookupRoutePublisher lookupRoutes;
     private final ShardLeaderSupervisor leaderSupervisor;
     private final PositionRecorder positions;
     private final KafkaRequestHandler kafkaRequests;
@@ -80,6 +82,7 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
         schemas = new SchemaSupervisor(clock, loop, store, membership, executor, schemaRegistry);
         movePlanner = new MovePlanner(clock, store, membership, executor);
         publisher = new TopologyPublisher(clock, store, membership, movePlanner::findRestoreWatermark);
+        lookupRoutes = new LookupRoutePublisher(store, membership);
         leaderSupervisor = new ShardLeaderSupervisor(clock, store, membership);
         new ReplicaPlanner(clock, store, membership, config.replicaRebuildDelayMs()).start();
         new ReplicaMover(store, membership).start(clock);
@@ -140,6 +143,7 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
             executor.reconcileExecutions();
             movePlanner.handleAttemptChange();
         }
+        lookupRoutes.publishChanges();
     }
 
     @Override
@@ -170,6 +174,8 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
                 movePlanner.handlePreloaded(worker, preloaded);
             } else if (message instanceof NodeMessage.NeedSchemas request) {
                 schemas.handleRequest(worker, request);
+            } else if (message instanceof NodeMessage.SubscribeLookupRoutes) {
+                lookupRoutes.addSubscriber(worker);
             } else {
                 if (message instanceof NodeMessage.WorkerHeartbeat heartbeat) {
                     heartbeat.members().forEach(positions::handleProgress);

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The connections of one data loop to the others. All jobs, rounds and attempts share them. */
@@ -32,6 +33,7 @@ public final class ShuffleTransport {
     private final Map<String, Link> linksByAddress = new HashMap<>();
     private final Map<Long, Shuffle> shufflesByAttempt = new TreeMap<>();
     private final List<ReplacedLink> replacedLinks = new ArrayList<>();
+    private final Map<Integer, Function<Connection, Connection.Listener>> acceptorsByProtocolId = new HashMap<>();
 
     /** A stale link stays open until {@code attempts} have ended, since either end may send their frames over it. */
     private record ReplacedLink(Link link, Set<Long> attempts) {}
@@ -41,12 +43,25 @@ public final class ShuffleTransport {
         this.address = address;
     }
 
+    /** Shares the port: {@code acceptor} gets each connection whose first frame begins with the byte {@code protocolId}. */
+    public void addProtocol(int protocolId, Function<Connection, Connection.Listener> acceptor) {
+        acceptorsByProtocolId.put(protocolId, acceptor);
+    }
+
     public void start() {
-        environment.network().listen(address, connection -> {
-            Link link = new Link();
-            link.connection = connection;
-            return link;
-        });
+        environment
+                .network()
+                .listen(
+                        address,
+                        connection -> new ProtocolSelector(firstByte -> acceptorsByProtocolId
+                                .getOrDefault(firstByte, this::acceptLink)
+                                .apply(connection)));
+    }
+
+    private Link acceptLink(Connection connection) {
+        Link link = new Link();
+        link.connection = connection;
+        return link;
     }
 
     Environment getEnvironment() {

@@ -29,7 +29,7 @@ class ArchitectureTest {
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .importPackages("dev.gangway");
 
-    /** The engine, without its adapters to Ratis, HTTP and job files. */
+    /** The engine, without its adapters to Ratis, HTTP, Redis and job files. */
     private static final DescribedPredicate<JavaClass> PROTOCOL_LOGIC = resideInAnyPackage(
                     "dev.gangway.protocol..",
                     "dev.gangway.log..",
@@ -37,8 +37,10 @@ class ArchitectureTest {
                     "dev.gangway.shuffle..",
                     "dev.gangway.operators..",
                     "dev.gangway.worker..")
-            .and(DescribedPredicate.not(
-                    resideInAnyPackage("dev.gangway.coordinator.consensus", "dev.gangway.coordinator.http")))
+            .and(DescribedPredicate.not(resideInAnyPackage(
+                    "dev.gangway.coordinator.consensus",
+                    "dev.gangway.coordinator.http",
+                    "dev.gangway.worker.lookup.server")))
             .and(
                     DescribedPredicate.not(
                             matchName(

@@ -18,6 +18,7 @@ import dev.gangway.simulation.client.AvroVersions;
 import dev.gangway.simulation.client.EventSource;
 import dev.gangway.simulation.client.FleetProducer;
 import dev.gangway.simulation.client.History;
+import dev.gangway.simulation.client.LookupClients;
 import dev.gangway.simulation.client.ModelBridge;
 import dev.gangway.simulation.client.ModelConsumers;
 import dev.gangway.simulation.client.ModelProducer;
@@ -156,6 +157,8 @@ final class ClusterSimulation {
     /** {@code preparation} runs between the start of the workload and the faults. */
     Summary runSimulation(Consumer<SimulatedCluster> preparation) {
         ModelConsumers consumers = new ModelConsumers(cluster, history);
+        LookupClients lookups =
+                new LookupClients(cluster, history, topic -> topic.contains("-counts-") || topic.endsWith("-added"));
         startWorkload();
         preparation.accept(cluster);
         long faultStartMs = simulator.getCurrentTimeMs();
@@ -175,6 +178,9 @@ final class ClusterSimulation {
         awaitWatermark(simulator.getCurrentTimeMs() + JobShapes.CORRECTION_INTERVAL_MS);
         consumers.finishReading();
         waitUntil("every topic is read", consumers::isFinished, RECOVERY_TIMEOUT);
+        lookups.checkIdleJobs(status.jobs().stream()
+                .filter(job -> operator.getAppliedFile(job.name()).source().mode() != JobSpec.Mode.BACKFILL)
+                .toList());
 
         if (bridge != null) {
             bridge.checkCopy();

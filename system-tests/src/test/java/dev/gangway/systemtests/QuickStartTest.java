@@ -20,7 +20,8 @@ class QuickStartTest {
         Command.Result result = Command.runGangway("demo", "--base-port=" + TestPorts.getBasePort());
 
         assertThat(result.requireExitCode(0).stdout())
-                .contains("Killed worker-", "deleted its files")
+                .contains("Killed worker-", "returns {\"merchant_id\":0,", "deleted its files")
+                .containsPattern("lookup answers compared with the recount: [1-9]")
                 .containsPattern(Command.PASSING_VERDICT_PATTERN);
     }
 

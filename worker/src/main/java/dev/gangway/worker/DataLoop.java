@@ -7,7 +7,10 @@ import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.runtime.Environment;
 import dev.gangway.shuffle.ShuffleTransport;
 import dev.gangway.worker.log.LogClient;
+import dev.gangway.worker.lookup.LookupFrames;
+import dev.gangway.worker.lookup.LookupResponder;
 import dev.gangway.worker.state.KeyGroupId;
+import dev.gangway.worker.state.VersionedKeyGroup;
 import dev.gangway.worker.task.GroupMember;
 import dev.gangway.worker.task.LoopServices;
 import dev.gangway.worker.task.MemberScheduler;
@@ -18,6 +21,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One share-nothing data loop of a worker, with the jobs on it. Every method runs on that loop. */
 final class DataLoop {
@@ -27,6 +31,7 @@ final class DataLoop {
     private final Consumer<NodeMessage.AttemptReport> reports;
     private final Map<Long, JobHost> hostsByJobId = new TreeMap<>();
     private final MemoryGrowth memoryGrowth;
+    private final LookupResponder lookups;
     private boolean memoryCheckScheduled;
 
     /** {@code reports} receives the messages for the coordinator. */
@@ -43,6 +48,7 @@ final class DataLoop {
                 MemoryAccount.createRoot(
                         config.memoryLimitBytes() / config.loopAddresses().size()));
         memoryGrowth = new MemoryGrowth(services.memoryLimitBytes());
+        lookups = new LookupResponder(environment, this::findKeyGroup);
     }
 
     /** May be called from any thread. */
@@ -51,7 +57,9 @@ final class DataLoop {
     }
 
     void start() {
+        services.transport().addProtocol(LookupFrames.PROTOCOL_ID, lookups::acceptConnection);
         services.transport().start();
+        services.scheduler().setQuantumListener(lookups::answerWaitingQueries);
         services.memory().setThresholdListener(computeStandbyLimitBytes(), this::scheduleMemoryCheck);
     }
 
@@ -121,6 +129,11 @@ final class DataLoop {
             });
         }
         return progress;
+    }
+
+    private @Nullable VersionedKeyGroup findKeyGroup(long jobId, KeyGroupId id) {
+        JobHost host = hostsByJobId.get(jobId);
+        return host == null ? null : host.findKeyGroup(id);
     }
 
     private JobHost getOrCreateHost(long jobId) {

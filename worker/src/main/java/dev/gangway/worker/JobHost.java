@@ -54,6 +54,12 @@ final class JobHost {
         return member;
     }
 
+    /** For lookups, which also read the state of an attempt that has ended. */
+    @Nullable
+    VersionedKeyGroup findKeyGroup(KeyGroupId id) {
+        return stateDamaged ? null : state.findKeyGroup(id);
+    }
+
     /** Runs {@code action} if the job has a member here. */
     void runOnMember(Consumer<GroupMember> action) {
         GroupMember current = member;

@@ -9,6 +9,7 @@ import dev.gangway.protocol.control.CoordinatorSession;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.EventLoop;
+import dev.gangway.worker.lookup.LookupRouter;
 import dev.gangway.worker.task.GroupMember;
 import dev.gangway.worker.warmup.SampleWarmUp;
 import java.util.ArrayList;
@@ -42,6 +43,10 @@ public final class Worker implements CoordinatorSession.Listener {
     private final List<DataLoop> dataLoops = new ArrayList<>();
     private final List<ProgressProbe> probes = new ArrayList<>();
     private final Map<Long, AssignedAttempt> attemptsByJobId = new TreeMap<>();
+
+    /** Null until it has had a client. */
+    private @Nullable LookupRouter lookupRouter;
+
     private EventLoop.@Nullable Timer heartbeatTimer;
     private @Nullable SampleWarmUp warmUp;
     private long incarnation;
@@ -85,6 +90,23 @@ public final class Worker implements CoordinatorSession.Listener {
                 }));
     }
 
+    /** Call it at most once. The router runs on {@code environment}, which is not a data loop, so that a flood of clients delays no row. */
+    public LookupRouter createLookupRouter(Environment environment) {
+        return new LookupRouter(
+                environment,
+                router -> loop.executeTask(() -> {
+                    lookupRouter = router;
+                    session.sendMessage(new NodeMessage.SubscribeLookupRoutes());
+                }));
+    }
+
+    private void runOnLookupRouter(Consumer<LookupRouter> action) {
+        LookupRouter router = lookupRouter;
+        if (router != null) {
+            router.getLoop().executeTask(() -> action.accept(router));
+        }
+    }
+
     /** Null if the worker can be given tasks. Call on the control loop. */
     public @Nullable String findReadinessFailure() {
         return session.isRegistered() ? null : "the worker is not registered with the active coordinator";
@@ -102,6 +124,7 @@ public final class Worker implements CoordinatorSession.Listener {
                 config.zone(),
                 config.slotCount(),
                 config.loopAddresses(),
+                config.lookupAddress(),
                 config.memoryLimitBytes(),
                 clusterId,
                 topologyVersion,
@@ -110,6 +133,9 @@ public final class Worker implements CoordinatorSession.Listener {
         attemptsByJobId
                 .values()
                 .forEach(assigned -> assigned.getUnsettledReports().forEach(session::sendMessage));
+        if (lookupRouter != null) {
+            session.sendMessage(new NodeMessage.SubscribeLookupRoutes());
+        }
     }
 
     @Override
@@ -140,6 +166,8 @@ public final class Worker implements CoordinatorSession.Listener {
             startPreload(preload);
         } else if (message instanceof CoordinatorMessage.DiscardHistory) {
             discardHistory();
+        } else if (message instanceof CoordinatorMessage.LookupRoutes routes) {
+            runOnLookupRouter(router -> router.updateRoutes(routes.routes()));
         }
     }
 
@@ -148,6 +176,7 @@ public final class Worker implements CoordinatorSession.Listener {
                 "Discarding all state, because the cluster was restored to before topologyVersion={}", topologyVersion);
         List.copyOf(attemptsByJobId.values()).forEach(assigned -> abortAttempt(assigned, false));
         dataLoops.forEach(dataLoop -> dataLoop.executeTask(DataLoop::resetTopologyVersion));
+        runOnLookupRouter(LookupRouter::discardHistory);
         clusterId = null;
         topologyVersion = -1;
         position = MetadataPosition.INITIAL;

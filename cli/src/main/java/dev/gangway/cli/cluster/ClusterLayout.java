@@ -89,6 +89,7 @@ public record ClusterLayout(ClusterSettings settings) {
                         addresses.get(index),
                         null,
                         null,
+                        role == NodeRole.WORKER ? findLookupAddress(addresses.get(index), dataLoopCount) : null,
                         null,
                         null,
                         "../data/" + id,
@@ -103,6 +104,12 @@ public record ClusterLayout(ClusterSettings settings) {
             }
         }
         return nodes;
+    }
+
+    /** The last of the worker's ports, unless its data loops need all of them. */
+    private @Nullable Address findLookupAddress(Address worker, int dataLoopCount) {
+        int portCount = countPortsPerWorker(settings);
+        return dataLoopCount < portCount ? new Address(HOST, worker.port() + portCount - 1) : null;
     }
 
     static String formatRole(NodeRole role) {

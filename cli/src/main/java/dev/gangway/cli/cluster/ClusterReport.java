@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,9 +37,17 @@ public record ClusterReport(
         @Nullable ClusterStatus status,
         @Nullable String error) {
 
+    private static final int MAX_SHOWN_SERVERS = 4;
+
     /** A node of a local cluster; {@code pid} is null if it is not running. */
     public record LocalNode(
-            String id, NodeRole role, @Nullable Long pid, String address, String dataDir, String logFile) {}
+            String id,
+            NodeRole role,
+            @Nullable Long pid,
+            String address,
+            @Nullable String lookupAddress,
+            String dataDir,
+            String logFile) {}
 
     ObjectNode toJson() {
         ObjectMapper mapper = AdminJson.createMapper();
@@ -45,6 +55,7 @@ public record ClusterReport(
         document.put("available", status != null)
                 .put("error", error)
                 .put("bootstrap_servers", bootstrapServers)
+                .put("lookup_servers", findLookupServers())
                 .put("connect", ClusterLayout.joinAddresses(adminAddresses));
         ArrayNode nodes = document.putArray("nodes");
         for (MergedNode node : mergeNodes()) {
@@ -58,9 +69,29 @@ public record ClusterReport(
         return document;
     }
 
+    /** Without an active coordinator, those of the local workers that are running. */
+    private String findLookupServers() {
+        return status != null
+                ? status.lookupServers()
+                : localNodes.stream()
+                        .filter(node -> node.pid() != null)
+                        .map(LocalNode::lookupAddress)
+                        .filter(Objects::nonNull)
+                        .collect(Collectors.joining(","));
+    }
+
+    private static String abbreviateServers(String servers) {
+        List<String> addresses = List.of(servers.split(",", -1));
+        return addresses.size() <= MAX_SHOWN_SERVERS
+                ? servers
+                : String.join(",", addresses.subList(0, MAX_SHOWN_SERVERS)) + " and "
+                        + (addresses.size() - MAX_SHOWN_SERVERS) + " more";
+    }
+
     String formatSummary() {
         Table summary = new Table()
                 .addRow("Kafka bootstrap servers:", bootstrapServers)
+                .addRow("Lookup servers:", abbreviateServers(findLookupServers()))
                 .addRow("Coordinators (--connect):", ClusterLayout.joinAddresses(adminAddresses));
         if (status == null) {
             return summary + "\n" + error;

@@ -39,7 +39,7 @@ record ClusterSizing(ClusterSettings settings, HostResources host) {
         if (settings.dataLoopCount() != null) {
             return settings.dataLoopCount();
         }
-        int maximum = Math.min(settings.slotsPerWorker(), ClusterLayout.countPortsPerWorker(settings));
+        int maximum = Math.min(settings.slotsPerWorker(), ClusterLayout.countPortsPerWorker(settings) - 1);
         return (int) clampValue(host.coreCount() / 2 / settings.workerCount(), 1, maximum);
     }
 

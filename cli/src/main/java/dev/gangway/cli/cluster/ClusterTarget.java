@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import javax.net.ssl.SSLContext;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -35,9 +36,13 @@ public final class ClusterTarget {
 
     public AdminClient createClient() throws IOException {
         List<Address> adminAddresses = listAdminAddresses();
+        return new AdminClient(adminAddresses, AdminClient.DEFAULT_LEADER_TIMEOUT, createSslContext());
+    }
+
+    /** Null without TLS. */
+    public @Nullable SSLContext createSslContext() throws IOException {
         TlsFiles tls = findTlsFiles();
-        return new AdminClient(
-                adminAddresses, AdminClient.DEFAULT_LEADER_TIMEOUT, tls == null ? null : tls.createClientContext());
+        return tls == null ? null : tls.createClientContext();
     }
 
     /** The properties of a Kafka client of this cluster. */

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -179,6 +180,7 @@ public final class LocalCluster {
                     node.role(),
                     process == null ? null : process.pid(),
                     node.address().toString(),
+                    Objects.toString(node.lookupAddress(), null),
                     directory.getDataDirectory(node.id()).toString(),
                     directory.getLogFile(node.id()).toString()));
         }

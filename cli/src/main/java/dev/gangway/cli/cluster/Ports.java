@@ -8,6 +8,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Probes of the local cluster's own ports. */
 final class Ports {
@@ -17,7 +18,7 @@ final class Ports {
 
     static Optional<Address> findUsedPort(List<NodeConfig> nodes) {
         return nodes.stream()
-                .flatMap(node -> node.listAddresses().stream())
+                .flatMap(node -> Stream.concat(node.listAddresses().stream(), Stream.ofNullable(node.lookupAddress())))
                 .filter(address -> !isFree(address))
                 .findFirst();
     }

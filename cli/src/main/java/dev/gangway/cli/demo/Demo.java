@@ -1,6 +1,7 @@
 package dev.gangway.cli.demo;
 
 import dev.gangway.cli.command.Polling;
+import dev.gangway.cli.job.LookupClient;
 import dev.gangway.commandsupport.CommandException;
 import dev.gangway.protocol.admin.JobMetrics;
 import dev.gangway.protocol.admin.JobStatus;
@@ -12,6 +13,9 @@ import java.util.Locale;
 /** The steps of the demo. */
 record Demo(VerifiedRun run) {
     private static final int PARTITION_COUNT = 4;
+    private static final String LOOKUP_TOPIC = "merchant-counts";
+    private static final String BUSIEST_MERCHANT_ID = "0";
+    private static final Duration LOOKUP_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(2);
 
     /** Returns the verifier's exit code. */
@@ -20,9 +24,17 @@ record Demo(VerifiedRun run) {
         run.printStep("Producing %,d card authorizations per second for %d s", rate, duration.toSeconds());
         run.startLoad(rate, producerCount, duration, System.currentTimeMillis());
         printProgress(duration.multipliedBy(2).dividedBy(3));
+        printLookup();
         killWorker();
+        printLookup();
         printProgress(duration);
         return run.finishRun(duration);
+    }
+
+    private void printLookup() {
+        String answer = new LookupClient(run.getLookupServers(), null)
+                .fetchAnswer(LOOKUP_TOPIC, BUSIEST_MERCHANT_ID, null, LOOKUP_TIMEOUT);
+        run.printStep("Lookup %s:%s returns %s", LOOKUP_TOPIC, BUSIEST_MERCHANT_ID, answer);
     }
 
     private void killWorker() throws IOException {

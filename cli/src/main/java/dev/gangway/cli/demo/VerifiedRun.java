@@ -56,6 +56,7 @@ public final class VerifiedRun implements AutoCloseable {
 
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
     private final long startNs = System.nanoTime();
+    private String lookupServers = "";
     private boolean keepsFiles;
 
     private record Tool(String name, Process process, Path outputFile) {
@@ -82,6 +83,11 @@ public final class VerifiedRun implements AutoCloseable {
 
     public AdminClient getClient() {
         return client;
+    }
+
+    /** Valid after {@link #startJob}. */
+    public String getLookupServers() {
+        return lookupServers;
     }
 
     public Path getDirectory() {
@@ -121,6 +127,7 @@ public final class VerifiedRun implements AutoCloseable {
         printStep(
                 "Job %s runs %d tasks: deduplicate, then count per card and merchant", job.name(), job.runningTasks());
 
+        lookupServers = client.getClusterStatus().lookupServers();
         Path readyFile = directory.resolve("verifier-ready");
         startTool(
                 "verify",
@@ -130,6 +137,7 @@ public final class VerifiedRun implements AutoCloseable {
                 "--warm-up=" + WARM_UP.toMillis() + "ms",
                 "--ready-file=" + readyFile,
                 "--load-report=" + getLoadReportFile(),
+                "--lookup-servers=" + lookupServers,
                 "--faults-file=" + faultsFile,
                 "--outages-file=" + outagesFile);
         waitForStep("the verifier to start", () -> Files.exists(readyFile));

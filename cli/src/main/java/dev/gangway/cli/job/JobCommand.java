@@ -27,7 +27,7 @@ import picocli.CommandLine.Parameters;
 /** The {@code job} commands. */
 @Command(
         name = "job",
-        subcommands = RunCommand.class,
+        subcommands = {QueryCommand.class, RunCommand.class},
         description = "Submit, inspect and change jobs.",
         footer = EXAMPLE + "job submit --dir /tmp/gangway examples/card-velocity.yaml")
 public final class JobCommand {

@@ -22,6 +22,8 @@ import dev.gangway.runtime.netty.NettyRuntime;
 import dev.gangway.runtime.tls.TlsCredentials;
 import dev.gangway.worker.Worker;
 import dev.gangway.worker.WorkerConfig;
+import dev.gangway.worker.lookup.LookupRouter;
+import dev.gangway.worker.lookup.server.LookupServer;
 import dev.gangway.worker.task.TaskPolicy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -149,6 +151,7 @@ public final class NodeAssembly {
                 config.zone(),
                 requireNonNull(config.slots()),
                 loopAddresses,
+                config.lookupAddress(),
                 config.listControlAddresses(),
                 computeMemoryLimitBytes(),
                 Boolean.parseBoolean(System.getProperty("gangway.standbyCopies", "true")),
@@ -159,6 +162,16 @@ public final class NodeAssembly {
         Environment control = createEnvironment("control", 0);
         var worker = new Worker(
                 workerConfig, control, dataLoops, WarmUpThread.createWorkerWarmUp(workerConfig.memoryLimitBytes()));
+        Address lookupAddress = config.lookupAddress();
+        if (lookupAddress != null) {
+            LookupRouter router = worker.createLookupRouter(createEnvironment("lookup", 0));
+            try {
+                new LookupServer(router, new Address(config.getBindAddress().host(), lookupAddress.port()), credentials)
+                        .start();
+            } catch (UncheckedIOException error) {
+                throw CommandException.createFailure(String.valueOf(error.getMessage()));
+            }
+        }
         worker.start();
         health.completeStartup(control.loop(), worker::findReadinessFailure);
         HeapPrefaulter.startThread();

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param listenAddress the first of the local ports at which those arrive; by default {@code address}
  * @param kafkaAddress at which clients reach a log node's Kafka port; by default {@code address}
+ * @param lookupAddress at which clients reach a worker's lookups. It binds that port on the host of {@code listenAddress}
  * @param healthAddress local; serves liveness and readiness over plain HTTP
  * @param zone names the nodes that may fail together, such as those of one rack or availability zone
  * @param dataDir relative to the file; a worker needs none
@@ -37,6 +38,7 @@ public record NodeConfig(
         Address address,
         @Nullable Address listenAddress,
         @Nullable Address kafkaAddress,
+        @Nullable Address lookupAddress,
         @Nullable Address healthAddress,
         @Nullable String zone,
         @Nullable String dataDir,
@@ -113,6 +115,7 @@ public record NodeConfig(
         requireRole(NodeRole.WORKER, "slots", slots);
         requireRole(NodeRole.WORKER, "data_loops", dataLoops);
         requireRole(NodeRole.WORKER, "memory_limit", memoryLimit);
+        requireRole(NodeRole.WORKER, "lookup_address", lookupAddress);
         requireRole(NodeRole.LOG, "kafka_address", kafkaAddress);
         requireRole(NodeRole.LOG, "disk_limit", diskLimit);
         requireRole(NodeRole.COORDINATOR, "epoch_interval_ms", epochIntervalMs);
@@ -130,6 +133,7 @@ public record NodeConfig(
         requirePorts("address", address, portCount);
         requirePorts("listen_address", listenAddress, portCount);
         requirePorts("kafka_address", kafkaAddress, 1);
+        requirePorts("lookup_address", lookupAddress, 1);
         requirePorts("health_address", healthAddress, 1);
     }
 

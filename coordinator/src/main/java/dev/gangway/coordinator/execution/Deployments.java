@@ -121,7 +121,7 @@ final class Deployments {
                 * (1 + Math.max(members.size() / MEMBERS_PER_STEP, maxHostMemberCount / HOST_MEMBERS_PER_STEP));
     }
 
-    private static int[] toArray(List<Integer> values) {
+    static int[] toArray(List<Integer> values) {
         return values.stream().mapToInt(Integer::intValue).toArray();
     }
 }

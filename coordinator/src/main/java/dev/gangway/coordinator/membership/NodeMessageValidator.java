@@ -53,6 +53,7 @@ final class NodeMessageValidator {
                     && worker.slotCount() <= MAX_SLOT_COUNT
                     && matchAll(worker.loopAddresses(), NodeMessageValidator::isAddress)
                     && !worker.loopAddresses().isEmpty()
+                    && (worker.lookupAddress() == null || isAddress(worker.lookupAddress()))
                     && hasNoNull(worker.attempts());
         } else if (message instanceof NodeMessage.RegisterLogNode node) {
             return isName(node.nodeId())

@@ -97,6 +97,14 @@ public sealed interface Change {
         }
     }
 
+    /** Precedes the first lookup. From then on, an update must leave the answers valid. */
+    record RecordLookupUse() implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.recordLookupUse();
+        }
+    }
+
     /** Sets every consumer offset to 0, because it counts the records of an abandoned history. */
     record ResetOffsets() implements Change {
         @Override

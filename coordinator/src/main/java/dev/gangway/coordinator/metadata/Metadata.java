@@ -46,6 +46,7 @@ public final class Metadata {
     private int lastTopicId;
     private int lastShardId;
     private int lastBrokerId;
+    private boolean servesLookups;
     /** Counted on demand, so that a copy of the metadata stays cheap. */
     private @Nullable Long offsetBytes;
 
@@ -74,6 +75,7 @@ public final class Metadata {
         lastTopicId = snapshot.lastTopicId();
         lastShardId = snapshot.lastShardId();
         lastBrokerId = snapshot.lastBrokerId();
+        servesLookups = snapshot.servesLookups();
     }
 
     Snapshot toSnapshot() {
@@ -97,7 +99,8 @@ public final class Metadata {
                 List.copyOf(exclusions.values()),
                 lossRecords.toStored(),
                 incidents,
-                commandFragments.toStored());
+                commandFragments.toStored(),
+                servesLookups);
     }
 
     /** Returns false, and changes nothing, if {@code command} was decided on another state. */
@@ -139,6 +142,15 @@ public final class Metadata {
 
     void setIncidents(IncidentHistory newIncidents) {
         incidents = newIncidents;
+    }
+
+    /** Whether any worker has ever been given the routes for lookups. */
+    public boolean servesLookups() {
+        return servesLookups;
+    }
+
+    void recordLookupUse() {
+        servesLookups = true;
     }
 
     public long getLastAttempt() {

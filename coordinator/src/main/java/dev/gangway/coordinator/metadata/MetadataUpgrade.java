@@ -33,6 +33,9 @@ final class MetadataUpgrade {
         if (version < 4 && type == Snapshot.class) {
             record.putArray("commandFragments");
         }
+        if (version < 9 && type == Snapshot.class) {
+            record.put("servesLookups", false);
+        }
         if (version < 5 && type == JobBackup.class) {
             record.putObject("offsetFloors");
         }

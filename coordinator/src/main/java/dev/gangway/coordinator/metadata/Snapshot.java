@@ -27,4 +27,5 @@ record Snapshot(
         List<ExclusionRecord> exclusions,
         LossRecords.@Nullable Stored lossRecords,
         IncidentHistory incidents,
-        List<byte[]> commandFragments) {}
+        List<byte[]> commandFragments,
+        boolean servesLookups) {}

@@ -248,7 +248,7 @@ public final class Successors {
     /** Keeps the former settings and the registry's answers, so that equal input gives equal rows in the overlap. */
     private JobSpec inheritSettings(Job job, JobSpec renamed, long timeMs) {
         JobSpec spec = renamed.completeSwitch(
-                metadata.findNewestCopy(job).findCommittedEpoch().watermark(), timeMs);
+                metadata.findNewestCopy(job).findCommittedEpoch().watermark(), timeMs, 0);
         Decoding old = spec.source().decoding();
         SchemaRegistry registry = old.registry();
         return spec.replaceDecoding(new Decoding(

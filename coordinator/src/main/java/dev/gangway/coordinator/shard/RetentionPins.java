@@ -42,17 +42,20 @@ public final class RetentionPins {
         for (JobDefinition.Stage stage : job.listAllStages()) {
             long historyStart = stage.stageId() == JobSpec.DEDUPLICATE_STAGE_ID
                     ? job.spec().buildRetention().subtractFrom(restoreWatermark)
-                    : findCorrectableMs(job, stage, restoreWatermark) - stage.historyMs();
+                    : findOldestWindowEnd(job, stage, restoreWatermark) - stage.historyMs();
             long afterTimestampMs = historyStart - CHANGELOG_SLACK_MS;
             pins.add(new RetentionPin(name, stage.changelogTopicId(), new long[0], afterTimestampMs, restoreWatermark));
         }
         return pins;
     }
 
-    /** Until a pending switch, the job's definition has the running one's {@code max_lateness} too. */
-    private static long findCorrectableMs(Job job, JobDefinition.Stage stage, long watermark) {
+    /** The end of the oldest window that a correction or a lookup needs. Until a pending switch, the job's definition has the running one's {@code max_lateness} too. */
+    private static long findOldestWindowEnd(Job job, JobDefinition.Stage stage, long watermark) {
         JobDefinition definition =
                 job.definition().findStage(stage.stageId()) != null ? job.definition() : job.findRunningDefinition();
-        return job.spec().findCorrectableMs(definition.findWindow(stage.stageId()), watermark);
+        JobSpec.Window window = definition.findWindow(stage.stageId());
+        return Math.min(
+                job.spec().findCorrectableMs(window, watermark),
+                watermark - Math.floorMod(watermark, window.slideMs()));
     }
 }

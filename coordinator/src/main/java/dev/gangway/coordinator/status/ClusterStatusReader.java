@@ -74,6 +74,12 @@ public final class ClusterStatusReader {
                         .filter(LogNodeRecord::hasRegistered)
                         .map(node -> node.info().kafkaAddress().toString())
                         .collect(Collectors.joining(",")),
+                membership.getWorkers().stream()
+                        .filter(WorkerSession::isAlive)
+                        .map(worker -> worker.getRegistration().lookupAddress())
+                        .filter(Objects::nonNull)
+                        .map(Address::toString)
+                        .collect(Collectors.joining(",")),
                 WorkerSlots.countSlots(pool.listPreferredWorkers(metadata)),
                 pool.countFreeSlots(metadata),
                 (int) shards.stream()

@@ -57,6 +57,7 @@ final class StatusFixtures {
                 "cluster",
                 "coordinator-0",
                 "127.0.0.1:9092",
+                "127.0.0.1:6379",
                 592,
                 16,
                 1,

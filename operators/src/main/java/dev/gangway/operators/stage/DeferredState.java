@@ -1,12 +1,16 @@
 package dev.gangway.operators.stage;
 
 import dev.gangway.operators.BatchSink;
+import dev.gangway.operators.format.encoder.RowResults;
+import dev.gangway.operators.format.value.Key;
 
 /**
  * A state whose only input is its changelog, live and in a restore alike, and which writes the stage's rows itself. A
  * commit needs only the changelog, so the rows of a slow or restoring key group may lag without delaying a barrier.
  */
 public interface DeferredState extends KeyGroupState {
+    long NO_WINDOW_END = Long.MIN_VALUE;
+
     /**
      * Writes rows in time order. All changelog batches up to {@code watermark} must have been applied.
      *
@@ -20,6 +24,12 @@ public interface DeferredState extends KeyGroupState {
 
     /** Every row below the returned time is written. */
     long getEmittedThrough();
+
+    /** The window end at which all counts in memory are exact, or {@link #NO_WINDOW_END}, as during a restore. An undo may lower it. */
+    long getExactWindowEnd();
+
+    /** Reads the counts and aggregates of {@code key} at {@link #getExactWindowEnd}. Returns false if the key has no events. */
+    boolean readResults(Key key, RowResults results);
 
     /** The size of the applied entries for which {@link #emitRows} has work. */
     long getPendingBytes();

@@ -1,5 +1,6 @@
 package dev.gangway.operators.window;
 
+import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.SegmentedHashTable;
 
@@ -70,6 +71,20 @@ final class KeyIndex extends SegmentedHashTable {
         for (int index = 0; index < unusedCount; index++) {
             removeRecord(batch.hashes[index], addresses[index]);
         }
+    }
+
+    /** The address of the key's record, or a negative number. */
+    int findRecord(Key key) {
+        long[] words = new long[(key.getLength() + Long.BYTES - 1) / Long.BYTES];
+        Key.copyToWords(key.getBytes(), 0, key.getLength(), words, 0);
+        int hash = computeHash(words, 0, words.length);
+        long[] segment = getSegment(hash);
+        for (int index = getHomeIndex(segment, hash); segment[index] != 0; index = getNextIndex(segment, index)) {
+            if (getHash(segment[index]) == hash && records.hasKey((int) segment[index], words, 0, words.length)) {
+                return (int) segment[index];
+            }
+        }
+        return NO_ADDRESS;
     }
 
     /** Frees some memory if most keys have expired. */

@@ -1,5 +1,6 @@
 package dev.gangway.operators.window;
 
+import dev.gangway.operators.format.encoder.RowResults;
 import dev.gangway.operators.state.EntryCursor;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -151,6 +152,16 @@ final class SlidingWindow {
                 scratch.rowWriter.includeFields(eventCursor);
                 records.writeRow(eventCursor.getAddress(), windowEnd, scratch.rowWriter);
             }
+        }
+    }
+
+    void readResults(int address, RowResults results) {
+        long[] words = records.getWords(address);
+        int record = RecordPages.getOffset(address);
+        if (aggregates == null) {
+            System.arraycopy(words, record + CountRecords.getCountField(0), results.lowWords, 0, sizesMs.length);
+        } else {
+            aggregates.readResults(words, record, windowEnd, results);
         }
     }
 

@@ -2,7 +2,9 @@ package dev.gangway.operators.window;
 
 import dev.gangway.operators.BatchSink;
 import dev.gangway.operators.format.encoder.CountRowEncoder;
+import dev.gangway.operators.format.encoder.RowResults;
 import dev.gangway.operators.format.encoder.RuleRowEncoder;
+import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.stage.DeferredState;
 import dev.gangway.operators.state.ChangelogReader;
 import dev.gangway.operators.state.MemoryAccount;
@@ -69,6 +71,9 @@ public final class WindowKeyGroup implements DeferredState {
     /** The entries that a window below this end would need may have been freed. */
     private long minWindowEnd = Long.MIN_VALUE;
 
+    /** See {@link JobSpec#findFirstRestorableWindowEnd}. */
+    private long firstRestorableWindowEnd = Long.MAX_VALUE;
+
     private long appendedCount;
     private long rowCount;
 
@@ -83,6 +88,7 @@ public final class WindowKeyGroup implements DeferredState {
                 parentMemory);
         rowEncoder = window.hasRules() ? null : CountRowEncoder.createEncoder(job, window);
         encodingSource = job.source();
+        firstRestorableWindowEnd = job.findFirstRestorableWindowEnd();
     }
 
     /** A state whose rows {@code ruleEncoder} writes, also if the stage only counts. */
@@ -140,6 +146,7 @@ public final class WindowKeyGroup implements DeferredState {
     /** An update may append symbols to an enum in the rows, and so give them another schema id. */
     @Override
     public void adoptSpec(JobSpec job) {
+        firstRestorableWindowEnd = Math.min(firstRestorableWindowEnd, job.findFirstRestorableWindowEnd());
         if (job.source().equals(encodingSource)
                 || job.windows().stream().noneMatch(other -> other.stageId() == window.stageId())) {
             return;
@@ -262,7 +269,33 @@ public final class WindowKeyGroup implements DeferredState {
         if (aggregates != null) {
             aggregates.releaseBefore(minWindowEnd - largestSizeMs);
         }
-        pendingBatches.removeBefore(Math.min(watermark, emittedThrough) - largestSizeMs);
+        pendingBatches.removeBefore(findHistoryStart(Math.min(watermark, emittedThrough)));
+    }
+
+    /** Includes the last window that has ended: no row needs it, but lookups do. */
+    @Override
+    public long findHistoryStart(long watermark) {
+        long windowEnd = slide.findStart(watermark);
+        return (windowEnd >= firstRestorableWindowEnd ? windowEnd : watermark) - historyMs;
+    }
+
+    @Override
+    public long getExactWindowEnd() {
+        long windowEnd = slidingWindow.getWindowEnd();
+        return windowEnd >= slide.findStart(emittedThrough)
+                        && windowEnd >= firstRestorableWindowEnd
+                        && windowEnd > incompleteThrough
+                ? windowEnd
+                : NO_WINDOW_END;
+    }
+
+    @Override
+    public boolean readResults(Key key, RowResults results) {
+        int address = keys.findRecord(key);
+        if (address >= 0) {
+            slidingWindow.readResults(address, results);
+        }
+        return address >= 0;
     }
 
     @Override

@@ -15,7 +15,7 @@ import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP exchange with one coordinator. {@link HttpURLConnection} loads far fewer classes than the newer client. */
-final class AdminTransport {
+public final class AdminTransport {
     private final ObjectMapper mapper = AdminJson.createMapper();
     private final @Nullable SSLContext sslContext;
 
@@ -42,13 +42,7 @@ final class AdminTransport {
                 ? URLEncoder.encode(argument.toString(), StandardCharsets.UTF_8).replace("+", "%20")
                 : "";
         URI uri = URI.create((sslContext == null ? "http://" : "https://") + address + endpoint.getPath() + name);
-        HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
-        if (sslContext != null) {
-            ((HttpsURLConnection) connection).setSSLSocketFactory(sslContext.getSocketFactory());
-        }
-        connection.setConnectTimeout(timeoutMs);
-        connection.setReadTimeout(timeoutMs);
-        connection.setInstanceFollowRedirects(false);
+        HttpURLConnection connection = openConnection(uri, sslContext, timeoutMs);
         if (version != null) {
             connection.setRequestProperty("If-Match", '"' + version + '"');
         }
@@ -64,6 +58,19 @@ final class AdminTransport {
         } finally {
             connection.disconnect();
         }
+    }
+
+    /** A connection to any node, without a proxy or redirects. */
+    public static HttpURLConnection openConnection(URI uri, @Nullable SSLContext sslContext, int timeoutMs)
+            throws IOException {
+        HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+        if (sslContext != null) {
+            ((HttpsURLConnection) connection).setSSLSocketFactory(sslContext.getSocketFactory());
+        }
+        connection.setConnectTimeout(timeoutMs);
+        connection.setReadTimeout(timeoutMs);
+        connection.setInstanceFollowRedirects(false);
+        return connection;
     }
 
     private <T> T readResponse(HttpURLConnection connection, Class<T> responseType) throws IOException {

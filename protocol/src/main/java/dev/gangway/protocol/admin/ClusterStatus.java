@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * The cluster as the active coordinator sees it.
  *
  * @param bootstrapServers the Kafka addresses of the log nodes, separated by commas
+ * @param lookupServers likewise the lookup addresses of the workers that are alive
  * @param totalSlots of the workers that are alive and neither drained nor excluded
  * @param freeSlots what a new job can get
  * @param nodes coordinators, then log nodes, then workers
@@ -19,6 +20,7 @@ public record ClusterStatus(
         String clusterId,
         String leaderId,
         String bootstrapServers,
+        String lookupServers,
         int totalSlots,
         int freeSlots,
         int underReplicatedShardCount,

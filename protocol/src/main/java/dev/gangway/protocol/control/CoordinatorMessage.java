@@ -4,6 +4,7 @@ import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.JobFence;
 import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.cluster.LogTopology;
+import dev.gangway.protocol.cluster.LookupRoute;
 import dev.gangway.protocol.cluster.MetadataPosition;
 import dev.gangway.protocol.cluster.RecordedPosition;
 import dev.gangway.protocol.cluster.RetentionPin;
@@ -34,7 +35,8 @@ public sealed interface CoordinatorMessage {
                     Refused.class,
                     Schemas.class,
                     Relocated.class,
-                    DiscardHistory.class));
+                    DiscardHistory.class,
+                    LookupRoutes.class));
 
     /** Ends the session. */
     record NotLeader(@Nullable Address leaderAddress) implements CoordinatorMessage {}
@@ -98,6 +100,9 @@ public sealed interface CoordinatorMessage {
 
     /** Answers {@link NodeMessage.NeedSchemas} with committed entries. */
     record Schemas(long attempt, List<WriterSchema> entries) implements CoordinatorMessage {}
+
+    /** Every window stage. It answers {@link NodeMessage.SubscribeLookupRoutes}, and follows each change. */
+    record LookupRoutes(List<LookupRoute> routes) implements CoordinatorMessage {}
 
     /** Phase two: every worker has prepared. */
     record Start(long attempt) implements CoordinatorMessage {}

@@ -41,7 +41,8 @@ public sealed interface NodeMessage {
                     RedirectReport.class,
                     NeedSchemas.class,
                     TaskCrashed.class,
-                    FetchJobSchema.class));
+                    FetchJobSchema.class,
+                    SubscribeLookupRoutes.class));
 
     /** The first message of a connection. */
     sealed interface Registration extends NodeMessage {
@@ -54,6 +55,7 @@ public sealed interface NodeMessage {
      *
      * @param incarnation random for each process start
      * @param loopAddresses the shuffle address of each data loop
+     * @param lookupAddress at which clients reach its lookup server; null if it has none
      * @param clusterId of the worker's topology; null if it has none. A different cluster refuses the worker
      * @param topologyVersion of the newest topology that the worker has, or -1
      * @param position at which that topology was sent
@@ -66,6 +68,7 @@ public sealed interface NodeMessage {
             @Nullable String zone,
             int slotCount,
             List<Address> loopAddresses,
+            @Nullable Address lookupAddress,
             long memoryLimitBytes,
             @Nullable String clusterId,
             long topologyVersion,
@@ -177,6 +180,9 @@ public sealed interface NodeMessage {
 
     /** The node is alive, and is about to close this connection because the coordinator was silent. */
     record Reconnecting() implements NodeMessage {}
+
+    /** The worker has lookup clients, and needs {@link CoordinatorMessage.LookupRoutes} for the rest of this session. */
+    record SubscribeLookupRoutes() implements NodeMessage {}
 
     /** A worker's message about one attempt. */
     sealed interface AttemptReport extends NodeMessage {

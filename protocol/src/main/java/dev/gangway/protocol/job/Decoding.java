@@ -85,7 +85,7 @@ public record Decoding(
     }
 
     /** Replaces {@link FormerSchema#NEXT_SWITCH} by {@code watermark}, and likewise {@link UpdateHistory#PENDING}. */
-    public Decoding completeSwitch(long watermark, long timeMs) {
+    public Decoding completeSwitch(long watermark, long timeMs, long retentionEndMs) {
         return new Decoding(
                 legacyRules,
                 formerSchemas.stream()
@@ -94,7 +94,7 @@ public record Decoding(
                                 : former)
                         .toList(),
                 registry,
-                updates.completeSwitch(watermark, timeMs),
+                updates.completeSwitch(watermark, timeMs, retentionEndMs),
                 readsOutput,
                 rules);
     }

@@ -136,6 +136,20 @@ public record JobSpec(
                 : buildMaxLateness().subtractFrom(timeMs - window.computeCorrectionIntervalMs());
     }
 
+    /**
+     * From this window end on, the changelogs keep a window until the next one ends. Earlier releases kept only what later rows
+     * need. Their jobs have no corrections, or begin with a {@code max_lateness} of 0 that ends at the upgrade.
+     */
+    public long findFirstRestorableWindowEnd() {
+        if (corrections == null) {
+            return Watermarks.MAX;
+        }
+        List<UpdatedDuration.FormerValue> values = corrections.formerMaxLateness();
+        return values.isEmpty() || values.get(0).durationMs() > 0
+                ? Watermarks.MIN
+                : values.get(0).untilMs();
+    }
+
     public JobSpec replaceDecoding(Decoding decoding) {
         return replaceSource(source.replaceSchema(source.schema(), decoding));
     }
@@ -214,9 +228,20 @@ public record JobSpec(
         return corrections == null || keepsStages ? this : replaceCorrections(corrections.addStageEnd());
     }
 
-    /** Applies the updated settings from {@code watermark} on, before which the log's clock was at most {@code timeMs}. */
-    public JobSpec completeSwitch(long watermark, long timeMs) {
-        return replaceDecoding(source.decoding().completeSwitch(watermark, timeMs))
+    /**
+     * Applies the updated settings from {@code watermark} on, before which the log's clock was at most {@code timeMs}.
+     *
+     * @param maxLeadMs how far beyond {@code watermark} a lookup may have been answered. The former retention decides the counts up to there
+     */
+    public JobSpec completeSwitch(long watermark, long timeMs, long maxLeadMs) {
+        long clockMs = timeMs + UpdateHistory.CLOCK_MARGIN_MS;
+        boolean trailsClock = source.mode() == Mode.LIVE
+                && source.eventTimeField() != null
+                && !source.decoding().readsOutput();
+        long maxWindowEnd = Math.min(
+                watermark + maxLeadMs,
+                trailsClock ? source.buildOutOfOrderness().subtractFrom(clockMs) : clockMs);
+        return replaceDecoding(source.decoding().completeSwitch(watermark, timeMs, Math.max(watermark, maxWindowEnd)))
                 .replaceCorrections(corrections == null ? null : corrections.completeSwitch(watermark));
     }
 

@@ -26,7 +26,7 @@ public record UpdateHistory(
     public static final long PENDING = Watermarks.MAX;
 
     /** Covers the error of the coordinator's estimate of the log's clock. */
-    private static final long CLOCK_MARGIN_MS = 250;
+    static final long CLOCK_MARGIN_MS = 250;
 
     /** Records the values of {@code old} that {@code update} changes. */
     public UpdateHistory addChanges(JobSpec old, JobSpec update) {
@@ -55,10 +55,10 @@ public record UpdateHistory(
      * Replaces {@link #PENDING}. No row from {@code watermark} on is written. A partition's watermark may be further, but
      * no reader has seen a clock beyond {@code timeMs}.
      */
-    UpdateHistory completeSwitch(long watermark, long timeMs) {
+    UpdateHistory completeSwitch(long watermark, long timeMs, long retentionEndMs) {
         return new UpdateHistory(
                 endPendingValue(outOfOrderness, durationMs -> findOutOfOrdernessEnd(durationMs, watermark, timeMs)),
-                endPendingValue(retentions, durationMs -> watermark),
+                endPendingValue(retentions, durationMs -> retentionEndMs),
                 awaitsLiveStart() ? Long.valueOf(watermark) : liveFromMs,
                 backfillEndMs);
     }

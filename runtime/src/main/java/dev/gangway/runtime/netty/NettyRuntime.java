@@ -102,6 +102,11 @@ public final class NettyRuntime implements AutoCloseable {
         disks.forEach(FileDisk::close);
     }
 
+    /** The thread of a loop of {@link #createEnvironment}, for a server with a Netty pipeline of its own. */
+    public static IoEventLoop getThread(EventLoop loop) {
+        return ((NettyEventLoop) loop).getThread();
+    }
+
     private IoEventLoop createThread(String name) {
         IoEventLoop thread = new FairIoEventLoop(name, transport.createIoHandlerFactory(), fatalErrorHandler);
         threads.add(thread);

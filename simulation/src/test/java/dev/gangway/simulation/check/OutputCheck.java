@@ -14,6 +14,7 @@ import dev.gangway.verifier.format.RecordDecoder;
 import dev.gangway.verifier.job.Job;
 import dev.gangway.verifier.job.JobHistory.RowRange;
 import dev.gangway.verifier.recount.LogRecord;
+import dev.gangway.verifier.recount.LookupAnswer;
 import dev.gangway.verifier.recount.Recount;
 import dev.gangway.verifier.recount.RecountResult;
 import java.nio.ByteBuffer;
@@ -138,13 +139,25 @@ public final class OutputCheck {
                 .flatMap(topic -> removeMissingKeyRows(history.listRecords(topic)).stream())
                 .map(this::markProgress)
                 .toList();
-        RecountResult result = Recount.checkRecords(definition, records);
+        RecountResult result = Recount.checkRecords(definition, records, listLookupAnswers(definition));
         require(
                 result.isExact(),
-                "the rows of job=%s differ from the recount: %s",
+                "the rows or lookups of job=%s differ from the recount: %s",
                 spec.name(),
                 result.describeMismatches());
         require(result.canonicalCount() > 0, "job=%s had no input", spec.name());
+    }
+
+    /** The added stage has only even keys, and for those it answers as the first stage does. */
+    private List<LookupAnswer> listLookupAnswers(Job definition) {
+        return history.getLookupAnswers().stream()
+                .map(answer -> answer.topic().equals(JobShapes.getAddedTopic(spec))
+                        ? new LookupAnswer(
+                                definition.windows().get(0).outputTopic(),
+                                answer.key(),
+                                answer.json().replace(JobShapes.EVEN_KEY_PREFIX, ""))
+                        : answer)
+                .toList();
     }
 
     private void checkOnTimeRecords() {

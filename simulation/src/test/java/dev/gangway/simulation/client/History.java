@@ -6,6 +6,7 @@ import dev.gangway.verifier.lateness.Outage;
 import dev.gangway.verifier.lateness.Send;
 import dev.gangway.verifier.lateness.SendRecord;
 import dev.gangway.verifier.recount.LogRecord;
+import dev.gangway.verifier.recount.LookupAnswer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Every record that a client has had acknowledged or has read. An offset never gets a second, different record. */
@@ -25,6 +27,8 @@ public final class History {
     private final List<Send> fleetSends = new ArrayList<>();
     private final Map<Send, Outage> silencesBySend = new HashMap<>();
     private int fleetProducerCount;
+
+    private final List<LookupAnswer> lookupAnswers = new ArrayList<>();
 
     private record Location(String topic, int partition, long offset) {}
 
@@ -89,6 +93,21 @@ public final class History {
         return recordsByTopic.getOrDefault(topic, Map.of()).values().stream()
                 .flatMap(records -> records.values().stream())
                 .toList();
+    }
+
+    public List<LookupAnswer> getLookupAnswers() {
+        return lookupAnswers;
+    }
+
+    /** Of a random partition. */
+    @Nullable
+    LogRecord findLastRecord(String topic, RandomGenerator random) {
+        List<NavigableMap<Long, LogRecord>> partitions = recordsByTopic.get(topic).values().stream()
+                .filter(records -> !records.isEmpty())
+                .toList();
+        return partitions.isEmpty()
+                ? null
+                : partitions.get(random.nextInt(partitions.size())).lastEntry().getValue();
     }
 
     public Set<String> getTopics() {

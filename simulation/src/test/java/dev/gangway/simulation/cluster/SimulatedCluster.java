@@ -21,6 +21,7 @@ import dev.gangway.simulation.scenario.ClusterShape;
 import dev.gangway.simulation.scenario.Experiments;
 import dev.gangway.worker.Worker;
 import dev.gangway.worker.WorkerConfig;
+import dev.gangway.worker.lookup.LookupRouter;
 import dev.gangway.worker.task.TaskPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,6 +51,7 @@ public final class SimulatedCluster {
     private final Map<String, Address> coordinatorAddresses = new TreeMap<>();
     private final Map<String, Endpoint<AdminService>> adminEndpoints = new TreeMap<>();
     private final Map<String, Endpoint<PartitionService>> logEndpoints = new TreeMap<>();
+    private final Map<String, Endpoint<LookupRouter>> lookupEndpoints = new TreeMap<>();
     private final Map<String, Environment> logEnvironments = new TreeMap<>();
     private final Map<String, LogNodeStart> logNodeStarts = new TreeMap<>();
     private final Map<String, String> zonesByNodeId = new TreeMap<>();
@@ -195,18 +197,25 @@ public final class SimulatedCluster {
                 zonesByNodeId.get(nodeId),
                 shape.slotsPerWorker(),
                 addresses,
+                null,
                 List.copyOf(coordinatorAddresses.values()),
                 loopMemoryBytes * addresses.size(),
                 shape.standbyCopies(),
                 workerPolicy == null ? experiments : workerPolicy);
-        new Worker(
-                        config,
-                        process.createEnvironment(),
-                        addresses.stream()
-                                .map(address -> process.createEnvironment())
-                                .toList(),
-                        null)
-                .start();
+        var worker = new Worker(
+                config,
+                process.createEnvironment(),
+                addresses.stream().map(address -> process.createEnvironment()).toList(),
+                null);
+        worker.start();
+        Environment lookups = process.createEnvironment();
+        lookupEndpoints.put(
+                nodeId, new Endpoint<>(simulator, process, lookups.loop(), worker.createLookupRouter(lookups)));
+    }
+
+    /** Of the newest process on {@code host}. */
+    public Endpoint<LookupRouter> getLookupEndpoint(SimulatedHost host) {
+        return lookupEndpoints.get(host.getName());
     }
 
     /** Restarts the running workers with an ample memory limit, unless they have it. */

@@ -9,6 +9,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Properties;
+import javax.net.ssl.SSLContext;
+import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The connection options of both commands. */
@@ -68,6 +71,18 @@ public final class ClientOptions {
         properties.putAll(roleProperties);
         properties.putAll(createDefaultProperties());
         return properties;
+    }
+
+    /** The TLS settings of the Kafka clients, for another protocol. Null without TLS. */
+    public @Nullable SSLContext createSslContext() {
+        Map<String, ?> config = new AdminClientConfig(createDefaultProperties()).values();
+        if (!"SSL".equalsIgnoreCase(String.valueOf(config.get("security.protocol")))) {
+            return null;
+        }
+        try (var factory = new CrlSslEngineFactory()) {
+            factory.configure(config);
+            return factory.getClientContext();
+        }
     }
 
     /** Returns the address, the CRL check and the user's properties; the rest keeps the client's defaults. */

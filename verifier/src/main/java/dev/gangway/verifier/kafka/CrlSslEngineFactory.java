@@ -60,6 +60,10 @@ public final class CrlSslEngineFactory extends DefaultSslEngineFactory {
         crlContext = revocationLists.isEmpty() ? null : createCrlContext(configs);
     }
 
+    SSLContext getClientContext() {
+        return crlContext == null ? sslContext() : crlContext;
+    }
+
     /** Returns an empty string if the trust store has another type. */
     private static String readPemTrustStore(Map<String, ?> configs) throws IOException {
         if (configs.get(SslConfigs.SSL_TRUSTSTORE_CERTIFICATES_CONFIG) instanceof Password certificates) {

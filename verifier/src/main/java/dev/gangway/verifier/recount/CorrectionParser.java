@@ -1,21 +1,14 @@
 package dev.gangway.verifier.recount;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.gangway.verifier.format.Decoders;
-import dev.gangway.verifier.format.KeyHash;
 import dev.gangway.verifier.job.Job;
-import dev.gangway.verifier.job.RowFormat;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Decodes corrections, checks their record keys, and passes them to the shards of their stage. */
 final class CorrectionParser {
-    private record Stage(Job.Window window, RowFormat format, List<Boolean> binaryKeyParts, Exchange.Outbox outbox) {}
+    private record Stage(Job.Window window, JsonRowReader rows, Exchange.Outbox outbox) {}
 
     private final Map<String, Stage> stagesByTopic = new HashMap<>();
     private final Job job;
@@ -31,11 +24,7 @@ final class CorrectionParser {
                     window.outputTopic(),
                     new Stage(
                             window,
-                            RowFormat.createFormat(job.source().schema(), window),
-                            window.listKeyFields().stream()
-                                    .map(field ->
-                                            Decoders.isBinaryKey(job.source().schema(), field))
-                                    .toList(),
+                            new JsonRowReader(job, window, List.of("topic", "deleted")),
                             exchanges
                                     .corrections()
                                     .get(job.windows().indexOf(window))
@@ -62,27 +51,15 @@ final class CorrectionParser {
     }
 
     private void sendCorrection(LogRecord record, JsonNode value, Stage stage) {
-        RowFormat format = stage.format();
-        List<JsonNode> keyParts = format.keyNames().stream()
-                .map(name -> value.path(name.equals("topic") || name.equals("deleted") ? "value_" + name : name))
-                .toList();
-        List<JsonNode> results = Stream.concat(format.countNames().stream(), format.aggregateNames().stream())
-                .map(value::path)
-                .toList();
-        if (!keyParts.stream().allMatch(part -> part.isTextual() || part.isIntegralNumber())
-                || !results.stream().allMatch(result -> result.isNumber() || result.isNull())) {
+        if (!stage.rows().hasFields(value)) {
             violations.addViolation(Violation.UNDECODABLE_ROW, record.topic(), record::describeLocation);
             return;
         }
-        List<String> keyTexts = keyParts.stream().map(JsonNode::asText).toList();
-        long key = RuleInput.hashKey(IntStream.range(0, keyTexts.size())
-                .mapToObj(index ->
-                        hashText(keyTexts.get(index), stage.binaryKeyParts().get(index)))
-                .toArray(KeyHash[]::new));
+        long key = stage.rows().hashKey(value);
         if (!share.containsKey(key)) {
             return;
         }
-        if (!keyTexts.equals(readRecordKey(record, keyTexts.size()))) {
+        if (!stage.rows().hasRecordKey(value, record.key())) {
             violations.addViolation(Violation.WRONG_RECORD_KEY, record.topic(), record::describeLocation);
         }
         long[] entry = stage.outbox().entry;
@@ -91,38 +68,7 @@ final class CorrectionParser {
         entry[RowMatcher.TIME] = record.timestampMs();
         entry[CorrectionMatcher.WINDOW_END] = value.path("window_end").asLong();
         entry[CorrectionMatcher.DELETED] = value.path("deleted").asBoolean() ? 1 : 0;
-        int sizeCount = format.countNames().size();
-        for (int index = 0; index < results.size(); index++) {
-            int scale = index < sizeCount
-                    ? 0
-                    : stage.window()
-                            .rules()
-                            .aggregates()
-                            .get(index / sizeCount - 1)
-                            .scale();
-            JsonNode result = results.get(index);
-            entry[CorrectionMatcher.RESULTS + index] =
-                    RuleTable.encodeResult(result.isNull() ? null : result.decimalValue(), scale);
-        }
+        stage.rows().readResults(value, entry, CorrectionMatcher.RESULTS);
         stage.outbox().sendEntry(key);
-    }
-
-    private static KeyHash hashText(String text, boolean isBinary) {
-        KeyHash hash = new KeyHash();
-        hash.setFromKeyText(text.getBytes(UTF_8), isBinary);
-        return hash;
-    }
-
-    /** The record key of a composite key is a JSON array with the text of each part. */
-    private static List<String> readRecordKey(LogRecord record, int partCount) {
-        if (record.key() == null) {
-            return List.of();
-        }
-        return partCount == 1
-                ? List.of(new String(record.key(), UTF_8))
-                : LogRecord.parseJson(record.key())
-                        .valueStream()
-                        .map(JsonNode::asText)
-                        .toList();
     }
 }

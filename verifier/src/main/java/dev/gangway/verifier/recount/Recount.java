@@ -47,6 +47,9 @@ public final class Recount {
     private final Parallel parallel;
     private final Exchanges exchanges;
     private final ExceptionIndex exceptions;
+    private final LookupParser lookupParser;
+    private List<LookupAnswer> lookupAnswers = List.of();
+    private int parsedLookupCount;
     private long horizonMs = START_MS;
     private long lastSweepMs = START_MS;
 
@@ -61,6 +64,7 @@ public final class Recount {
         this.parallel = parallel;
         exchanges = Exchanges.createExchanges(job, shardCount);
         exceptions = new ExceptionIndex(job, violations);
+        lookupParser = new LookupParser(job, share, exchanges, violations);
         deduplicationShards = Stream.generate(
                         () -> new DeduplicationShard(job, share, exchanges, exceptions, violations))
                 .limit(shardCount)
@@ -80,13 +84,18 @@ public final class Recount {
      * with each partition in offset order.
      */
     public static RecountResult checkRecords(Job job, List<LogRecord> records) {
-        return checkShare(job, KeyShare.ALL, records);
+        return checkRecords(job, records, List.of());
     }
 
-    static RecountResult checkShare(Job wholeJob, KeyShare share, List<LogRecord> records) {
+    public static RecountResult checkRecords(Job job, List<LogRecord> records, List<LookupAnswer> answers) {
+        return checkShare(job, KeyShare.ALL, records, answers);
+    }
+
+    static RecountResult checkShare(Job wholeJob, KeyShare share, List<LogRecord> records, List<LookupAnswer> answers) {
         Job job = share.selectStages(wholeJob);
         try (Parallel callingThread = new Parallel(1)) {
             Recount recount = new Recount(job, share, 1, callingThread);
+            recount.setLookupAnswers(answers);
             List<String> topics =
                     new ArrayList<>(List.of(job.exceptionsTopic(), job.source().topic()));
             topics.addAll(job.listResultTopics());
@@ -97,6 +106,11 @@ public final class Recount {
             recount.advanceHorizon(END_MS);
             return recount.finishRecount(new LogDigest(), (partition, startOffset, endOffset, handler) -> false);
         }
+    }
+
+    /** Another thread may append to {@code answers}. An answer is compared unless the horizon has passed it before that. */
+    public void setLookupAnswers(List<LookupAnswer> answers) {
+        lookupAnswers = answers;
     }
 
     public TopicSink createSink(String topic) {
@@ -123,6 +137,9 @@ public final class Recount {
      * not above the horizon, it only distributes and matches the records added since the last call.
      */
     public void advanceHorizon(long targetMs) {
+        while (parsedLookupCount < lookupAnswers.size()) {
+            lookupParser.addAnswer(lookupAnswers.get(parsedLookupCount++), horizonMs);
+        }
         horizonMs = Math.max(horizonMs, targetMs);
         int shardCount = deduplicationShards.size();
         parallel.mapIndexes(shardCount, index -> {
@@ -137,6 +154,7 @@ public final class Recount {
             int stage = index / shardCount;
             exchanges.countRows().get(stage).drainEntries(index % shardCount, shard::addReceivedRow);
             exchanges.corrections().get(stage).drainEntries(index % shardCount, shard::addReceivedCorrection);
+            exchanges.lookups().get(stage).drainEntries(index % shardCount, shard::addLookupAnswer);
             exchanges.canonicalCopies().get(stage).drainEntries(index % shardCount, shard::addCanonicalCopy);
             shard.computeRowsThrough(horizonMs);
             return shard;
@@ -232,6 +250,9 @@ public final class Recount {
                         / Math.max(recordCounts.getOrDefault(job.source().topic(), 0L), 1),
                 job.corrections() == null ? null : exceptions.getUncorrectedCount(),
                 confirmedCount,
+                windowShards.stream()
+                        .mapToLong(WindowShard::getComparedLookupCount)
+                        .sum(),
                 windowShards.stream()
                         .collect(Collectors.toMap(
                                 WindowShard::getTopic,

@@ -26,6 +26,7 @@ public record RecountResult(
         double lateShare,
         @Nullable Long uncorrectedCount,
         long confirmedAcknowledgedCount,
+        long comparedLookupCount,
         Map<String, PlainDifference> plainDifferences,
         List<String> offsetGaps,
         @JsonIgnore List<LateRecord> lateRecords) {
@@ -63,6 +64,7 @@ public record RecountResult(
                 lateShare,
                 uncorrectedCount,
                 confirmedAcknowledgedCount,
+                comparedLookupCount,
                 plainDifferences,
                 offsetGaps,
                 lateRecords);

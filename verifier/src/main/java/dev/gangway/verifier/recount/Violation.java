@@ -6,6 +6,8 @@ public enum Violation {
     UNEXPECTED_ROW,
     DUPLICATE_ROW,
     CHANGED_ROW,
+    /** A lookup's answer differs from the recount at its window end. */
+    WRONG_LOOKUP,
     UNDECODABLE_ROW,
     WRONG_RECORD_KEY,
     WINDOW_OUT_OF_ORDER,
@@ -56,7 +58,13 @@ public enum Violation {
     /** Whether correct output has this violation if the recount assumes the wrong canonical copy. */
     boolean dependsOnCanonicalCopy() {
         return switch (this) {
-            case MISSING_ROW, UNEXPECTED_ROW, CHANGED_ROW, WRONG_EXCEPTION, MISSING_EXCEPTION, DROPPED_RECORD -> true;
+            case MISSING_ROW,
+                    UNEXPECTED_ROW,
+                    CHANGED_ROW,
+                    WRONG_LOOKUP,
+                    WRONG_EXCEPTION,
+                    MISSING_EXCEPTION,
+                    DROPPED_RECORD -> true;
             default -> false;
         };
     }

@@ -6,6 +6,7 @@ import dev.gangway.verifier.job.JobHistory;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -34,6 +35,12 @@ final class WindowShard {
 
     /** Records of key, event time and the longs of {@link RuleInput}, at the first window end that can count them. */
     private final TimeQueue additions = new TimeQueue();
+
+    /** The lookup answers that wait for the counts of their window end, in the layout of {@link RowMatcher}. */
+    private final TimeQueue lookups = new TimeQueue();
+
+    private final Violations violations;
+    private long comparedLookupCount;
 
     /** Largest first. */
     private final Size[] sizes;
@@ -67,6 +74,7 @@ final class WindowShard {
                         : job.deduplicate() != null ? job.findRetentionMs() : MAX_COMPARED_LATENESS_MS,
                 startFromMs);
         this.window = window;
+        this.violations = violations;
         corrections = job.corrections() == null
                 ? null
                 : new CorrectionRecount(job, window, job.corrections(), startFromMs, violations);
@@ -116,6 +124,15 @@ final class WindowShard {
         }
     }
 
+    void addLookupAnswer(long[] entries, int start) {
+        LongArrayList list = lookups.getOrCreateList(entries[start + RowMatcher.TIME]);
+        list.addElements(list.size(), entries, start, expectedRow.length);
+    }
+
+    long getComparedLookupCount() {
+        return comparedLookupCount;
+    }
+
     void addReceivedCorrection(long[] entries, int start) {
         Objects.requireNonNull(corrections).addReceivedCorrection(entries, start);
     }
@@ -142,11 +159,10 @@ final class WindowShard {
     /** Requires every canonical copy with an effective time below {@code horizonMs}. */
     void computeRowsThrough(long horizonMs) {
         for (long windowEnd = peekWindowEnd(); windowEnd <= horizonMs; windowEnd = peekWindowEnd()) {
+            compareLookupsThrough(windowEnd - 1);
             lastWindowEnd = windowEnd;
             matcher.matchReceivedThrough(windowEnd);
-            for (int sizeIndex = sizes.length - 1; sizeIndex >= 0; sizeIndex--) {
-                removeExpiredCopies(sizeIndex, windowEnd);
-            }
+            removeExpiredCopies(windowEnd);
             LongArrayList copies =
                     additions.peekTimeMs() == windowEnd ? additions.removeEarliestList() : new LongArrayList();
             LongSet triggeredKeys = addCopies(copies, windowEnd);
@@ -161,10 +177,41 @@ final class WindowShard {
                 triggeredKeys.forEach(this::expectRow);
             }
         }
+        compareLookupsThrough(horizonMs);
         matcher.matchReceivedThrough(horizonMs);
         plainComparison.compareRowsThrough(horizonMs);
         if (corrections != null) {
             corrections.computeRoundsThrough(horizonMs);
+        }
+    }
+
+    /** Requires that the counts have exactly the copies of the window ends up to {@code timeMs}, apart from expired ones. */
+    private void compareLookupsThrough(long timeMs) {
+        int resultsEnd = expectedRow.length - (window.includesFields() ? 1 : 0);
+        while (lookups.peekTimeMs() <= timeMs) {
+            long windowEnd = lookups.peekTimeMs();
+            removeExpiredCopies(windowEnd);
+            LongArrayList answers = lookups.removeEarliestList();
+            for (int start = 0; start < answers.size(); start += expectedRow.length) {
+                comparedLookupCount++;
+                computeResults(answers.getLong(start + RowMatcher.KEY));
+                long[] expected = Arrays.copyOfRange(expectedRow, RowMatcher.COUNTS, resultsEnd);
+                long[] received = Arrays.copyOfRange(answers.elements(), start + RowMatcher.COUNTS, start + resultsEnd);
+                long index = answers.getLong(start + RowMatcher.LOCATION);
+                if (windowEnd % window.slideMs() != 0 || !Arrays.equals(expected, received)) {
+                    violations.addViolation(
+                            Violation.WRONG_LOOKUP,
+                            window.outputTopic(),
+                            () -> "answer " + index + " at window_end=" + windowEnd + " has "
+                                    + Arrays.toString(received) + ", expected " + Arrays.toString(expected));
+                }
+            }
+        }
+    }
+
+    private void removeExpiredCopies(long windowEnd) {
+        for (int sizeIndex = sizes.length - 1; sizeIndex >= 0; sizeIndex--) {
+            removeExpiredCopies(sizeIndex, windowEnd);
         }
     }
 
@@ -242,13 +289,18 @@ final class WindowShard {
         }
         expectedRow[RowMatcher.KEY] = key;
         expectedRow[RowMatcher.TIME] = lastWindowEnd;
-        for (int sizeIndex = 0; sizeIndex < sizes.length; sizeIndex++) {
-            expectedRow[sizes[sizeIndex].rowIndex()] = counts.getCount(key, sizeIndex);
-        }
-        if (ruleTable == null || ruleTable.completeRow(key, expectedRow)) {
+        if (computeResults(key)) {
             identifyEventRow(expectedRow, 0);
             matcher.addExpectedRow(expectedRow);
         }
         plainComparison.addRow(key, lastWindowEnd);
+    }
+
+    /** Stores the key's counts and aggregates in {@link #expectedRow}. Returns whether they satisfy {@code having}. */
+    private boolean computeResults(long key) {
+        for (int sizeIndex = 0; sizeIndex < sizes.length; sizeIndex++) {
+            expectedRow[sizes[sizeIndex].rowIndex()] = counts.getCount(key, sizeIndex);
+        }
+        return ruleTable == null || ruleTable.completeRow(key, expectedRow);
     }
 }

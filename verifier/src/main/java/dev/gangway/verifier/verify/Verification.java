@@ -6,11 +6,13 @@ import dev.gangway.verifier.kafka.LogProbe;
 import dev.gangway.verifier.kafka.OffsetRangeReader;
 import dev.gangway.verifier.load.LoadReport;
 import dev.gangway.verifier.recount.LogDigest;
+import dev.gangway.verifier.recount.LookupAnswer;
 import dev.gangway.verifier.recount.Parallel;
 import dev.gangway.verifier.recount.Recount;
 import dev.gangway.verifier.recount.RecountResult;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the recount, the log and the load reports for one job. */
@@ -50,12 +52,13 @@ final class Verification implements AutoCloseable {
     }
 
     /** Starts again with a longer lookahead as long as the lookahead may have caused a violation. */
-    RecountResult runRecount() throws IOException {
+    RecountResult runRecount(List<LookupAnswer> lookupAnswers) throws IOException {
         int readersPerTopic = job.listRowTopics().size() > 1 ? (options.threadCount + 1) / 2 : options.threadCount;
         long assumedDelayMs = job.source().maxOutOfOrdernessMs();
         try (Parallel parallel = new Parallel(options.threadCount)) {
             while (true) {
                 Recount recount = new Recount(job, options.share, SHARDS_PER_THREAD * options.threadCount, parallel);
+                recount.setLookupAnswers(lookupAnswers);
                 try (var readers = new RecountReaders(consumers, job, recount, parallel, readersPerTopic);
                         var inputReader =
                                 new OffsetRangeReader(consumers, job.source().topic())) {

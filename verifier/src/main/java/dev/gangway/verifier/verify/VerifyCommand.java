@@ -13,6 +13,9 @@ import dev.gangway.verifier.latency.LatencyMonitor;
 import dev.gangway.verifier.latency.LatencyReport;
 import dev.gangway.verifier.lateness.Outage;
 import dev.gangway.verifier.lateness.SendRecord;
+import dev.gangway.verifier.lookup.LookupReport;
+import dev.gangway.verifier.lookup.LookupSampler;
+import dev.gangway.verifier.recount.LookupAnswer;
 import dev.gangway.verifier.recount.RecountResult;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -116,6 +119,20 @@ public final class VerifyCommand implements Callable<Integer> {
     @Option(names = "--late-records", description = "Writes each late record's cause and its line of the send record.")
     private @Nullable Path lateRecordsFile;
 
+    @Option(
+            names = "--lookup-servers",
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description =
+                    "Also looks up keys of recent rows at these servers, and compares the answers with the recount.")
+    private List<String> lookupServers = new ArrayList<>();
+
+    @Option(
+            names = "--lookups-file",
+            paramLabel = "FILE",
+            description = "Compares recorded answers instead. Each line is OUTPUT:KEY, a tab, and the answer.")
+    private @Nullable Path lookupsFile;
+
     @Option(names = "--ready-file", description = "Creates this file once the load can start.")
     private @Nullable Path readyFile;
 
@@ -140,6 +157,10 @@ public final class VerifyCommand implements Callable<Integer> {
         }
         if (mode == Mode.LATENCY && !options.isFollowingInput()) {
             throw new IllegalArgumentException("--mode=latency requires --load-report or --stop-file");
+        }
+        if (!lookupServers.isEmpty() && (lookupsFile != null || !options.isFollowingInput())) {
+            throw new IllegalArgumentException(
+                    "--lookup-servers requires --load-report or --stop-file, and excludes --lookups-file");
         }
         faultLines.forEach(Fault::parseFault);
         outageLines.forEach(Outage::parseOutage);
@@ -180,7 +201,10 @@ public final class VerifyCommand implements Callable<Integer> {
         boolean measuresLatency = mode != Mode.RECOUNT && options.isFollowingInput();
         ScheduledExecutorService progressTimer = Executors.newSingleThreadScheduledExecutor();
         try (Verification verification = new Verification(consumers, job, options);
-                LatencyMonitor monitor = new LatencyMonitor()) {
+                LatencyMonitor monitor = new LatencyMonitor();
+                LookupSampler sampler = lookupServers.isEmpty()
+                        ? null
+                        : new LookupSampler(consumers, job, lookupServers, client.createSslContext())) {
             if (measuresLatency) {
                 monitor.startConsumers(consumers, job, consumersPerTopic, warmUpMs);
                 if (!skipsInputFloor) {
@@ -199,25 +223,36 @@ public final class VerifyCommand implements Callable<Integer> {
             }
             RecountResult recount = null;
             if (mode == Mode.LIVE || mode == Mode.RECOUNT) {
-                recount = verification.runRecount();
+                recount = verification.runRecount(listLookupAnswers(sampler));
             } else {
                 verification.awaitOutput();
             }
+            LookupReport lookups = sampler == null ? null : sampler.finishSampling();
             LatencyReport latency = measuresLatency
                     ? monitor.finishMeasurement(readLines(faultLines, faultsFile)
                             .map(Fault::parseFault)
                             .toList())
                     : null;
             if (mode == Mode.DEFERRED) {
-                recount = verification.runRecount();
+                recount = verification.runRecount(listLookupAnswers(sampler));
             }
             return VerifyReport.createReport(
                     recount == null ? null : schemaCheck.qualifyResult(job.source(), recount),
                     recount == null ? null : attributeLateRecords(job, recount),
                     verification.getAcknowledgedCount(),
-                    latency);
+                    latency,
+                    lookups);
         } finally {
             progressTimer.shutdownNow();
+        }
+    }
+
+    private List<LookupAnswer> listLookupAnswers(@Nullable LookupSampler sampler) throws IOException {
+        if (lookupsFile == null) {
+            return sampler == null ? List.of() : sampler.getAnswers();
+        }
+        try (Stream<String> lines = Files.lines(lookupsFile)) {
+            return lines.map(LookupAnswer::parseLine).toList();
         }
     }
 

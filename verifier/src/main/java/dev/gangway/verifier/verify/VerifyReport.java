@@ -2,6 +2,7 @@ package dev.gangway.verifier.verify;
 
 import dev.gangway.verifier.latency.LatencyReport;
 import dev.gangway.verifier.lateness.LateCause;
+import dev.gangway.verifier.lookup.LookupReport;
 import dev.gangway.verifier.recount.RecountResult;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,8 @@ record VerifyReport(
         @Nullable RecountResult recount,
         @Nullable LatenessReport lateness,
         long acknowledgedCount,
-        @Nullable LatencyReport latency) {
+        @Nullable LatencyReport latency,
+        @Nullable LookupReport lookups) {
     enum Verdict {
         /** Every row equals the plain recount, and no record is late. */
         EXACT,
@@ -38,9 +40,12 @@ record VerifyReport(
             @Nullable RecountResult recount,
             @Nullable LatenessReport lateness,
             long acknowledgedCount,
-            @Nullable LatencyReport latency) {
+            @Nullable LatencyReport latency,
+            @Nullable LookupReport lookups) {
         Verdict verdict = recount == null || lateness == null ? Verdict.NOT_CHECKED : decideVerdict(recount, lateness);
-        return new VerifyReport(verdict, recount, lateness, acknowledgedCount, latency);
+        boolean regresses = lookups != null && lookups.regressionCount() > 0;
+        return new VerifyReport(
+                regresses ? Verdict.MISMATCH : verdict, recount, lateness, acknowledgedCount, latency, lookups);
     }
 
     private static Verdict decideVerdict(RecountResult recount, LatenessReport lateness) {
@@ -59,6 +64,9 @@ record VerifyReport(
         StringBuilder text = new StringBuilder();
         if (latency != null) {
             appendLatency(text, latency);
+        }
+        if (lookups != null) {
+            text.append(lookups.formatText());
         }
         if (recount != null) {
             appendRecount(text, recount);
@@ -105,6 +113,10 @@ record VerifyReport(
             text.append(String.format(
                     "acknowledged records confirmed in the log: %,d of %,d%n",
                     recount.confirmedAcknowledgedCount(), acknowledgedCount));
+        }
+        if (lookups != null || recount.comparedLookupCount() > 0) {
+            text.append(
+                    String.format("lookup answers compared with the recount: %,d%n", recount.comparedLookupCount()));
         }
         recount.plainDifferences()
                 .forEach((topic, difference) -> text.append(String.format(

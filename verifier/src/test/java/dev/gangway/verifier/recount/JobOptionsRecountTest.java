@@ -51,7 +51,7 @@ class JobOptionsRecountTest {
             addRecord("input", firstAppendTimeMs, null, "{'id':1,'card':7,'time':1000}");
             addRecord("input", 5000, null, "{'id':1,'card':8,'time':1010}");
             addRecord("counts", 0, "8", "{'card':8,'window_end':1011,'count':1}");
-            RecountResult result = Recount.checkShare(job, KeyShare.parseShare("counts:0/1"), records);
+            RecountResult result = Recount.checkShare(job, KeyShare.parseShare("counts:0/1"), records, List.of());
 
             assertThat(result.isExact()).isFalse();
             assertThat(result.provesMismatch()).isEqualTo(firstAppendTimeMs == 1000);
@@ -207,6 +207,34 @@ class JobOptionsRecountTest {
         addRecord("counts", 1601, "7", "{'card':7,'window_end':1601,'count':1}");
         assertThat(listViolations(job)).isEmpty();
         assertThat(listViolations(file)).contains(Violation.MISSING_ROW, Violation.UNDECODABLE_ROW);
+    }
+
+    @Test
+    void comparesLookupsAtWindowEndsWithAndWithoutRows() {
+        addRecord("input", 1000, null, "{'id':1,'card':7,'time':1000}");
+        addRecord("unique", 1000, null, "{'id':1,'card':7,'time':1000}");
+        addRecord("counts", 1001, "7", "{'card':7,'window_end':1001,'count':1}");
+
+        for (long windowEnd : new long[] {1000, 1001, 1200, 1201}) {
+            long count = windowEnd == 1001 || windowEnd == 1200 ? 1 : 0;
+            RecountResult exact = checkLookup("7", "{'card':7,'window_end':%d,'count':%d}".formatted(windowEnd, count));
+            assertThat(exact.isExact()).isTrue();
+            assertThat(exact.comparedLookupCount()).isEqualTo(1);
+            assertThat(checkLookup("7", "{'card':7,'window_end':%d,'count':%d}".formatted(windowEnd, 1 - count))
+                            .provesMismatch())
+                    .isTrue();
+        }
+        assertThat(checkLookup("8", "{'card':7,'window_end':1001,'count':1}").provesMismatch())
+                .isTrue();
+        assertThat(checkLookup("7", "{'card':7,'window_end':1001}").provesMismatch())
+                .isTrue();
+    }
+
+    private RecountResult checkLookup(String key, String answer) {
+        return Recount.checkRecords(
+                createJob("time", Job.Source.EARLIEST),
+                records,
+                List.of(LookupAnswer.parseLine("counts:" + key + "\t" + answer.replace('\'', '"'))));
     }
 
     private static Job createJob(String eventTimeField, long startFromMs) {

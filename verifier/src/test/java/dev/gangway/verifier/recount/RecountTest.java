@@ -173,8 +173,8 @@ class RecountTest {
     @Property(tries = 400, seed = "5")
     void provesNoMismatchOfCorrectOutputWithoutUniqueRows(@ForAll long seed, @ForAll boolean isShort) {
         ReferenceJob correct = new ReferenceJob(seed, 1, isShort ? 30 : 200, true, false);
-        RecountResult result =
-                Recount.checkShare(correct.getJob(), KeyShare.parseShare("instant:0/1"), correct.listRecords());
+        RecountResult result = Recount.checkShare(
+                correct.getJob(), KeyShare.parseShare("instant:0/1"), correct.listRecords(), List.of());
 
         assertThat(result.provesMismatch()).as(result.describeMismatches()).isFalse();
     }
@@ -287,7 +287,7 @@ class RecountTest {
     private static List<KeyShare> listInexactShares(ReferenceJob correct, String topic, List<LogRecord> records) {
         return IntStream.range(0, 3)
                 .mapToObj(index -> KeyShare.parseShare(topic + ":" + index + "/3"))
-                .filter(share -> !Recount.checkShare(correct.getJob(), share, renumberOffsets(records))
+                .filter(share -> !Recount.checkShare(correct.getJob(), share, renumberOffsets(records), List.of())
                         .isExact())
                 .toList();
     }

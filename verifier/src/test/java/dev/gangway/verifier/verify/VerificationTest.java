@@ -57,7 +57,7 @@ class VerificationTest {
         }
         LatenessReport lateness = LatenessReport.attributeRecords(
                 reference.getJob(), result.lateRecords(), new SendRecord(0, List.of()), List.of(), (send, cause) -> {});
-        assertThat(VerifyReport.createReport(result, lateness, 0, null).formatText())
+        assertThat(VerifyReport.createReport(result, lateness, 0, null, null).formatText())
                 .doesNotContain("EXACT")
                 .endsWith("LATE_UNEXPLAINED");
     }
@@ -137,7 +137,7 @@ class VerificationTest {
         options.threadCount = 3;
         try (var verification =
                 new Verification(limits -> new MemoryConsumer(log, clockMs), reference.getJob(), options)) {
-            return verification.runRecount();
+            return verification.runRecount(List.of());
         }
     }
 }

@@ -89,6 +89,10 @@ public final class KeyGroupStore {
         memory.close();
     }
 
+    public @Nullable VersionedKeyGroup findKeyGroup(KeyGroupId id) {
+        return replicas.get(id);
+    }
+
     public boolean isOwned(KeyGroupId id) {
         return ownedIds.contains(id);
     }

@@ -1,8 +1,10 @@
 package dev.gangway.worker.state;
 
+import dev.gangway.operators.stage.DeferredState;
 import dev.gangway.operators.stage.KeyGroupState;
 import dev.gangway.operators.state.ChangelogBatches;
 import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.cluster.LookupRoute;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.List;
 
@@ -23,6 +25,10 @@ public final class VersionedKeyGroup {
     private long appliedThrough = Watermarks.MIN;
     private long committedThrough = Watermarks.MIN;
     private long releasedThrough = Watermarks.MIN;
+
+    /** The job's newest commit that this object was told of. It may be above {@link #appliedThrough}. */
+    private long jobWatermark = Watermarks.MIN;
+
     /** The replica has never had the entries that only output up to this position depends on. */
     private long startPosition = Watermarks.MIN;
 
@@ -92,6 +98,13 @@ public final class VersionedKeyGroup {
         appliedThrough = Math.max(appliedThrough, watermark);
     }
 
+    /** The window end for which a lookup may read the state, or {@link DeferredState#NO_WINDOW_END}. */
+    public long findLookupWindowEnd() {
+        long windowEnd =
+                state instanceof DeferredState windows ? windows.getExactWindowEnd() : DeferredState.NO_WINDOW_END;
+        return windowEnd <= jobWatermark + LookupRoute.MAX_LEAD_MS ? windowEnd : DeferredState.NO_WINDOW_END;
+    }
+
     public void markIncomplete() {
         hasIncompleteStep = true;
     }
@@ -103,6 +116,7 @@ public final class VersionedKeyGroup {
      */
     public void markCommitted(long watermark, long position) {
         committedThrough = Math.min(appliedThrough, watermark);
+        jobWatermark = Math.max(jobWatermark, watermark);
         releasedThrough = Math.max(releasedThrough, Math.min(appliedThrough, position));
         state.releaseUndoHistory(releasedThrough);
     }
@@ -110,6 +124,7 @@ public final class VersionedKeyGroup {
     /** Makes a new replica skip the part of the changelog that no output after {@code position} depends on. */
     void startAt(long position) {
         startPosition = position;
+        jobWatermark = position;
         resetVersion(Math.max(Watermarks.MIN, state.findHistoryStart(position)), position);
     }
 
@@ -129,6 +144,7 @@ public final class VersionedKeyGroup {
                 || watermark < state.findHistoryStart(position)) {
             return false;
         }
+        jobWatermark = base.watermark();
         resetVersion(watermark, position);
         return true;
     }

@@ -26,6 +26,7 @@ public final class MemberScheduler {
     private final EventLoop loop;
     private final List<Registration> registrations = new ArrayList<>();
     private final Runnable quantumTask = this::runNextQuantum;
+    private Runnable quantumListener = () -> {};
     private long virtualClockNs;
     private boolean quantumScheduled;
 
@@ -39,6 +40,11 @@ public final class MemberScheduler {
 
     public MemberScheduler(EventLoop loop) {
         this.loop = loop;
+    }
+
+    /** {@code listener} runs after each quantum, which may have advanced the state. */
+    public void setQuantumListener(Runnable listener) {
+        quantumListener = listener;
     }
 
     Registration registerMember(Schedulable member) {
@@ -65,6 +71,7 @@ public final class MemberScheduler {
         if (next != null) {
             virtualClockNs = Math.max(virtualClockNs, next.virtualTimeNs);
             next.runQuantum();
+            quantumListener.run();
         }
         if (findNextMember() != null) {
             scheduleQuantum();

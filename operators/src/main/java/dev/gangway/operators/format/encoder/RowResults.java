@@ -19,18 +19,30 @@ public final class RowResults {
     private final boolean[] isSum;
     private final int[] scales;
 
-    public RowResults(RowLayout layout) {
-        int count = layout.results().size();
+    /** Holds only the words. */
+    public RowResults(int count) {
         lowWords = new long[count];
         highWords = new long[count];
         isNullable = new boolean[count];
         isSum = new boolean[count];
         scales = new int[count];
-        for (int index = 0; index < count; index++) {
+    }
+
+    public RowResults(RowLayout layout) {
+        this(layout.results().size());
+        for (int index = 0; index < scales.length; index++) {
             RowLayout.Result result = layout.results().get(index);
             isNullable[index] = result.isNullable();
             isSum[index] = result.function() == WindowRules.Function.SUM;
             scales[index] = result.scale();
+        }
+    }
+
+    /** Sets the results of a window without events. */
+    public void clearResults() {
+        for (int index = 0; index < lowWords.length; index++) {
+            lowWords[index] = isNullable[index] ? FieldValue.NO_NUMBER : 0;
+            highWords[index] = 0;
         }
     }
 

@@ -1,0 +1,149 @@
+package dev.gangway.worker.lookup;
+
+import dev.gangway.runtime.Permissions;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The requests of one client connection. They run concurrently, and complete in order.
+ *
+ * <p>Thread ownership: the worker's lookup loop. No callback runs inside a call to this class.
+ */
+public final class LookupSession {
+    /** Above this many undelivered keys or requests, the connection should stop reading. */
+    private static final int MAX_BACKLOG = 512;
+
+    private static final class Entry {
+        final Consumer<List<byte[]>> onAnswers;
+        final Consumer<LookupError> onError;
+        final List<Lookup> lookups = new ArrayList<>();
+        final List<byte[]> answers = new ArrayList<>();
+
+        @Nullable
+        LookupError error;
+
+        Entry(Consumer<List<byte[]>> onAnswers, Consumer<LookupError> onError) {
+            this.onAnswers = onAnswers;
+            this.onError = onError;
+        }
+    }
+
+    private final LookupRouter router;
+    private final Permissions permissions;
+    private final ArrayDeque<Entry> entries = new ArrayDeque<>();
+    private final Runnable deliveryTask = this::deliverAnswers;
+    private Runnable deliveryListener = () -> {};
+    private int keyCount;
+    private boolean deliveryScheduled;
+
+    LookupSession(LookupRouter router, Permissions permissions) {
+        this.router = router;
+        this.permissions = permissions;
+    }
+
+    /** {@code listener} runs after each series of callbacks. */
+    public void setDeliveryListener(Runnable listener) {
+        deliveryListener = listener;
+    }
+
+    /** {@code onAnswers} gets a JSON object in UTF-8 for each key. */
+    public void submitRequest(LookupRequest request, Consumer<List<byte[]>> onAnswers, Consumer<LookupError> onError) {
+        Entry entry = new Entry(onAnswers, onError);
+        entries.add(entry);
+        entry.error = admitRequest(request);
+        if (entry.error != null || request.keys().isEmpty()) {
+            scheduleDelivery();
+            return;
+        }
+        keyCount += request.keys().size();
+
+        for (LookupRequest.StageKey name : request.keys()) {
+            Lookup lookup = new Lookup(this, request, name, router.getLoop().getNanoTime());
+            entry.lookups.add(lookup);
+            router.startLookup(lookup);
+        }
+    }
+
+    public boolean hasBacklog() {
+        return Math.max(keyCount, entries.size()) > MAX_BACKLOG;
+    }
+
+    /** Drops the pending requests without a callback. */
+    public void close() {
+        while (!entries.isEmpty()) {
+            removeFirstEntry();
+        }
+    }
+
+    /** The answers of one poll of the sockets share a write. */
+    void scheduleDelivery() {
+        if (!deliveryScheduled) {
+            deliveryScheduled = true;
+            router.getLoop().executeTask(deliveryTask);
+        }
+    }
+
+    private @Nullable LookupError admitRequest(LookupRequest request) {
+        for (LookupRequest.StageKey name : request.keys()) {
+            if (!permissions.canConsume(name.outputTopic())) {
+                return new LookupError(
+                        LookupError.Kind.FORBIDDEN, "the client certificate does not permit reading that output topic");
+            }
+        }
+        LookupError error = request.findLimitError();
+        return error != null || router.tryAdmitKeys(request.keys().size())
+                ? error
+                : new LookupError(
+                        LookupError.Kind.OVERLOADED,
+                        "overloaded: this server has " + LookupRouter.MAX_ADMITTED_KEYS + " keys pending");
+    }
+
+    private void deliverAnswers() {
+        deliveryScheduled = false;
+        while (!entries.isEmpty() && collectAnswers(entries.element())) {
+            Entry entry = removeFirstEntry();
+            if (entry.error == null) {
+                entry.onAnswers.accept(entry.answers);
+            } else {
+                entry.onError.accept(entry.error);
+            }
+        }
+        deliveryListener.run();
+    }
+
+    /** Returns whether {@code entry} has all answers or an error. Only here are the answers in the order in which the client sees them. */
+    private boolean collectAnswers(Entry entry) {
+        while (entry.error == null && entry.answers.size() < entry.lookups.size()) {
+            Lookup lookup = entry.lookups.get(entry.answers.size());
+            if (!lookup.isComplete()) {
+                return false;
+            } else if (lookup.error != null) {
+                entry.error = lookup.error;
+            } else if (router.isCurrent(lookup.getStage())
+                    && lookup.getStage().getRecentAnswers().admitAnswer(lookup)) {
+                entry.answers.add(lookup.getStage().encodeAnswer(lookup));
+            } else {
+                // The default timeout does not include the wait behind earlier requests.
+                lookup.startNs =
+                        lookup.request.timeoutMs() == 0 ? router.getLoop().getNanoTime() : lookup.startNs;
+                router.startLookup(lookup);
+            }
+        }
+        return true;
+    }
+
+    private Entry removeFirstEntry() {
+        Entry entry = entries.remove();
+        for (Lookup lookup : entry.lookups) {
+            if (!lookup.isComplete()) {
+                router.cancelLookup(lookup);
+            }
+        }
+        keyCount -= entry.lookups.size();
+        router.releaseKeys(entry.lookups.size());
+        return entry;
+    }
+}
