@@ -182,7 +182,12 @@ class CompleteRowsTest {
 
         List<String> expected = fixture.readRows("expected");
         long firstRowMs = findFirstRowTime(fixture.readRows("added"));
-        assertThat(fixture.readRows("job-exceptions")).isNotEmpty().isEqualTo(fixture.readRows("reference-exceptions"));
+        String removalNotice =
+                "; not corrected in the former rows of a stage that an update has removed or resized since";
+        assertThat(fixture.readRows("job-exceptions"))
+                .anyMatch(row -> row.contains(removalNotice))
+                .map(row -> row.replace(removalNotice, ""))
+                .isEqualTo(fixture.readRows("reference-exceptions"));
         assertThat(fixture.readRows("restored")).containsExactlyElementsOf(expected);
         assertThat(fixture.readRows("added"))
                 .containsExactlyElementsOf(expected.stream()
