@@ -54,6 +54,7 @@ The [manual](../README.md) describes the present.
 - [watermark-holds](decisions/watermark-holds.md): The log reports faults, and each one holds the watermark while producers may still retry.
 - [producer-position](decisions/producer-position.md): A producer's position ignores outliers of event time on both sides.
 - [read-clock](decisions/read-clock.md): The watermark does not pass the time up to which the leader has read its sockets.
+- [tail-latency](decisions/tail-latency.md): What the slowest 1% of rows wait for, and what was taken off that path.
 - [redirect](decisions/redirect.md): Live log nodes redirect clients away from a silent host.
 - [clock-steps](decisions/clock-steps.md): The log's clock adopts a step only after 10 s, and retention does not count it.
 - [late-record-classes](decisions/late-record-classes.md): A late record is a bug if some node had evidence in time, and otherwise a limit.

@@ -253,7 +253,7 @@ class SlowNodeTest {
         cluster.runForMs(21_000);
         List<String> slowIds = List.of("worker-2", "worker-3");
         slowIds.forEach(id -> cluster.throttleHost(id, 250, 30));
-        JobStatus job = cluster.waitUntilRunning("job", status -> status.attempt() == 2, 13);
+        JobStatus job = cluster.waitUntilRunning("job", status -> status.attempt() == 2, 2);
         assertThat(job.workers()).hasSize(6).doesNotContainAnyElementsOf(slowIds);
 
         cluster.runForMs(60_000);
@@ -262,13 +262,14 @@ class SlowNodeTest {
         cluster.waitUntilRunning("job", status -> status.parallelism() == 8, 20);
     }
 
-    @Test
-    void workerThatIsSlowForFiveSecondsKeepsItsTasks() {
+    @ParameterizedTest(name = "pauseMs={0} runMs={1} durationMs={2}")
+    @CsvSource({"250, 30, 800", "90, 7, 5000", "200, 800, 30000"})
+    void workerThatIsSlowOnlyBrieflyMildlyOrRarelyKeepsItsTasks(int pauseMs, int runMs, int durationMs) {
         SimulatedCluster cluster = SimulatedCluster.createWithHosts(4, 2);
         cluster.submitJob("job", 8);
         cluster.runForMs(21_000);
-        cluster.throttleHost("worker-2", 250, 30);
-        cluster.runForMs(5_000);
+        cluster.throttleHost("worker-2", pauseMs, runMs);
+        cluster.runForMs(durationMs);
         cluster.throttleHost("worker-2", 0, 0);
         cluster.runForMs(15_000);
         assertThat(cluster.getJob("job").restartCount()).isZero();

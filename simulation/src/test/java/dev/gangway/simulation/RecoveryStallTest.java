@@ -121,7 +121,7 @@ class RecoveryStallTest {
     }
 
     @Test
-    void pausedDrainedAndSlowWorkersEachCauseOneShortRestart() throws Exception {
+    void pausedDrainedAndSlowWorkersEachCauseOneShortRestart() {
         listWorkers(0).get(0).pauseProcess();
         assertOneRestart("a paused worker", 1_000);
 
@@ -134,12 +134,8 @@ class RecoveryStallTest {
 
         SimulatedHost slow = listWorkers(2).get(2);
         schedulePauses(slow, 250, 50);
-        simulator.runFor(Duration.ofSeconds(5));
-        List<String> workerIds =
-                monitor.takeStatus().orElseThrow().jobs().get(0).workers();
-        KnownIssue.expectFailure(
-                "K42", "not to contain", () -> assertThat(workerIds).doesNotContain(slow.getName()));
-        simulator.runFor(Duration.ofSeconds(4));
+        simulator.runFor(Duration.ofSeconds(2));
+        assertThat(monitor.takeStatus().orElseThrow().jobs().get(0).workers()).doesNotContain(slow.getName());
         assertThat(assertOneRestart("a slow worker", 500).workers()).doesNotContain(slow.getName());
     }
 

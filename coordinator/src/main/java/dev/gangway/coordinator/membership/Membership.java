@@ -297,6 +297,9 @@ public final class Membership {
 
     private void handleMessage(Session session, NodeMessage message) {
         Liveness liveness = session.getLiveness();
+        if (session instanceof WorkerSession && session.isBusy()) {
+            session.recordMessageGap(liveness.measureSilenceMs(clock.getTimeMs()));
+        }
         detector.recordMessage(session);
         lastMessageMs = liveness.lastReceivedMs;
         if (!liveness.alive) {

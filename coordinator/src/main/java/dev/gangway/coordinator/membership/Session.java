@@ -21,6 +21,7 @@ public abstract sealed class Session permits WorkerSession, LogSession {
     private final HeartbeatTimer heartbeatTimer = new HeartbeatTimer();
     private int unansweredProbeCount;
     private long workDelayMs;
+    private long longestGapMs;
 
     private long clockOffsetMs;
 
@@ -133,9 +134,16 @@ public abstract sealed class Session permits WorkerSession, LogSession {
         workDelayMs = delayMs;
     }
 
+    /** A probe meets on average half of a pause, but the gap between two messages contains all of it. */
+    final void recordMessageGap(long gapMs) {
+        longestGapMs = Math.max(longestGapMs, gapMs);
+    }
+
     final void recordProbeReply(long nowMs, long roundTripNs) {
         unansweredProbeCount--;
-        delays.addSample(nowMs, (double) roundTripNs / 1e6 + (double) workDelayMs);
+        double pauseMs = (double) (longestGapMs - CoordinatorSession.HEARTBEAT_INTERVAL_MS);
+        longestGapMs = 0;
+        delays.addSample(nowMs, Math.max((double) roundTripNs / 1e6, pauseMs) + (double) workDelayMs);
     }
 
     /** Whether heartbeats may be rare in both directions. */

@@ -4,12 +4,11 @@ import dev.gangway.coordinator.clock.LeaderClock;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
  * Excludes the nodes that are far slower than their peers. A node's <em>delay</em> is the round trip of a probe through
- * its event loop, plus the time that its own work takes. See journal/decisions/fewer-heuristics.md.
+ * its event loop, or a worker's longest silence beyond its heartbeat interval, plus the time that its own work takes. See journal/decisions/fewer-heuristics.md.
  */
 public final class SlowNodeDetector {
     public static final String CAUSE = "is far slower than its peers";
@@ -19,19 +18,32 @@ public final class SlowNodeDetector {
     private static final double LAG_FACTOR = 1.5;
     private static final double LAG_MARGIN_MS = 4;
 
+    /** A node is slow if, for two thirds of {@code periodMs}, its delay reaches {@code limitMs} and {@link #OUTLIER_FACTOR} times the median. */
+    private record Threshold(long limitMs, long periodMs) {}
+
     /**
-     * A node is slow if, for two thirds of {@code periodMs}, its delay reaches {@code limitMs} and
-     * {@link #OUTLIER_FACTOR} times the median. If the median reaches {@code limitMs} too, the cluster is overloaded.
-     * Twice the delay needs half the period, down to {@code minPeriodMs}. So every move has the same excess delay to
-     * pay for it. See journal/decisions/leader-changes.md.
-     *
+     * @param thresholds by ascending limit. If the median reaches the first limit, the cluster is overloaded
      * @param probeIntervalMs does not divide the 100 ms period of a CPU quota, so the probes meet all of its phases
      */
-    private record Role(long limitMs, long periodMs, long minPeriodMs, long probeIntervalMs) {}
+    private record Role(List<Threshold> thresholds, long probeIntervalMs) {}
 
-    private static final Role LOG_NODE = new Role(25, 12_000, 1_500, 77);
-    /** Excluding a worker costs two restarts, and the period outlasts a compiler's burst and most backlogs. */
-    private static final Role WORKER = new Role(50, 12_000, 3_000, 223);
+    private static final long MIN_PERIOD_MS = 1_500;
+
+    /** Every move has the same excess delay to pay for it. See journal/decisions/leader-changes.md. */
+    private static final Role LOG_NODE = new Role(
+            List.of(
+                    new Threshold(25, 12_000),
+                    new Threshold(50, 6_000),
+                    new Threshold(100, 3_000),
+                    new Threshold(200, MIN_PERIOD_MS)),
+            77);
+
+    /**
+     * Excluding a worker costs two restarts. Below 100 ms, rows keep their promised latency, so the period outlasts a
+     * compiler's burst. See journal/decisions/tail-latency.md.
+     */
+    private static final Role WORKER =
+            new Role(List.of(new Threshold(50, 12_000), new Threshold(100, MIN_PERIOD_MS)), 223);
 
     private final LeaderClock clock;
     private final Collection<WorkerSession> workers;
@@ -67,8 +79,8 @@ public final class SlowNodeDetector {
         Session.sendProbeUnlessPending(logNodes, clock.getNanoTime());
         for (LogSession node : listSlowNodes(logNodes, LOG_NODE)) {
             // During a backlog, the leaders of an excluded node saturate the nodes that take them.
-            boolean mayBeSaturated = exclusions.countExcluded(logNodes) > 0
-                    && hadBacklogSince(clock.getTimeMs() - LOG_NODE.minPeriodMs());
+            boolean mayBeSaturated =
+                    exclusions.countExcluded(logNodes) > 0 && hadBacklogSince(clock.getTimeMs() - MIN_PERIOD_MS);
             if (node.isLeader() && mayExcludeNode(logNodes) && !mayBeSaturated) {
                 exclusions.recordFault(node.getNodeId(), Exclusions.Fault.BLOCKING, CAUSE);
             }
@@ -110,26 +122,25 @@ public final class SlowNodeDetector {
 
     /** Leaves out the nodes that are already excluded. */
     private <T extends Session> List<T> listSlowNodes(Collection<T> nodes, Role role) {
-        return LongStream.iterate(role.minPeriodMs(), periodMs -> periodMs <= role.periodMs(), periodMs -> 2 * periodMs)
-                .boxed()
-                .flatMap(periodMs -> findSlowNodes(nodes, role, periodMs))
+        return role.thresholds().stream()
+                .flatMap(threshold -> findSlowNodes(nodes, role, threshold))
                 .distinct()
                 .toList();
     }
 
-    private <T extends Session> Stream<T> findSlowNodes(Collection<T> nodes, Role role, long periodMs) {
-        long startMs = clock.getTimeMs() - periodMs;
+    private <T extends Session> Stream<T> findSlowNodes(Collection<T> nodes, Role role, Threshold threshold) {
+        long startMs = clock.getTimeMs() - threshold.periodMs();
         // A backlog saturates healthy nodes.
         boolean backlog = hadBacklogSince(startMs);
-        long limitMs = Math.max(backlog ? BACKLOG_LIMIT_MS : 0, role.limitMs() * role.periodMs() / periodMs);
+        long limitMs = Math.max(backlog ? BACKLOG_LIMIT_MS : 0, threshold.limitMs());
         List<T> candidates = nodes.stream()
                 .filter(node -> node.isAlive() && !exclusions.isExcluded(node.getNodeId()))
                 .filter(node -> node.getDelays().isSustained(startMs, (double) limitMs))
                 .toList();
         double medianMs = candidates.isEmpty() ? Double.NaN : computeMedianMs(nodes, startMs);
         return candidates.stream()
-                .filter(node ->
-                        medianMs < role.limitMs() && node.getDelays().isSustained(startMs, OUTLIER_FACTOR * medianMs));
+                .filter(node -> medianMs < role.thresholds().get(0).limitMs()
+                        && node.getDelays().isSustained(startMs, OUTLIER_FACTOR * medianMs));
     }
 
     /** The median of the mean delays; NaN, which satisfies no comparison, if fewer than 3 nodes have samples. */
