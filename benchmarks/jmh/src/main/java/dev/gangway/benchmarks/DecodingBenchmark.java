@@ -24,7 +24,7 @@ public class DecodingBenchmark extends CpuBenchmark {
     public String options;
 
     private SourceOperator source;
-    private ByteBuf batches;
+    private ByteBuf[] batches;
     private long checksum;
 
     @Setup
@@ -46,10 +46,12 @@ public class DecodingBenchmark extends CpuBenchmark {
 
     @Benchmark
     public long decodeBatches() {
-        PartitionReader reader = source.startReader(0, 0, 0);
         CpuTimer.countEvents((long) EVENTS_PER_MS * DURATION_MS);
-        CpuTimer.measureSection(
-                "source", () -> reader.readBatches(batches, List.of(), BenchmarkMember.START_MS + DURATION_MS));
+        for (ByteBuf partition : batches) {
+            PartitionReader reader = source.startReader(0, 0, 0);
+            CpuTimer.measureSection(
+                    "source", () -> reader.readBatches(partition, List.of(), BenchmarkMember.START_MS + DURATION_MS));
+        }
         return checksum;
     }
 }

@@ -1,5 +1,6 @@
 package dev.gangway.benchmarks;
 
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.gangway.benchmarks.Workload.Option;
@@ -19,20 +20,27 @@ import org.apache.kafka.common.record.MemoryRecords;
 import org.apache.kafka.common.record.MemoryRecordsBuilder;
 import org.apache.kafka.common.record.TimestampType;
 
-/** Generates one partition's record batches: 1% duplicates, 20 ms of disorder, Zipf cards and a hot merchant. */
+/** Generates the record batches of a member's partitions, from steady producers: 1% duplicates, 20 ms of disorder, Zipf cards and a hot merchant. */
 final class InputGenerator {
-    private static final int RECORDS_PER_BATCH = 25;
+    private static final int RECORDS_PER_BATCH = 8;
+    private static final int PRODUCER_COUNT = 4;
+    private static final int STEADY_PRODUCER_FLAGS = RecordBatches.ALL_PARTITIONS_FLAG | RecordBatches.FAULT_REPORTS_FLAG | RecordBatches.READ_CLOCK_FLAG | RecordBatches.IGNORES_FUTURE_TIMES_FLAG;
 
     private final Workload workload;
     private final Compression compression;
     private final SplittableRandom random = new SplittableRandom(1);
     private final ByteWriter value = new ByteWriter(256);
     private final ByteBuffer batch = ByteBuffer.allocate(1 << 16);
-    private final ByteBuf batches = Unpooled.directBuffer();
-    private long nextOffset;
+    private final ByteBuf[] batchesByPartition;
+    private final long[] nextOffsets;
+    private long generatedCount;
+    private long batchCount;
 
     InputGenerator(Workload workload) {
         this.workload = workload;
+        nextOffsets = new long[workload.getPartitionCount()];
+        batchesByPartition = new ByteBuf[nextOffsets.length];
+        Arrays.setAll(batchesByPartition, partition -> Unpooled.directBuffer());
         compression = Compression.of(Stream.of(Option.GZIP, Option.LZ4, Option.SNAPPY, Option.ZSTD)
                         .filter(workload::hasOption)
                         .map(option -> option.name().toLowerCase(Locale.ROOT))
@@ -41,29 +49,42 @@ final class InputGenerator {
                 .build();
     }
 
-    /** Returns the batches that are appended in {@code durationMs}, in a buffer that the next call overwrites. */
-    ByteBuf generateBatches(long startMs, int durationMs) {
-        batches.clear();
-        long delayMs = workload.hasOption(Option.LATE) ? 3000 : 0;
+    /** Returns each partition's batches that are appended in {@code durationMs}, in buffers that the next call overwrites. */
+    ByteBuf[] generateBatches(long startMs, int durationMs) {
+        Stream.of(batchesByPartition).forEach(ByteBuf::clear);
         int eventCount = durationMs * workload.eventsPerMs();
         for (int first = 0; first < eventCount; first += RECORDS_PER_BATCH) {
-            long appendTimeMs = startMs + first / workload.eventsPerMs();
-            MemoryRecordsBuilder builder =
-                    MemoryRecords.builder(batch.clear(), compression, TimestampType.CREATE_TIME, nextOffset);
-            for (int index = first; index < Math.min(eventCount, first + RECORDS_PER_BATCH); index++) {
-                generateValue(appendTimeMs - delayMs - random.nextInt(20), first / RECORDS_PER_BATCH % 2 == 1);
-                builder.append(0, null, ByteBuffer.wrap(value.getArray(), 0, value.getLength()));
-                nextOffset++;
-            }
-            int start = batches.writerIndex();
-            batches.writeBytes(builder.build().buffer());
-            batches.setLong(start + RecordBatches.MAX_TIMESTAMP_OFFSET, appendTimeMs);
+            generateBatch(startMs + 1 + first / workload.eventsPerMs(), Math.min(RECORDS_PER_BATCH, eventCount - first));
         }
-        return batches;
+        return batchesByPartition;
+    }
+
+    private void generateBatch(long appendTimeMs, int recordCount) {
+        int partition = (int) (batchCount % nextOffsets.length);
+        long producerId = batchCount++ / nextOffsets.length % PRODUCER_COUNT;
+        long delayMs = workload.hasOption(Option.LATE) ? 3000 : 0;
+        MemoryRecordsBuilder builder =
+                MemoryRecords.builder(batch.clear(), compression, TimestampType.CREATE_TIME, nextOffsets[partition]);
+        for (int index = 0; index < recordCount; index++) {
+            generateValue(appendTimeMs - delayMs - random.nextInt(20), producerId % 2 == 1);
+            builder.append(0, null, ByteBuffer.wrap(value.getArray(), 0, value.getLength()));
+            generatedCount++;
+        }
+        nextOffsets[partition] += recordCount;
+        ByteBuf batches = batchesByPartition[partition];
+        int start = batches.writerIndex();
+        batches.writeBytes(builder.build().buffer());
+        batches.setLong(start + RecordBatches.MAX_TIMESTAMP_OFFSET, appendTimeMs);
+        if (delayMs == 0) {
+            int attributesIndex = start + RecordBatches.ATTRIBUTES_OFFSET;
+            batches.setShort(attributesIndex, batches.getShort(attributesIndex) | STEADY_PRODUCER_FLAGS);
+            batches.setLong(start + RecordBatches.BASE_TIMESTAMP_OFFSET, appendTimeMs);
+            batches.setLong(start + RecordBatches.PRODUCER_ID_OFFSET, producerId);
+        }
     }
 
     private void generateValue(long eventTimeMs, boolean isOddBatch) {
-        long sequence = nextOffset - (random.nextInt(100) == 0 ? random.nextInt(workload.eventsPerMs() * 30_000) : 0);
+        long sequence = generatedCount - (random.nextInt(100) == 0 ? random.nextInt(workload.eventsPerMs() * 30_000) : 0);
         UUID id = new UUID(sequence * 0x9E3779B97F4A7C15L, sequence * 0xBF58476D1CE4E5B9L);
         long cardRank = workload.hasOption(Option.HOT_CARD) && random.nextBoolean()
                 ? 0

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  */
 public record Workload(int eventsPerMs, int keyGroupCount, Set<Option> options) {
     private static final double CLUSTER_EVENTS_PER_MS = 2000;
+    private static final int CLUSTER_PARTITION_COUNT = 150;
     private static final int BACKFILL_BARRIER_EVENTS = 85_000;
     private static final long WINDOW_SIZE_MS = 60_000;
 
@@ -94,9 +95,13 @@ public record Workload(int eventsPerMs, int keyGroupCount, Set<Option> options) 
         return 1e6 * eventsPerMs / CLUSTER_EVENTS_PER_MS;
     }
 
+    int getPartitionCount() {
+        return (int) Math.ceil(CLUSTER_PARTITION_COUNT * eventsPerMs / CLUSTER_EVENTS_PER_MS);
+    }
+
     /** The event time between two barriers. */
     int getBarrierIntervalMs() {
-        return hasOption(Option.BACKFILL) ? BACKFILL_BARRIER_EVENTS / eventsPerMs : 25;
+        return hasOption(Option.BACKFILL) ? BACKFILL_BARRIER_EVENTS / eventsPerMs : 20;
     }
 
     /** The event time after which the state no longer grows. */
