@@ -2,7 +2,6 @@ package dev.gangway.localrun;
 
 import dev.gangway.localrun.sort.RecordMerger;
 import dev.gangway.operators.state.ReleasedRecords;
-import dev.gangway.operators.state.SortedRecords;
 import dev.gangway.operators.state.StageInput;
 import dev.gangway.protocol.job.Watermarks;
 
@@ -14,7 +13,6 @@ final class BarrierInput implements StageInput {
     private static final int BARRIER_BYTES = 64 << 10;
 
     private final RecordMerger input;
-    private final SortedRecords records = new SortedRecords();
     private long barrierBytes;
     private long lastTime;
 
@@ -30,15 +28,16 @@ final class BarrierInput implements StageInput {
 
     @Override
     public boolean releaseNext(ReleasedRecords released) {
-        for (; input.hasRecord() && records.getByteCount() < 2 * BARRIER_BYTES; input.moveToNext()) {
+        released.clearRecords();
+        for (; input.hasRecord() && !released.isFull(); input.moveToNext()) {
             if (barrierBytes >= BARRIER_BYTES && getWatermark() > lastTime) {
                 break;
             }
             lastTime = input.getTime();
             barrierBytes += input.getLength();
-            records.addRecord(input.getArray(), input.getOffset(), input.getLength());
+            released.addRecord(input.getArray(), input.getOffset(), input.getLength());
         }
-        return records.releaseNext(released);
+        return released.getRecordCount() > 0;
     }
 
     /** The barrier's watermark, once all of its records are released. */

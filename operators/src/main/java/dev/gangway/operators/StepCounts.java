@@ -20,6 +20,7 @@ public final class StepCounts {
 
     private static final int KIND_COUNT = Kind.values().length;
     private static final int CACHED_STEP_COUNT = 16;
+    private static final int BASE_DISTANCE_STEPS = 1 << 20;
 
     /** The counts by kind of one step. */
     private record Step(long index, long[] counts) {}
@@ -30,6 +31,8 @@ public final class StepCounts {
 
     private final long[] passedCounts = new long[KIND_COUNT];
     private long recordCount;
+    private long baseIndex;
+    private long baseMs;
     private long startMs = Long.MIN_VALUE;
 
     /** Leaves the records before {@code startMs} out of {@link #sumCountsBelow}. */
@@ -43,14 +46,30 @@ public final class StepCounts {
         if (effectiveTime < startMs) {
             return;
         }
-        long index = Math.floorDiv(effectiveTime, Watermarks.STEP_MS);
-        int cacheIndex = (int) index & (CACHED_STEP_COUNT - 1);
-        Step step = cachedSteps[cacheIndex];
+        long distanceMs = effectiveTime - baseMs;
+        // C1 compiles the division of a long to a call.
+        long index = distanceMs >>> 31 == 0
+                ? baseIndex + (int) distanceMs / (int) Watermarks.STEP_MS
+                : moveBase(effectiveTime);
+        Step step = cachedSteps[(int) index & (CACHED_STEP_COUNT - 1)];
         if (step == null || step.index != index) {
-            step = stepsByIndex.computeIfAbsent(index, unused -> new Step(index, new long[KIND_COUNT]));
-            cachedSteps[cacheIndex] = step;
+            step = loadStep(index);
         }
         step.counts[kind.ordinal()]++;
+    }
+
+    /** Returns the index of the step of {@code time}, which is then near the base. */
+    private long moveBase(long time) {
+        long index = Math.floorDiv(time, Watermarks.STEP_MS);
+        baseIndex = index - BASE_DISTANCE_STEPS;
+        baseMs = baseIndex * Watermarks.STEP_MS;
+        return index;
+    }
+
+    private Step loadStep(long index) {
+        Step step = stepsByIndex.computeIfAbsent(index, unused -> new Step(index, new long[KIND_COUNT]));
+        cachedSteps[(int) index & (CACHED_STEP_COUNT - 1)] = step;
+        return step;
     }
 
     /** The number of calls of {@link #countRecord}. */

@@ -22,7 +22,7 @@ final class DeduplicateOperator implements StageOperator {
     private final StepCounts counts;
     private final StartCheck startCheck;
     private final ReleasedRecords released = new ReleasedRecords();
-    private final CanonicalEvents copies = new CanonicalEvents();
+    private final IdBatch idBatch = new IdBatch();
     private final RecordBatchWriter rowWriter = new RecordBatchWriter();
     private final ChangelogWriter changelogWriter = new ChangelogWriter();
     private long uniqueCount;
@@ -42,16 +42,17 @@ final class DeduplicateOperator implements StageOperator {
         rowWriter.start(rows, keyGroup, 0);
         changelogWriter.start(changelog, keyGroup);
         while (input.releaseNext(released)) {
-            copies.selectCopies(released, ids);
-            int copyCount = copies.getCopyCount();
-            for (int copyIndex = 0; copyIndex < copyCount; copyIndex++) {
-                writeCopy(copies.getRecordIndex(copyIndex));
-            }
-            uniqueCount += copyCount;
-            countDuplicates(ids);
+            readIds();
+            ids.addIds(idBatch);
+            writeCopies();
         }
         rowWriter.finishBatch();
         changelogWriter.finishBatch();
+    }
+
+    @Override
+    public boolean readsSequences() {
+        return true;
     }
 
     @Override
@@ -69,43 +70,45 @@ final class DeduplicateOperator implements StageOperator {
         return edge.getMaxLatenessMs();
     }
 
-    private void countDuplicates(IdSet ids) {
+    private void readIds() {
+        idBatch.resetBatch(released.getArray());
         for (int index = 0; index < released.getRecordCount(); index++) {
-            if (copies.isDuplicate(index)) {
-                counts.countRecord(StepCounts.Kind.DUPLICATE, released.getEffectiveTime(index));
-                if (startCheck.appliesTo(released.getEffectiveTime(index)) && hasNewEventTime(index, ids)) {
-                    startCheck.markAmbiguous();
-                }
+            idBatch.addId(released.getEffectiveTime(index), released.getOffset(index) + EventRecords.ID_OFFSET);
+        }
+    }
+
+    private void writeCopies() {
+        byte[] array = released.getArray();
+        for (int index = 0; index < idBatch.idCount; index++) {
+            long effectiveTime = idBatch.times[index];
+            int statusOffset = idBatch.offsets[index] + idBatch.lengths[index];
+            if (idBatch.canonicalTimes[index] != IdBatch.NEW) {
+                countDuplicate(index, Bytes.getVarint(array, statusOffset));
+                continue;
+            }
+            uniqueCount++;
+            changelogWriter.appendEntry(effectiveTime, 0, array, idBatch.offsets[index], idBatch.lengths[index]);
+            if (EventRecords.isLate(array, statusOffset)) {
+                counts.countRecord(StepCounts.Kind.LATE, effectiveTime);
+            }
+            int end = released.getEndOffset(index);
+            int valueOffset = edge.routeEvent(array, released.getOffset(index), end);
+            if (writesUniqueRows) {
+                rowWriter.appendKeylessRow(effectiveTime, array, valueOffset, end - valueOffset);
             }
         }
     }
 
     /**
-     * Whether the duplicate has an event time after its canonical copy. If an unread copy precedes that one, the duplicate may
-     * be canonical instead, which then changes the class of each later copy.
+     * A duplicate with an event time after its canonical copy makes a start ambiguous. If an unread copy precedes that one, the
+     * duplicate may be canonical instead, which then changes the class of each later copy.
      */
-    private boolean hasNewEventTime(int recordIndex, IdSet ids) {
-        byte[] array = released.getArray();
-        long status = Bytes.getVarint(array, EventRecords.findStatusOffset(array, released.getOffset(recordIndex)));
-        long eventTimeMs = released.getEffectiveTime(recordIndex) - EventRecords.getLatenessMs(status);
-        return eventTimeMs > ids.readTime(copies.getCanonicalPosition(recordIndex));
-    }
-
-    private void writeCopy(int recordIndex) {
-        byte[] array = released.getArray();
-        int record = released.getOffset(recordIndex);
-        int end = released.getEndOffset(recordIndex);
-        long effectiveTime = released.getEffectiveTime(recordIndex);
-        int idOffset = record + EventRecords.ID_OFFSET;
-        int statusOffset = EventRecords.findStatusOffset(array, record);
-        changelogWriter.appendEntry(effectiveTime, 0, array, idOffset, statusOffset - idOffset);
-        if (EventRecords.getLatenessMs(Bytes.getVarint(array, statusOffset)) != 0) {
-            counts.countRecord(StepCounts.Kind.LATE, effectiveTime);
-        }
-        int valueOffset = edge.routeEvent(array, record, end);
-        if (writesUniqueRows) {
-            rowWriter.setTimestampMs(effectiveTime);
-            rowWriter.appendRow(null, array, valueOffset, end - valueOffset);
+    private void countDuplicate(int index, long status) {
+        long effectiveTime = idBatch.times[index];
+        counts.countRecord(StepCounts.Kind.DUPLICATE, effectiveTime);
+        if (startCheck.appliesTo(effectiveTime)
+                && effectiveTime - EventRecords.getLatenessMs(status) > idBatch.canonicalTimes[index]) {
+            startCheck.markAmbiguous();
         }
     }
 }

@@ -1,20 +1,42 @@
 package dev.gangway.operators.deduplicate;
 
+import dev.gangway.operators.format.bytes.Bytes;
 import dev.gangway.operators.format.value.Key;
-import java.util.Arrays;
+import dev.gangway.operators.state.ReleasedRecords;
 
 /** Reusable arguments and results of {@link IdSet#addIds}: ids in one array, in order of effective time. */
 final class IdBatch {
-    private static final int INITIAL_CAPACITY = 64;
+    static final int CAPACITY = ReleasedRecords.MAX_RECORD_COUNT;
+    /** The canonical time of an id that repeats none. */
+    static final long NEW = Long.MIN_VALUE;
+
+    private static final long HASH_MULTIPLIER = 0xD6E8FEB86659FD93L;
+
+    final long[] times = new long[CAPACITY];
+    final int[] offsets = new int[CAPACITY];
+    final int[] lengths = new int[CAPACITY];
+    final int[] hashes = new int[CAPACITY];
+    /** The effective time of the copy that each id repeats, or {@link #NEW}. */
+    final long[] canonicalTimes = new long[CAPACITY];
 
     byte[] array = new byte[0];
     int idCount;
-    long[] times = new long[INITIAL_CAPACITY];
-    int[] offsets = new int[INITIAL_CAPACITY];
-    int[] hashes = new int[INITIAL_CAPACITY];
 
-    /** The id's new log position; for a duplicate, the bitwise complement of the position that it duplicates. */
-    long[] results = new long[INITIAL_CAPACITY];
+    /** Half the work of {@link Key#computeHash}, which cannot change. */
+    static int computeHash(byte[] array, int offset, int length) {
+        long hash = length;
+        int end = offset + length;
+        for (; end - offset > Long.BYTES; offset += Long.BYTES) {
+            hash = mixBits(hash ^ Bytes.getLong(array, offset));
+        }
+        hash = mixBits(hash ^ Bytes.getPartialWord(array, offset, end - offset));
+        return IdTable.truncateHash(hash * HASH_MULTIPLIER >>> Integer.SIZE);
+    }
+
+    private static long mixBits(long value) {
+        long product = value * HASH_MULTIPLIER;
+        return product ^ product >>> Integer.SIZE;
+    }
 
     void resetBatch(byte[] array) {
         this.array = array;
@@ -22,15 +44,12 @@ final class IdBatch {
     }
 
     void addId(long effectiveTime, int offset) {
-        if (idCount == times.length) {
-            times = Arrays.copyOf(times, 2 * idCount);
-            offsets = Arrays.copyOf(offsets, 2 * idCount);
-            hashes = Arrays.copyOf(hashes, 2 * idCount);
-            results = Arrays.copyOf(results, 2 * idCount);
-        }
-        times[idCount] = effectiveTime;
-        offsets[idCount] = offset;
-        hashes[idCount] = IdSet.computeHash(array, offset, Key.getEncodedLength(array, offset));
-        idCount++;
+        int index = idCount++;
+        int length = Key.getEncodedLength(array, offset);
+        times[index] = effectiveTime;
+        offsets[index] = offset;
+        lengths[index] = length;
+        hashes[index] = computeHash(array, offset, length);
+        canonicalTimes[index] = NEW;
     }
 }

@@ -31,6 +31,10 @@ final class IdLog extends EntryLog {
             return array;
         }
 
+        int computeHash() {
+            return IdBatch.computeHash(array, entry.getKeyOffset(), entry.getKeyLength());
+        }
+
         int getKeyOffset() {
             return entry.getKeyOffset();
         }

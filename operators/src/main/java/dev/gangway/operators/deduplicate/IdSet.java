@@ -1,10 +1,7 @@
 package dev.gangway.operators.deduplicate;
 
-import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.state.EntryCursor;
-import dev.gangway.operators.state.LogIndex;
 import dev.gangway.operators.state.MemoryAccount;
-import dev.gangway.operators.state.StateLimitException;
 import dev.gangway.protocol.job.UpdateHistory;
 import dev.gangway.protocol.job.UpdatedDuration;
 import java.util.Arrays;
@@ -12,20 +9,16 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The ids of one key group's canonical copies: a log in time order, and a hash index of each id's newest entry.
+ * The ids of one key group's canonical copies: a log in time order, and a hash index of its entries.
  *
- * <p>A lookup compares the whole id and the stored time, so a result
- * never depends on when memory was freed. If an id returns after the retention, the value of its new entry is the
- * position of the previous one, which lets an undo restore the slot.
+ * <p>A lookup compares the whole id and the stored time, so a result never depends on when memory was freed. If an id
+ * returns after the retention, its new entry takes the slot of the previous one, and stores that position for an undo.
  *
- * <p>Ids from the changelog are only appended to the log. They are indexed on request, or when a lookup needs them.
+ * <p>Ids from the changelog are only appended to the log. They are indexed on request, or when a lookup needs them. That
+ * takes no lookup, so an id may have several slots.
  */
-final class IdSet extends LogIndex {
+final class IdSet {
     private static final long ALL_INDEXED = Long.MAX_VALUE;
-    private static final int PREFETCH_ID_COUNT = 256;
-
-    /** Most ids are new, and the probe for one ends at an empty slot. */
-    private static final int PROBE_LENGTH = 8;
 
     private UpdatedDuration retention;
     /** See {@link UpdateHistory#findSuspendedRetention}. */
@@ -33,6 +26,7 @@ final class IdSet extends LogIndex {
 
     private long suspensionEndMs = Long.MIN_VALUE;
     private final IdLog log;
+    private final IdIndex index;
     private final IdLog.Cursor candidate;
     /** The entries from this position on are not in the index. */
     private long unindexedPosition = ALL_INDEXED;
@@ -40,13 +34,9 @@ final class IdSet extends LogIndex {
     private long lastRestoredTime = Long.MIN_VALUE;
 
     IdSet(long retentionMs, MemoryAccount memory) {
-        this(retentionMs, new IdLog(memory), memory);
-    }
-
-    private IdSet(long retentionMs, IdLog log, MemoryAccount memory) {
-        super(log, memory);
         retention = UpdatedDuration.createConstant(retentionMs);
-        this.log = log;
+        log = new IdLog(memory);
+        index = new IdIndex(log, memory);
         candidate = log.createCursor();
     }
 
@@ -69,10 +59,6 @@ final class IdSet extends LogIndex {
         return retention;
     }
 
-    static int computeHash(byte[] array, int offset, int length) {
-        return truncateHash((int) Key.computeHash(array, offset, length));
-    }
-
     long getIdCount() {
         return log.getEntryCount();
     }
@@ -87,93 +73,111 @@ final class IdSet extends LogIndex {
             unindexedPosition = log.getTailPosition();
         }
         log.appendEntry(time, 0, array, offset, length);
-        sweepDeadSlots();
         lastRestoredTime = time;
     }
 
     /** Indexes about {@code maxIdCount} more of the restored ids. */
     void extendIndex(long maxIdCount) {
-        if (unindexedPosition == ALL_INDEXED) {
+        if (unindexedPosition == ALL_INDEXED || maxIdCount == 0) {
             return;
         }
         IdBatch batch = new IdBatch();
-        IdLog.Cursor entry = log.createCursor();
-        entry.seekPosition(unindexedPosition);
+        long[] positions = new long[IdBatch.CAPACITY];
+        IdLog.Cursor entry = seekUnindexedEntry();
         for (long idCount = 0;
                 idCount < maxIdCount && entry.getTime() != EntryCursor.END_TIME;
                 idCount += batch.idCount) {
             batch.resetBatch(entry.getArray());
-            for (; batch.idCount < PREFETCH_ID_COUNT && entry.getArray() == batch.array; entry.moveToNext()) {
+            for (; batch.idCount < IdBatch.CAPACITY && entry.getArray() == batch.array; entry.moveToNext()) {
+                positions[batch.idCount] = entry.getPosition();
                 batch.addId(entry.getTime(), entry.getKeyOffset());
-                batch.results[batch.idCount - 1] = entry.getPosition();
             }
-            indexEntries(batch);
+            index.prepareForIds(batch.idCount);
+            index.prefetchBuckets(batch.hashes, batch.idCount);
+            for (int idIndex = 0; idIndex < batch.idCount; idIndex++) {
+                index.selectTable(batch.hashes[idIndex]).addPosition(batch.hashes[idIndex], positions[idIndex]);
+            }
         }
         unindexedPosition = entry.getTime() == EntryCursor.END_TIME ? ALL_INDEXED : entry.getPosition();
     }
 
-    /** Points the slot of each id at the position in {@link IdBatch#results}. */
-    private void indexEntries(IdBatch batch) {
-        prefetchSlots(batch.hashes, 0, batch.idCount, PROBE_LENGTH);
-        for (int index = 0; index < batch.idCount; index++) {
-            int hash = batch.hashes[index];
-            int offset = batch.offsets[index];
-            long[] segment = getSegment(hash);
-            int slotIndex = findSlot(segment, hash, batch.array, offset, Key.getEncodedLength(batch.array, offset));
-            if (segment[slotIndex] == 0) {
-                slotIndex = claimSlot(segment, hash, slotIndex);
-            }
-            getSegment(hash)[slotIndex] = encodeSlot(hash, batch.results[index]);
+    /** Skips the entries that no later copy can duplicate. */
+    private IdLog.Cursor seekUnindexedEntry() {
+        lastRestoredTime = log.getLastTime();
+        IdLog.Cursor entry = log.createCursor();
+        entry.seekPosition(unindexedPosition);
+        if (entry.getTime() != EntryCursor.END_TIME && entry.getTime() < retention.subtractFrom(lastRestoredTime)) {
+            entry.seekTime(retention.subtractFrom(lastRestoredTime));
         }
+        return entry;
     }
 
     /** Indexes all restored ids. */
     void completeIndex() {
-        // A suspended retention may span several entries of one id.
-        if (unindexedPosition <= log.getHeadPosition()
-                && (log.getEntryCount() == 0 || retention.subtractFrom(log.getLastTime()) >= suspensionEndMs)) {
-            loadIndex();
-        } else {
-            unindexedPosition = Math.max(unindexedPosition, log.getHeadPosition());
+        if (unindexedPosition > log.getHeadPosition() || log.getEntryCount() == 0) {
             extendIndex(Long.MAX_VALUE);
-        }
-    }
-
-    /** Needs no lookup: the ids of the last retention all differ, and no later copy can duplicate an older entry. */
-    private void loadIndex() {
-        unindexedPosition = ALL_INDEXED;
-        lastRestoredTime = log.getLastTime();
-        if (log.getEntryCount() == 0) {
             return;
         }
-        startLoad(log.getEntryCount());
-        IdLog.Cursor entry = log.createCursor();
-        for (entry.seekTime(retention.subtractFrom(lastRestoredTime));
-                entry.getTime() != EntryCursor.END_TIME;
-                entry.moveToNext()) {
-            int hash = computeHash(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
-            loadSlot(encodeSlot(hash, entry.getPosition()));
+        IdTable.Loader loader = index.startLoad();
+        for (IdLog.Cursor entry = seekUnindexedEntry(); entry.getTime() != EntryCursor.END_TIME; entry.moveToNext()) {
+            loader.addPosition(entry.computeHash(), entry.getPosition());
         }
-        finishLoad();
+        loader.finishLoad();
+        unindexedPosition = ALL_INDEXED;
     }
 
-    /** Adds each id that has no entry within the retention before its time, and sets {@link IdBatch#results}. */
+    /**
+     * Adds each id that has no entry within the retention before its time, and sets {@link IdBatch#canonicalTimes} for
+     * the others. It skips an id whose canonical time is already set.
+     */
     void addIds(IdBatch batch) {
         completeIndex();
-        for (int start = 0; start < batch.idCount; start += PREFETCH_ID_COUNT) {
-            int end = Math.min(start + PREFETCH_ID_COUNT, batch.idCount);
-            sweepDeadSlots();
-            prefetchSlots(batch.hashes, start, end, PROBE_LENGTH);
-            for (int index = start; index < end; index++) {
-                batch.results[index] =
-                        addId(batch.times[index], batch.hashes[index], batch.array, batch.offsets[index]);
+        index.prepareForIds(batch.idCount);
+        index.prefetchBuckets(batch.hashes, batch.idCount);
+        for (int idIndex = 0; idIndex < batch.idCount; idIndex++) {
+            int hash = batch.hashes[idIndex];
+            IdTable table = index.selectTable(hash);
+            long previousPosition = table.mayContainHash(hash) ? findPreviousEntry(table, batch, idIndex) : 0;
+            if (batch.canonicalTimes[idIndex] == IdBatch.NEW) {
+                table.addPosition(
+                        hash,
+                        log.appendEntry(
+                                batch.times[idIndex],
+                                previousPosition,
+                                batch.array,
+                                batch.offsets[idIndex],
+                                batch.lengths[idIndex]));
             }
         }
     }
 
-    long readTime(long position) {
+    /** Sets the canonical time of a duplicate. For a new id, it removes the slot of an expired entry, and returns its position or 0. */
+    private long findPreviousEntry(IdTable table, IdBatch batch, int idIndex) {
+        if (batch.canonicalTimes[idIndex] != IdBatch.NEW) {
+            return 0;
+        }
+        int hash = batch.hashes[idIndex];
+        long position = table.findNewestPosition(
+                hash,
+                candidatePosition ->
+                        hasId(candidatePosition, batch.array, batch.offsets[idIndex], batch.lengths[idIndex]));
+        if (position == 0) {
+            return 0;
+        }
         candidate.seekPosition(position);
-        return candidate.getTime();
+        if (candidate.getTime() >= findMinCanonicalTime(batch.times[idIndex])) {
+            batch.canonicalTimes[idIndex] = candidate.getTime();
+        } else {
+            table.removePosition(hash, position);
+        }
+        return position;
+    }
+
+    private boolean hasId(long position, byte[] array, int offset, int length) {
+        candidate.seekPosition(position);
+        int keyOffset = candidate.getKeyOffset();
+        return Arrays.equals(
+                candidate.getArray(), keyOffset, keyOffset + candidate.getKeyLength(), array, offset, offset + length);
     }
 
     /** Removes the entries at or after {@code watermark}. */
@@ -182,7 +186,7 @@ final class IdSet extends LogIndex {
             return;
         }
         if (watermark <= lastRestoredTime) {
-            clearSlots();
+            index.clearSlots();
             unindexedPosition = 0;
         } else {
             undoSlots(watermark);
@@ -193,16 +197,12 @@ final class IdSet extends LogIndex {
     private void undoSlots(long watermark) {
         IdLog.Cursor entry = log.createCursor();
         entry.seekTime(watermark);
-        long newTail = entry.getPosition();
-        long deadPosition = log.getHeadPosition() - 1;
-        for (; entry.getTime() != EntryCursor.END_TIME; entry.moveToNext()) {
-            // An id's slot points to the last of its entries; the first removed one knows what to restore.
-            long previous = entry.getPreviousPosition();
-            if (previous < newTail) {
-                int hash = computeHash(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
-                long[] segment = getSegment(hash);
-                int index = findSlot(segment, hash, entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
-                segment[index] = encodeSlot(hash, Math.max(previous, deadPosition));
+        for (long newTail = entry.getPosition(); entry.getTime() != EntryCursor.END_TIME; entry.moveToNext()) {
+            int hash = entry.computeHash();
+            IdTable table = index.selectTable(hash);
+            table.removePosition(hash, entry.getPosition());
+            if (entry.getPreviousPosition() >= log.getHeadPosition() && entry.getPreviousPosition() < newTail) {
+                table.addPosition(hash, entry.getPreviousPosition());
             }
         }
     }
@@ -210,55 +210,10 @@ final class IdSet extends LogIndex {
     /** Frees entries that no copy at or after {@code watermark} can duplicate. */
     void releaseBefore(long watermark) {
         log.releaseBefore(retention.subtractFrom(watermark));
-
-        shrinkSegment(unindexedPosition <= log.getHeadPosition() ? 0 : log.getEntryCount());
-    }
-
-    private long addId(long time, int hash, byte[] array, int offset) {
-        int length = Key.getEncodedLength(array, offset);
-        long[] segment = getSegment(hash);
-        int index = findSlot(segment, hash, array, offset, length);
-        long previousPosition = 0;
-        if (segment[index] == 0) {
-            index = claimSlot(segment, hash, index);
-            segment = getSegment(hash);
-        } else if (candidate.getTime() >= findMinCanonicalTime(time)) {
-            return ~candidate.getPosition();
+        if (unindexedPosition <= log.getHeadPosition() || log.getEntryCount() == 0) {
+            index.clearSlots();
         } else {
-            previousPosition = candidate.getPosition();
-        }
-        long position = log.appendEntry(time, previousPosition, array, offset, length);
-        segment[index] = encodeSlot(hash, position);
-        return position;
-    }
-
-    /** Returns the index of the id's slot, with {@link #candidate} at its entry, or else that of an empty slot. */
-    private int findSlot(long[] segment, int hash, byte[] array, int offset, int length) {
-        int index = getHomeIndex(segment, hash);
-        for (long slot = segment[index]; slot != 0; slot = segment[index]) {
-            if (getHash(slot) == hash && refersToId(slot, array, offset, length)) {
-                break;
-            }
-            index = getNextIndex(segment, index);
-        }
-        return index;
-    }
-
-    private boolean refersToId(long slot, byte[] array, int offset, int length) {
-        long position = decodePosition(slot);
-        if (position >= log.getTailPosition()) {
-            return false;
-        }
-        candidate.seekPosition(position);
-        int keyOffset = candidate.getKeyOffset();
-        return Arrays.equals(
-                candidate.getArray(), keyOffset, keyOffset + candidate.getKeyLength(), array, offset, offset + length);
-    }
-
-    private void sweepDeadSlots() {
-        if (!sweepAheadOfTail()) {
-            throw new StateLimitException("one key group retains idCount=" + getIdCount() + " in more than "
-                    + MAX_LOG_SPAN + " bytes; shorten deduplicate.retention or raise max_parallelism");
+            index.followHead();
         }
     }
 }

@@ -42,6 +42,10 @@ public final class EventRecords {
         return status >>> 1;
     }
 
+    public static boolean isLate(byte[] array, int statusOffset) {
+        return (array[statusOffset] & ~1) != 0;
+    }
+
     public static boolean hasProblems(long status) {
         return (status & 1) != 0;
     }

@@ -55,6 +55,11 @@ public final class ExceptionStage implements Stage {
             rowWriter.finishBatch();
         }
 
+        @Override
+        public boolean readsSequences() {
+            return true;
+        }
+
         private void writeRow(int index) {
             byte[] array = released.getArray();
             int idLengthOffset = released.getOffset(index) + ExceptionRouter.ID_LENGTH_OFFSET;

@@ -10,6 +10,7 @@ import dev.gangway.operators.stage.OperatorContext;
 import dev.gangway.operators.stage.Stage;
 import dev.gangway.operators.stage.StageOperator;
 import dev.gangway.operators.state.MemoryAccount;
+import dev.gangway.operators.state.PendingRecords;
 import dev.gangway.protocol.job.JobSpec;
 import org.jspecify.annotations.Nullable;
 
@@ -51,10 +52,11 @@ public final class LocalExecutor {
                     stage.createOperator(context),
                     new KeyGroupProcessor[plan.getKeyGroupCount()],
                     new KeyGroupState[plan.getKeyGroupCount()]);
+            PendingRecords input = running.operator.createInput(memory);
             for (int keyGroup = 0; keyGroup < plan.getKeyGroupCount(); keyGroup++) {
                 KeyGroupState state = storage.openState(stage, keyGroup);
                 running.states[keyGroup] = state;
-                running.processors[keyGroup] = new KeyGroupProcessor(running.operator, keyGroup, state, memory);
+                running.processors[keyGroup] = new KeyGroupProcessor(running.operator, input, keyGroup, state);
             }
             stagesById[stage.getStageId()] = running;
         }

@@ -10,7 +10,6 @@ import dev.gangway.protocol.log.BatchDecompressor;
 import dev.gangway.protocol.log.ProgressHeader;
 import dev.gangway.protocol.log.RecordBatches;
 import dev.gangway.protocol.registry.SchemaPrefix;
-import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
@@ -35,6 +34,8 @@ final class BatchReader {
 
     /** The size of the records that {@link #requireSchemas} has opened for the next {@link #readBatch}, or -1. */
     private int openedBytes = -1;
+    /** Where the opened records start in the cursor's array. */
+    private int recordsOffset;
 
     BatchReader(RecordClassifier classifier, @Nullable WriterSchemas schemas, StartCheck startCheck) {
         this.startCheck = startCheck;
@@ -42,46 +43,42 @@ final class BatchReader {
         this.schemas = schemas;
     }
 
-    /** Precedes {@link #readBatch}, so that a batch is read completely or not at all. Throws {@link UnknownSchemasException}. */
-    void requireSchemas(ByteBuf batches, int index) {
+    /** Precedes {@link #readBatch}, so that a batch is read completely or not at all. Throws {@link UnknownSchemasException}, and may then have moved {@code batch}. */
+    void requireSchemas(InputBatch batch) {
         if (schemas == null) {
             return;
         }
-        long appendTimeMs = batches.getLong(index + RecordBatches.MAX_TIMESTAMP_OFFSET);
+        long appendTimeMs = batch.getAppendTimeMs();
         schemas.startBatch(appendTimeMs);
         Set<Integer> unknownIds = new LinkedHashSet<>();
-        int recordBytes = collectUnknownIds(schemas, batches, index, unknownIds);
+        int recordBytes = collectUnknownIds(schemas, batch, unknownIds);
         if (!unknownIds.isEmpty()) {
             // A request for each batch would cost a metadata commit for each.
-            int nextIndex = index + RecordBatches.getSize(batches, index);
             long scannedBytes = 0;
             long lastAppendTimeMs = appendTimeMs;
             while (recordBytes >= 0
-                    && nextIndex < batches.writerIndex()
                     && scannedBytes < MAX_LOOKAHEAD_BYTES
-                    && unknownIds.size() < MAX_REQUESTED_IDS) {
-                recordBytes = collectUnknownIds(schemas, batches, nextIndex, unknownIds);
+                    && unknownIds.size() < MAX_REQUESTED_IDS
+                    && batch.moveToNext()) {
+                recordBytes = collectUnknownIds(schemas, batch, unknownIds);
                 scannedBytes += recordBytes;
-                lastAppendTimeMs =
-                        Math.max(lastAppendTimeMs, batches.getLong(nextIndex + RecordBatches.MAX_TIMESTAMP_OFFSET));
-                nextIndex += RecordBatches.getSize(batches, nextIndex);
+                lastAppendTimeMs = Math.max(lastAppendTimeMs, batch.getAppendTimeMs());
             }
             throw new UnknownSchemasException(
                     unknownIds.stream().mapToInt(Integer::intValue).toArray(), appendTimeMs, lastAppendTimeMs);
         }
         if (recordBytes >= 0) {
-            cursor.wrapRecords(cursor.getArray(), 0, recordBytes);
+            cursor.wrapRecords(cursor.getArray(), recordsOffset, recordBytes);
             openedBytes = recordBytes;
         }
     }
 
     /** Returns the size of the batch's records, or -1 if it is undecodable, which {@link #readBatch} reports. */
-    private int collectUnknownIds(WriterSchemas knownSchemas, ByteBuf batches, int index, Set<Integer> unknownIds) {
+    private int collectUnknownIds(WriterSchemas knownSchemas, InputBatch batch, Set<Integer> unknownIds) {
         int recordBytes;
         try {
-            int attributes = batches.getShort(index + RecordBatches.ATTRIBUTES_OFFSET);
-            recordBytes = openRecords(batches, index, attributes & RecordBatches.COMPRESSION_MASK);
-            cursor.validateRecordCount(batches.getInt(index + RecordBatches.LAST_OFFSET_DELTA_OFFSET) + 1L);
+            recordBytes = openRecords(batch);
+            cursor.validateRecordCount(batch.getRecordCount());
         } catch (MalformedDataException e) {
             return -1;
         }
@@ -103,37 +100,24 @@ final class BatchReader {
         return SchemaPrefix.readId(cursor.getArray(), cursor.getValueOffset(), cursor.getValueLength());
     }
 
-    /** Reads the batch at {@code index} from {@code state.nextOffset} on, and advances that offset. Returns the batch's decompressed size. */
-    int readBatch(ByteBuf batches, int index, PartitionState state) {
-        long baseOffset = batches.getLong(index + RecordBatches.BASE_OFFSET_OFFSET);
-        long recordCount = batches.getInt(index + RecordBatches.LAST_OFFSET_DELTA_OFFSET) + 1L;
-        long endOffset = Math.min(baseOffset + recordCount, state.endOffset);
-        long appendTimeMs = batches.getLong(index + RecordBatches.MAX_TIMESTAMP_OFFSET);
-        int attributes = batches.getShort(index + RecordBatches.ATTRIBUTES_OFFSET);
-        summary.resetSummary(
-                batches.getLong(index + RecordBatches.PRODUCER_ID_OFFSET),
-                appendTimeMs,
-                batches.getInt(index + RecordBatches.BASE_SEQUENCE_OFFSET),
-                attributes);
-
-        int decodedBytes = RecordBatches.getSize(batches, index);
+    /** Reads the batch from {@code state.nextOffset} on, and advances that offset. Returns the batch's decompressed size. */
+    int readBatch(InputBatch batch, PartitionState state) {
+        long baseOffset = batch.getBaseOffset();
+        long endOffset = Math.min(baseOffset + batch.getRecordCount(), state.endOffset);
+        long appendTimeMs = batch.getAppendTimeMs();
+        summary.resetSummary(batch.getProducerId(), appendTimeMs, batch.getBaseSequence(), batch.getAttributes());
+        int decodedBytes = batch.getSize();
         String batchFailure = null;
         try {
-            int recordBytes = openedBytes >= 0
-                    ? openedBytes
-                    : openRecords(batches, index, attributes & RecordBatches.COMPRESSION_MASK);
+            int recordBytes = openedBytes >= 0 ? openedBytes : openRecords(batch);
             openedBytes = -1;
             decodedBytes = RecordBatches.HEADER_BYTES + recordBytes;
-            cursor.validateRecordCount(recordCount);
+            cursor.validateRecordCount(batch.getRecordCount());
         } catch (MalformedDataException e) {
             batchFailure = "undecodable record batch: " + e.getDetail();
         }
         if (batchFailure == null) {
-            readRecords(
-                    state,
-                    baseOffset,
-                    endOffset,
-                    state.readsOutput ? batches.getLong(index + RecordBatches.BASE_TIMESTAMP_OFFSET) : appendTimeMs);
+            readRecords(state, baseOffset, endOffset, state.readsOutput ? batch.getBaseTimestampMs() : appendTimeMs);
         } else {
             for (long offset = Math.max(baseOffset, state.nextOffset); offset < endOffset; offset++) {
                 classifier.reportMalformed(state, offset, batchFailure);
@@ -150,15 +134,16 @@ final class BatchReader {
     }
 
     @SuppressWarnings("ByteBufferBackingArray") // The records start at index 0 of their array.
-    private int openRecords(ByteBuf batches, int index, int codec) {
-        int length = RecordBatches.getSize(batches, index) - RecordBatches.HEADER_BYTES;
-        storedRecords.clear();
-        storedRecords.reserveBytes(length);
-        batches.getBytes(index + RecordBatches.HEADER_BYTES, storedRecords.getArray(), 0, length);
+    private int openRecords(InputBatch batch) {
+        int length = batch.getSize() - RecordBatches.HEADER_BYTES;
+        int codec = batch.getAttributes() & RecordBatches.COMPRESSION_MASK;
+        recordsOffset = codec == 0 ? batch.getRecordsOffset() : 0;
         if (codec == 0) {
-            cursor.wrapRecords(storedRecords.getArray(), 0, length);
+            cursor.wrapRecords(batch.getArray(), recordsOffset, length);
             return length;
         }
+        storedRecords.clear();
+        storedRecords.writeBytes(batch.getArray(), batch.getRecordsOffset(), length);
         try {
             ByteBuffer records = decompressor.decompressRecords(codec, storedRecords.getArray(), length);
             cursor.wrapRecords(records.array(), 0, records.limit());
@@ -170,6 +155,7 @@ final class BatchReader {
 
     /** The rows of another job have their own timestamps, relative to {@code batchTimeMs}. */
     private void readRecords(PartitionState state, long baseOffset, long endOffset, long batchTimeMs) {
+        long runEndOffset = baseOffset;
         for (long offset = baseOffset; offset < endOffset; offset++) {
             long appendTimeMs = batchTimeMs + (state.readsOutput ? cursor.peekTimestampDelta() : 0);
             try {
@@ -187,10 +173,15 @@ final class BatchReader {
                 }
             }
             if (offset >= state.nextOffset) {
-                if (state.readsOutput) {
-                    state.watermark.advanceClock(appendTimeMs);
+                if (offset >= runEndOffset) {
+                    if (state.readsOutput) {
+                        state.watermark.advanceClock(appendTimeMs);
+                    }
+                    classifier.startRun(state, offset, appendTimeMs);
+                    runEndOffset = state.readsOutput || state.isBackfilled(offset) ? offset + 1 : endOffset;
                 }
-                classifier.classifyRecord(state, offset, appendTimeMs, cursor, summary);
+                classifier.classifyValue(
+                        state, offset, cursor.getArray(), cursor.getValueOffset(), cursor.getValueLength(), summary);
             }
         }
     }

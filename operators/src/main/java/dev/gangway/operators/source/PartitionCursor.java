@@ -13,9 +13,11 @@ import java.util.List;
  * was restored.
  */
 public abstract sealed class PartitionCursor permits PartitionReader, RangeReader {
+    final SourceOperator source;
     final PartitionState state;
 
-    PartitionCursor(PartitionState state) {
+    PartitionCursor(SourceOperator source, PartitionState state) {
+        this.source = source;
         this.state = state;
     }
 
@@ -37,32 +39,40 @@ public abstract sealed class PartitionCursor permits PartitionReader, RangeReade
     public final long readSlice(ByteBuf batches, List<LogEvent> events, long clockMs, long readClockMs, long maxBytes) {
         int eventIndex = skipObservedEvents(events, 0);
         long decodedBytes = 0;
-        while (batches.isReadable() && !isAtEnd()) {
-            if (decodedBytes >= maxBytes) {
-                return decodedBytes;
+        InputBatch batch = source.inputBatch;
+        batch.wrapBatches(batches);
+        int index = batches.readerIndex();
+        try {
+            for (int endIndex = batches.writerIndex(); index < endIndex && !isAtEnd(); index = batch.getEndIndex()) {
+                if (decodedBytes >= maxBytes) {
+                    return decodedBytes;
+                }
+                batch.moveToIndex(index);
+                if (hasUnreadRecords(batch)) {
+                    long timeMs = state.readsOutput ? batch.getBaseTimestampMs() : batch.getAppendTimeMs();
+                    boolean hasReadClock = RecordBatches.hasReadClock(batch.getAttributes());
+                    eventIndex = advanceClock(
+                            events, eventIndex, timeMs, hasReadClock ? batch.getBaseTimestampMs() : timeMs);
+                    decodedBytes += readBatch(batch);
+                    onProgress();
+                }
             }
-            int index = batches.readerIndex();
-            long baseOffset = batches.getLong(index + RecordBatches.BASE_OFFSET_OFFSET);
-            if (baseOffset > state.nextOffset && !LostOffsets.canFollow(state.nextOffset, baseOffset)) {
-                throw new IllegalStateException("partition=" + state.partition + " has a batch at baseOffset="
-                        + baseOffset + ", but nextOffset=" + state.nextOffset);
-            }
-            if (baseOffset + batches.getInt(index + RecordBatches.LAST_OFFSET_DELTA_OFFSET) >= state.nextOffset) {
-                long baseTimeMs = batches.getLong(index + RecordBatches.BASE_TIMESTAMP_OFFSET);
-                long timeMs =
-                        state.readsOutput ? baseTimeMs : batches.getLong(index + RecordBatches.MAX_TIMESTAMP_OFFSET);
-                boolean hasReadClock =
-                        RecordBatches.hasReadClock(batches.getShort(index + RecordBatches.ATTRIBUTES_OFFSET));
-                eventIndex = advanceClock(events, eventIndex, timeMs, hasReadClock ? baseTimeMs : timeMs);
-                decodedBytes += readBatch(batches, index);
-                onProgress();
-            }
-            batches.skipBytes(RecordBatches.getSize(batches, index));
+        } finally {
+            batches.readerIndex(index);
         }
         batches.skipBytes(batches.readableBytes());
         advanceClock(events, eventIndex, clockMs, readClockMs);
         onProgress();
         return decodedBytes;
+    }
+
+    private boolean hasUnreadRecords(InputBatch batch) {
+        long baseOffset = batch.getBaseOffset();
+        if (baseOffset > state.nextOffset && !LostOffsets.canFollow(state.nextOffset, baseOffset)) {
+            throw new IllegalStateException("partition=" + state.partition + " has a batch at baseOffset=" + baseOffset
+                    + ", but nextOffset=" + state.nextOffset);
+        }
+        return baseOffset + batch.getRecordCount() > state.nextOffset;
     }
 
     private int skipObservedEvents(List<LogEvent> events, int firstEventIndex) {
@@ -108,8 +118,8 @@ public abstract sealed class PartitionCursor permits PartitionReader, RangeReade
     /** Whether the cursor ignores all further batches. */
     public abstract boolean isAtEnd();
 
-    /** Reads the batch at {@code index}, which contains the next offset, and returns its decompressed size. */
-    abstract int readBatch(ByteBuf batches, int index);
+    /** Reads the batch, which contains the next offset, and returns its decompressed size. */
+    abstract int readBatch(InputBatch batch);
 
     /** Called after log events, before the batch that follows them. */
     void onLogEvents() {}

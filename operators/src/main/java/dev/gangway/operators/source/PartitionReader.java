@@ -3,9 +3,7 @@ package dev.gangway.operators.source;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.protocol.job.Watermarks;
-import dev.gangway.protocol.log.RecordBatches;
 import dev.gangway.protocol.log.WatermarkHold;
-import io.netty.buffer.ByteBuf;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +18,6 @@ public final class PartitionReader extends PartitionCursor {
     private static final long REPLAY_POINT_INTERVAL_MS = 50;
     private static final long REPLAY_POINT_INTERVAL_BYTES = 256 << 10;
 
-    private final SourceOperator source;
     private final ReplayPoints replayPoints;
     private final DeferredRanges deferred;
     private @Nullable RangeReader rangeReader;
@@ -32,21 +29,20 @@ public final class PartitionReader extends PartitionCursor {
     private long maxEffectiveTime = Long.MIN_VALUE;
 
     PartitionReader(SourceOperator source, PartitionState state) {
-        super(state);
-        this.source = source;
+        super(source, state);
         replayPoints = new ReplayPoints(state.createCheckpoint());
         deferred = new DeferredRanges(source.computeRangeBytes());
         replayPointClockMs = state.clockMs;
     }
 
     @Override
-    int readBatch(ByteBuf batches, int index) {
+    int readBatch(InputBatch batch) {
         RecordFilter filter = source.filter;
-        source.batchReader.requireSchemas(batches, index);
+        source.batchReader.requireSchemas(batch);
         DeferredRange range = source.isOverBudget() ? deferred.startBatch(state) : null;
         filter.startScan(state.committedWatermark, range);
-        int decodedBytes = source.batchReader.readBatch(batches, index, state);
-        int batchBytes = RecordBatches.getSize(batches, index);
+        int decodedBytes = source.batchReader.readBatch(batch, state);
+        int batchBytes = batch.getSize();
         if (range != null) {
             deferred.finishBatch(range, state.nextOffset, batchBytes);
         }

@@ -1,8 +1,6 @@
 package dev.gangway.operators.source;
 
 import dev.gangway.protocol.job.CanonicalPosition;
-import dev.gangway.protocol.log.RecordBatches;
-import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.List;
 
@@ -13,7 +11,6 @@ import java.util.List;
  * Otherwise each of them would make the range due once more.
  */
 public final class RangeReader extends PartitionCursor {
-    private final SourceOperator source;
     private final DeferredRanges deferred;
     private final ArrayDeque<DeferredRange> ranges;
     private final CanonicalPosition end;
@@ -33,8 +30,7 @@ public final class RangeReader extends PartitionCursor {
             DeferredRanges deferred,
             List<DeferredRange> ranges,
             CanonicalPosition end) {
-        super(state);
-        this.source = source;
+        super(source, state);
         this.deferred = deferred;
         this.ranges = new ArrayDeque<>(ranges);
         this.end = end;
@@ -44,16 +40,16 @@ public final class RangeReader extends PartitionCursor {
     }
 
     @Override
-    int readBatch(ByteBuf batches, int index) {
-        source.batchReader.requireSchemas(batches, index);
+    int readBatch(InputBatch batch) {
+        source.batchReader.requireSchemas(batch);
         DeferredRange range = ranges.element();
         if (remainder.storedBytes == 0) {
             rangeEnd =
                     source.hasOutlierBudget() ? end.max(CanonicalPosition.atTime(range.times.findOutlierLimit())) : end;
         }
         source.filter.startReread(range.minPosition, end, rangeEnd, remainder);
-        int decodedBytes = source.batchReader.readBatch(batches, index, state);
-        int batchBytes = RecordBatches.getSize(batches, index);
+        int decodedBytes = source.batchReader.readBatch(batch, state);
+        int batchBytes = batch.getSize();
         remainder.addBatch(state.nextOffset, batchBytes);
         remainingBytes -= batchBytes;
         if (state.nextOffset >= range.endOffset) {

@@ -3,7 +3,6 @@ package dev.gangway.operators.source;
 import dev.gangway.operators.StepCounts;
 import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.format.bytes.MalformedDataException;
-import dev.gangway.operators.format.bytes.RecordCursor;
 import dev.gangway.operators.format.decoder.EventDecoder;
 import dev.gangway.operators.format.decoder.EventDecoders;
 import dev.gangway.operators.format.decoder.WriterSchemas;
@@ -39,11 +38,18 @@ final class RecordClassifier {
     private final UpdatedDuration expiry;
     private final StepCounts counts = new StepCounts();
 
+    /** Of the current run. */
+    private EventDecoder decoder;
+
+    private long watermark;
+    private long appendTimeMs;
+
     RecordClassifier(JobSpec job, RecordFilter filter, EventSink sink, @Nullable WriterSchemas schemas) {
         this.filter = filter;
         this.sink = sink;
         exceptionRows = new ExceptionRows(job);
         decoders = new EventDecoders(job, schemas);
+        decoder = decoders.getDecoder(0, false);
         timeDetails = new TimeDetails(job);
         usesAppendTime = job.source().eventTimeField() == null;
         maxClockSkewMs = job.source().maxClockSkewMs();
@@ -52,30 +58,23 @@ final class RecordClassifier {
         expiry = job.buildRetention();
     }
 
-    /** Classifies the cursor's current record and adds its event time to {@code batch}. */
-    void classifyRecord(PartitionState state, long offset, long appendTimeMs, RecordCursor record, BatchSummary batch) {
-        int length = record.getValueLength();
-        if (length <= 0 || length > MAX_VALUE_BYTES) {
-            reportMalformed(state, offset, describeInvalidLength(length));
-            return;
+    /** Begins consecutive records that have the watermark and the append time of the one at {@code offset}. */
+    @SuppressWarnings("ReferenceEquality")
+    void startRun(PartitionState state, long offset, long runAppendTimeMs) {
+        watermark = state.findWatermark(offset);
+        appendTimeMs = runAppendTimeMs;
+        EventDecoder selected = decoders.selectDecoder(watermark, appendTimeMs);
+        // Avoids the write barrier, as in ByteReader.wrapArray.
+        if (selected != decoder) {
+            decoder = selected;
         }
-        long watermark = state.findWatermark(offset);
-        EventDecoder decoder = decoders.selectDecoder(watermark, appendTimeMs);
-        DecodedEvent event;
-        try {
-            event = decoder.decodeValue(record.getArray(), record.getValueOffset(), length);
-        } catch (MalformedDataException e) {
-            reportException(state, offset, Reason.MALFORMED, decoder.getReadableId(), e.getDetail());
-            return;
-        }
-        if (deduplicate != null && event.getId().isEmpty()) {
-            String detail = "field " + deduplicate.keyField() + ": value is empty";
-            reportException(state, offset, Reason.MALFORMED, event.getId(), detail);
-            return;
-        }
+    }
 
-        if (usesAppendTime) {
-            event.setEventTimeMs(appendTimeMs);
+    /** Classifies a record of the run, and adds its event time to {@code batch}. {@code length} is -1 for a null value. */
+    void classifyValue(PartitionState state, long offset, byte[] array, int start, int length, BatchSummary batch) {
+        DecodedEvent event = decodeValue(state, offset, array, start, length);
+        if (event == null) {
+            return;
         }
         // The event time may be any long, so it takes part in no arithmetic before these comparisons.
         long eventTimeMs = event.getEventTimeMs();
@@ -86,13 +85,13 @@ final class RecordClassifier {
         }
         // A future record is left out, or it would end the hold on the backlog behind it.
         batch.addEventTime(eventTimeMs, watermark);
-        if (eventTimeMs < watermark && eventTimeMs < expiry.subtractFrom(watermark)) {
+        boolean late = eventTimeMs < watermark;
+        if (late && eventTimeMs < expiry.subtractFrom(watermark)) {
             String detail = timeDetails.describeExpired(eventTimeMs, watermark);
             reportException(state, offset, Reason.EXPIRED, decoder.getReadableId(), detail);
             return;
         }
-        boolean late = eventTimeMs < watermark;
-        long effectiveTime = Math.max(eventTimeMs, watermark);
+        long effectiveTime = late ? watermark : eventTimeMs;
         long sequence = CanonicalPosition.encodeSequence(late, state.partition, offset);
         if (filter.admitRecord(effectiveTime, sequence, late ? length + LATE_ROW_BYTES : length)) {
             counts.countRecord(StepCounts.Kind.VALID, effectiveTime);
@@ -100,10 +99,34 @@ final class RecordClassifier {
                 counts.countRecord(StepCounts.Kind.LATE, effectiveTime);
             }
             event.setWatermark(watermark);
-            event.setValue(record.getArray(), record.getValueOffset(), length);
+            event.setValue(array, start, length);
             sink.onEvent(event, effectiveTime, late, state.partition, offset);
         }
         state.maxEventTimeMs = Math.max(state.maxEventTimeMs, eventTimeMs);
+    }
+
+    /** Reports a malformed value, and returns null for it. */
+    private @Nullable DecodedEvent decodeValue(PartitionState state, long offset, byte[] array, int start, int length) {
+        if (length <= 0 || length > MAX_VALUE_BYTES) {
+            reportMalformed(state, offset, describeInvalidLength(length));
+            return null;
+        }
+        DecodedEvent event;
+        try {
+            event = decoder.decodeValue(array, start, length);
+        } catch (MalformedDataException e) {
+            reportException(state, offset, Reason.MALFORMED, decoder.getReadableId(), e.getDetail());
+            return null;
+        }
+        if (deduplicate != null && event.getId().isEmpty()) {
+            String detail = "field " + deduplicate.keyField() + ": value is empty";
+            reportException(state, offset, Reason.MALFORMED, event.getId(), detail);
+            return null;
+        }
+        if (usesAppendTime) {
+            event.setEventTimeMs(appendTimeMs);
+        }
+        return event;
     }
 
     private static String describeInvalidLength(int length) {
@@ -123,13 +146,13 @@ final class RecordClassifier {
             // The backfill has reported it.
             return;
         }
-        long watermark = state.findWatermark(offset);
-        Key reportedId = exceptionRows.selectId(id, watermark);
-        ByteWriter row = exceptionRows.encodeRow(reason, reportedId, watermark, state.partition, offset, detail);
+        long time = state.findWatermark(offset);
+        Key reportedId = exceptionRows.selectId(id, time);
+        ByteWriter row = exceptionRows.encodeRow(reason, reportedId, time, state.partition, offset, detail);
         if (filter.admitRecord(
-                watermark, CanonicalPosition.encodeSequence(false, state.partition, offset), row.getLength())) {
-            counts.countRecord(StepCounts.Kind.valueOf(reason.name()), watermark);
-            sink.onException(reportedId, watermark, state.partition, offset, row);
+                time, CanonicalPosition.encodeSequence(false, state.partition, offset), row.getLength())) {
+            counts.countRecord(StepCounts.Kind.valueOf(reason.name()), time);
+            sink.onException(reportedId, time, state.partition, offset, row);
         }
     }
 

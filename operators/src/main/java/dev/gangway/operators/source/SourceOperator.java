@@ -19,10 +19,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the member's data loop only.
  */
 public final class SourceOperator {
-    private static final long MAX_SAMPLE_BYTES = 4 << 10;
+    private static final long MAX_SAMPLE_BYTES = 16 << 10;
     private static final long MAX_RANGE_BYTES = 256 << 10;
 
     final RecordFilter filter;
+    final InputBatch inputBatch = new InputBatch();
     final BatchReader batchReader;
     final @Nullable WriterSchemas schemas;
 

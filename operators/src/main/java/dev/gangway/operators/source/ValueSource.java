@@ -1,6 +1,5 @@
 package dev.gangway.operators.source;
 
-import dev.gangway.operators.format.bytes.RecordCursor;
 import dev.gangway.operators.watermark.BatchSummary;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
@@ -12,21 +11,19 @@ import dev.gangway.protocol.job.Watermarks;
 public final class ValueSource {
     private final RecordClassifier classifier;
     private final PartitionState state;
-    private final RecordCursor cursor = new RecordCursor();
     private final BatchSummary summary = new BatchSummary();
-    private final long appendTimeMs;
 
     public ValueSource(JobSpec job, long appendTimeMs, EventSink sink) {
-        this.appendTimeMs = appendTimeMs;
         RecordFilter filter = new RecordFilter(job, new InputHistogram(1, 1), new InputHistogram(1, 1));
         classifier = new RecordClassifier(job, filter, sink, null);
         classifier.getCounts().setStartMs(Long.MAX_VALUE);
         state = new PartitionState(job.source(), 0, 0, Long.MAX_VALUE, Watermarks.MIN);
+        classifier.startRun(state, 0, appendTimeMs);
     }
 
     /** Passes the value to the sink as an event or an exception of partition 0. */
     public void classifyValue(long offset, byte[] value, int start, int length) {
-        classifier.classifyRecord(state, offset, appendTimeMs, cursor.wrapValue(value, start, length), summary);
+        classifier.classifyValue(state, offset, value, start, length, summary);
     }
 
     /** Reports a record that has no value to decode. */

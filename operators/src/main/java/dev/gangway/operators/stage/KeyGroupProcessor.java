@@ -1,7 +1,6 @@
 package dev.gangway.operators.stage;
 
 import dev.gangway.operators.BatchSink;
-import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.PendingRecords;
 import dev.gangway.protocol.job.CanonicalPosition;
 import org.jspecify.annotations.Nullable;
@@ -11,35 +10,34 @@ public final class KeyGroupProcessor {
     private final StageOperator operator;
     private final int keyGroup;
     private final @Nullable KeyGroupState state;
-    private final PendingRecords input;
+    private final PendingRecords pending;
+    private final int groupIndex;
 
+    /** {@code pending} is from {@link StageOperator#createInput}, and is shared by the operator's key groups. */
     public KeyGroupProcessor(
-            StageOperator operator, int keyGroup, @Nullable KeyGroupState state, MemoryAccount attemptMemory) {
+            StageOperator operator, PendingRecords pending, int keyGroup, @Nullable KeyGroupState state) {
         this.operator = operator;
+        this.pending = pending;
         this.keyGroup = keyGroup;
         this.state = state;
-        input = new PendingRecords(attemptMemory, !(state instanceof DeferredState));
+        groupIndex = pending.addKeyGroup();
     }
 
     /** Copies a record that an edge routed to this key group. It starts with its effective time. */
     public void acceptRecord(byte[] record, int offset, int length) {
-        input.addRecord(record, offset, length);
+        pending.addRecord(groupIndex, record, offset, length);
     }
 
-    /** See {@link PendingRecords#limitWatermark}. */
-    public long limitWatermark(long watermark, long maxBytes) {
-        return input.limitWatermark(watermark, maxBytes);
-    }
-
-    /** Processes the records before {@code barrier}, after {@link #advanceWatermark} to its time. */
-    public void advanceWithinTime(CanonicalPosition barrier, BatchSink changelog, BatchSink rows) {
-        operator.processRecords(keyGroup, input.releasePart(barrier), state, changelog, rows);
-    }
-
-    /** Processes the records below {@code watermark}. No such record may follow. */
-    public void advanceWatermark(long watermark, BatchSink changelog, BatchSink rows) {
-        if (input.startRelease(watermark)) {
-            operator.processRecords(keyGroup, input, state, changelog, rows);
+    /** Processes the records before {@code barrier}. No such record may follow for any key group of the operator. */
+    public void advanceToBarrier(CanonicalPosition barrier, BatchSink changelog, BatchSink rows) {
+        if (pending.startRelease(groupIndex, barrier)) {
+            operator.processRecords(
+                    keyGroup, released -> pending.releaseNext(groupIndex, barrier, released), state, changelog, rows);
         }
+    }
+
+    /** Like {@link #advanceToBarrier}, for the records below {@code watermark}. */
+    public void advanceWatermark(long watermark, BatchSink changelog, BatchSink rows) {
+        advanceToBarrier(CanonicalPosition.atTime(watermark), changelog, rows);
     }
 }

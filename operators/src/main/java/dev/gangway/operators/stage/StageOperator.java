@@ -1,7 +1,10 @@
 package dev.gangway.operators.stage;
 
 import dev.gangway.operators.BatchSink;
+import dev.gangway.operators.state.MemoryAccount;
+import dev.gangway.operators.state.PendingRecords;
 import dev.gangway.operators.state.StageInput;
+import dev.gangway.protocol.job.CanonicalPosition;
 import org.jspecify.annotations.Nullable;
 
 /** The logic and the buffers of a stage, which the key groups of one member and attempt share. */
@@ -14,6 +17,16 @@ public interface StageOperator {
      */
     void processRecords(
             int keyGroup, StageInput input, @Nullable KeyGroupState state, BatchSink changelog, BatchSink rows);
+
+    /** Whether its records continue with their {@link CanonicalPosition#sequence}, and are released in that order. */
+    default boolean readsSequences() {
+        return false;
+    }
+
+    /** Returns the buffer for the records of all of this operator's key groups. */
+    default PendingRecords createInput(MemoryAccount attemptMemory) {
+        return new PendingRecords(attemptMemory, readsSequences());
+    }
 
     /** Routes the records that its edges have buffered. Called after all key groups have reached a barrier. */
     default void flushRecords() {}

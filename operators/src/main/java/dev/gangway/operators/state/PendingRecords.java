@@ -3,208 +3,290 @@ package dev.gangway.operators.state;
 import dev.gangway.operators.format.bytes.Bytes;
 import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.protocol.job.Watermarks;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.TreeMap;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Buffers shuffle records until the watermark passes their effective time, which is the first 8 bytes of each. A release
- * visits only the {@link TimeBucket}s that are due, however many records wait for a later watermark.
+ * Holds the shuffle records of all of a member's key groups of one stage, until a barrier passes their effective time,
+ * which is the first 8 bytes of each.
  *
- * <p>Its memory is proportional to the records: the buckets' fixed costs are at most the size of their records. A record
- * whose bucket would exceed that waits in a priority queue until it is due. So do the remaining records of a time
- * that is released in parts.
+ * <p>Records are appended to {@link RecordChunk}s in order of arrival, so there is one sequential stream of writes and
+ * nothing for each key group or time. The first key group that reaches a barrier collects the <b>due</b> records of
+ * all groups, and sorts their entries. Chunks are freed once every group has taken its part.
+ *
+ * <p>Memory is proportional to the records, whatever their times: the remaining records of sparse chunks are moved
+ * together.
  */
-public final class PendingRecords implements StageInput {
-    private static final int CACHED_BUCKET_COUNT = 8;
-    private static final int MAX_EXPECTED_BUCKET_BYTES = 64 << 10;
+public final class PendingRecords {
+    private static final int MIN_CHUNK_BYTES = 512;
+    private static final int CHUNK_OVERHEAD_BYTES = 64;
+    /** Unused space of up to this size is not worth moving records, since it is usually freed within a few barriers. */
+    private static final int MAX_SLACK_BYTES = 1 << 20;
+    /** A pass of this much event time is not divided. */
+    private static final int MIN_PASS_MS = 32;
 
-    /** The array header, padding and queue slot of a sparse record. */
-    private static final int SPARSE_OVERHEAD_BYTES = 32;
+    private static final int SAMPLES_PER_PASS = 64;
+    private static final int MAX_SAMPLE_COUNT = 8192;
 
     private final MemoryAccount memory;
     private final boolean hasSequences;
-    private final PriorityQueue<byte[]> sparseRecords;
-    private final TreeMap<Long, TimeBucket> bucketsByStartTime = new TreeMap<>();
+    private final int headerBytes;
+    private final List<RecordChunk> chunks = new ArrayList<>();
+    private final RecordEntries due;
 
-    /** A direct-mapped cache of the tree, which covers the usual distance between arrival and watermark. */
-    private final @Nullable TimeBucket[] cachedBuckets = new TimeBucket[CACHED_BUCKET_COUNT];
+    /** The chunk that receives the next record. */
+    private @Nullable RecordChunk openChunk;
+    /** For each key group, its range of {@link #due} that is not yet released. */
+    private int[] groupStarts = new int[0];
 
-    /** Removed from the tree, but still visible through the last {@link ReleasedRecords}. */
-    private @Nullable TimeBucket drainedBucket;
+    private int[] groupEnds = new int[0];
+    private int unreleasedCount;
+    private CanonicalPosition collectedBarrier = CanonicalPosition.MIN;
+    private long collectedTime = Watermarks.MIN;
+    /** The sum of {@link RecordChunk#getPendingBytes}. */
+    private long pendingBytes;
 
-    /** The size of the records in the buckets. */
-    private long bucketRecordBytes;
-
-    private long earliestTime = Long.MAX_VALUE;
-    private long releasedWatermark = Long.MIN_VALUE;
-
-    /** The size of the last drained bucket. Starting a bucket with it saves the copies of doubling. */
-    private int expectedBucketBytes;
+    private long chunkBytes;
+    private long accountedEntryBytes;
 
     /** With {@code hasSequences}, the records continue with their {@link CanonicalPosition#sequence}, and are released in that order. */
     public PendingRecords(MemoryAccount memory, boolean hasSequences) {
-        this.hasSequences = hasSequences;
-        Comparator<byte[]> timeOrder = Comparator.comparingLong(record -> Bytes.getLong(record, 0));
-        sparseRecords = new PriorityQueue<>(
-                1,
-                hasSequences
-                        ? timeOrder
-                                .thenComparingLong(record -> Bytes.getLong(record, Long.BYTES))
-                                .thenComparing(Arrays::compare)
-                        : timeOrder);
         this.memory = memory;
+        this.hasSequences = hasSequences;
+        headerBytes = hasSequences ? 2 * Long.BYTES : Long.BYTES;
+        due = new RecordEntries(hasSequences ? this::compareBodies : (first, second) -> 0);
     }
 
-    /** Copies the record. Its effective time must not be below a watermark that was already released. */
-    public void addRecord(byte[] record, int offset, int length) {
-        long effectiveTime = Bytes.getLong(record, offset);
-        if (effectiveTime < releasedWatermark) {
+    /** Returns the index by which the other methods identify the key group. */
+    public int addKeyGroup() {
+        groupStarts = Arrays.copyOf(groupStarts, groupStarts.length + 1);
+        groupEnds = Arrays.copyOf(groupEnds, groupStarts.length);
+        return groupStarts.length - 1;
+    }
+
+    public int getKeyGroupCount() {
+        return groupStarts.length;
+    }
+
+    /** Copies the record. Its effective time must not be below a barrier that any key group has reached. */
+    public void addRecord(int groupIndex, byte[] record, int offset, int length) {
+        long time = Bytes.getLong(record, offset);
+        if (time < collectedTime) {
             throw new IllegalStateException(
-                    "a record with effectiveTime=" + effectiveTime + " arrived after watermark=" + releasedWatermark);
+                    "a record with effectiveTime=" + time + " arrived after watermark=" + collectedTime);
         }
-        long startTime = effectiveTime & -TimeBucket.WIDTH_MS;
-        TimeBucket bucket = cachedBuckets[getCacheIndex(startTime)];
-        if (bucket != null && bucket.getStartTime() == startTime) {
-            bucketRecordBytes += bucket.addRecord(effectiveTime, record, offset, length);
-        } else if (bucketsByStartTime.size() < CACHED_BUCKET_COUNT + bucketRecordBytes / TimeBucket.MIN_BYTES
-                || bucketsByStartTime.containsKey(startTime)) {
-            bucketRecordBytes += loadBucket(startTime).addRecord(effectiveTime, record, offset, length);
-        } else {
-            addSparseRecord(record, offset, offset + length);
+        long sequence = hasSequences ? Bytes.getLong(record, offset + Long.BYTES) : 0;
+        appendRecord(groupIndex, time, sequence, record, offset + headerBytes, length - headerBytes);
+    }
+
+    private void appendRecord(int groupIndex, long time, long sequence, byte[] body, int offset, int length) {
+        RecordChunk chunk = openChunk;
+        if (chunk == null || !chunk.hasSpace(length)) {
+            chunk = addChunk(length);
         }
-        earliestTime = Math.min(earliestTime, effectiveTime);
+        chunk.addRecord(groupIndex, time, sequence, body, offset, length);
+        pendingBytes += RecordChunk.ENTRY_BYTES + length;
+    }
+
+    private RecordChunk addChunk(int bodyLength) {
+        boolean isShared = bodyLength <= RecordChunk.MAX_SHARED_BODY_BYTES;
+        int minBytes = bodyLength + RecordChunk.RESERVED_BYTES;
+        long sharedBytes = Math.min(RecordChunk.MAX_SHARED_CHUNK_BYTES, Math.max(4L * minBytes, pendingBytes / 8));
+        RecordChunk chunk = new RecordChunk(
+                memory.acquireBuffer(isShared ? (int) Math.max(MIN_CHUNK_BYTES, sharedBytes) : minBytes));
+        memory.addBytes(CHUNK_OVERHEAD_BYTES);
+        chunkBytes += chunk.array.length;
+        chunks.add(chunk);
+        if (isShared) {
+            openChunk = chunk;
+        }
+        return chunk;
     }
 
     /** The step boundary up to {@code watermark} below which there are about {@code maxBytes} of records. */
     public long limitWatermark(long watermark, long maxBytes) {
-        if (earliestTime >= watermark - TimeBucket.WIDTH_MS) {
+        if (pendingBytes <= maxBytes || collectedTime >= watermark - MIN_PASS_MS) {
             return watermark;
         }
+        long recordCount = 0;
         long byteCount = 0;
-        for (long time = earliestTime; time < watermark; ) {
-            TimeBucket bucket = collectBucket(time);
-            byteCount += bucket.getUsedBytes();
-            if (byteCount >= maxBytes) {
-                return Math.min(watermark, Watermarks.roundUpToStep(bucket.getStartTime() + TimeBucket.WIDTH_MS));
+        for (RecordChunk chunk : chunks) {
+            if (chunk.getMinTime() < watermark) {
+                recordCount += chunk.countRecords();
+                byteCount += chunk.getPendingBytes();
             }
-            time = findEarliestTime(bucket.getStartTime() + TimeBucket.WIDTH_MS);
         }
-        return watermark;
+        if (byteCount <= maxBytes) {
+            return watermark;
+        }
+        long passRecordCount = (long) ((double) recordCount * maxBytes / byteCount);
+        int stride = (int) Math.max(passRecordCount / SAMPLES_PER_PASS, recordCount / MAX_SAMPLE_COUNT) | 1;
+        long[] times = sampleTimes(watermark, recordCount, stride);
+        long lastTime = times[(int) Math.min(passRecordCount / stride, times.length - 1)];
+        return Math.min(watermark, Watermarks.roundUpToStep(lastTime + 1));
     }
 
-    /** Returns whether a record is below {@code watermark}. From now on, no such record may be added. */
-    public boolean startRelease(long watermark) {
-        releasedWatermark = Math.max(releasedWatermark, watermark);
-        return earliestTime < releasedWatermark;
+    /** Returns the sorted times of every {@code stride}th record of the chunks that begin below {@code watermark}. */
+    private long[] sampleTimes(long watermark, long recordCount, int stride) {
+        long[] times = new long[(int) ((recordCount + stride - 1) / stride)];
+        int sampleCount = 0;
+        int index = 0;
+        for (RecordChunk chunk : chunks) {
+            if (chunk.getMinTime() < watermark) {
+                for (; index < chunk.countRecords(); index += stride) {
+                    times[sampleCount++] = chunk.getTime(index);
+                }
+                index -= chunk.countRecords();
+            }
+        }
+        Arrays.sort(times);
+        return times;
+    }
+
+    /** Returns whether the key group has a record before {@code barrier}. From now on, no such record may be added. */
+    public boolean startRelease(int groupIndex, CanonicalPosition barrier) {
+        if (barrier.isAfter(collectedBarrier)) {
+            collectDueRecords(barrier);
+        }
+        int start = groupStarts[groupIndex];
+        if (start == groupEnds[groupIndex]) {
+            return false;
+        }
+        due.sortRange(start, groupEnds[groupIndex]);
+        return barrier.isAfter(due.getTime(start), due.getSequence(start));
+    }
+
+    private void collectDueRecords(CanonicalPosition barrier) {
+        collectedBarrier = barrier;
+        collectedTime = barrier.time();
+        if (chunks.isEmpty()) {
+            return;
+        }
+        // Key groups that have not reached the previous barrier keep their entries.
+        int keptCount = 0;
+        for (int groupIndex = 0; keptCount < unreleasedCount; groupIndex++) {
+            due.moveEntries(groupStarts[groupIndex], keptCount, groupEnds[groupIndex] - groupStarts[groupIndex]);
+            keptCount += groupEnds[groupIndex] - groupStarts[groupIndex];
+        }
+        due.setCount(keptCount);
+        for (int chunkIndex = 0; chunkIndex < chunks.size(); chunkIndex++) {
+            RecordChunk chunk = chunks.get(chunkIndex);
+            if (barrier.isAfter(chunk.getMinTime(), 0)) {
+                pendingBytes -= chunk.getPendingBytes();
+                chunk.moveDueEntries(barrier, chunkIndex, due);
+                pendingBytes += chunk.getPendingBytes();
+            }
+        }
+        unreleasedCount = due.getCount();
+        if (unreleasedCount > 0) {
+            due.groupEntries(groupEnds);
+            groupStarts[0] = 0;
+            System.arraycopy(groupEnds, 0, groupStarts, 1, groupEnds.length - 1);
+        }
+        accountEntryBytes();
     }
 
     /**
-     * Points {@code released} at the next records below the watermark of {@link #startRelease}, or returns false if
-     * none is left. The records are valid until the next call.
+     * Copies the key group's next records before the {@code barrier} of {@link #startRelease} to {@code released}, or
+     * returns false if none is left.
      */
-    @Override
-    public boolean releaseNext(ReleasedRecords released) {
-        if (drainedBucket != null) {
-            drainedBucket.recycleArray();
-            drainedBucket = null;
+    public boolean releaseNext(int groupIndex, CanonicalPosition barrier, ReleasedRecords released) {
+        released.clearRecords();
+        int start = groupStarts[groupIndex];
+        int end = groupEnds[groupIndex];
+        int index = start;
+        for (;
+                index < end && !released.isFull() && barrier.isAfter(due.getTime(index), due.getSequence(index));
+                index++) {
+            long location = due.getLocation(index);
+            RecordChunk chunk = chunks.get(RecordLocations.getChunkIndex(location));
+            released.addRecord(
+                    due.getTime(index),
+                    due.getSequence(index),
+                    headerBytes,
+                    chunk.array,
+                    RecordLocations.getOffset(location),
+                    chunk.getBodyLength(location));
         }
-        if (earliestTime >= releasedWatermark) {
-            return false;
+        groupStarts[groupIndex] = index;
+        unreleasedCount -= index - start;
+        if (index > start && unreleasedCount == 0) {
+            freeChunks();
         }
-        TimeBucket bucket = collectBucket(earliestTime);
-        bucket.releaseRecords(releasedWatermark, released);
-        if (hasSequences) {
-            released.sortBySequence();
-        }
-        if (bucket.isEmpty()) {
-            removeBucket(bucket);
-            drainedBucket = bucket;
-            expectedBucketBytes = Math.min(bucket.getUsedBytes(), MAX_EXPECTED_BUCKET_BYTES);
-        }
-        earliestTime = findEarliestTime(Long.MIN_VALUE);
-        return true;
+        return index > start;
     }
 
-    /** Removes the records before {@code barrier}. Those of earlier times must have been released. */
-    public StageInput releasePart(CanonicalPosition barrier) {
-        TimeBucket bucket = bucketsByStartTime.get(barrier.time() & -TimeBucket.WIDTH_MS);
-        if (bucket != null) {
-            ReleasedRecords held = new ReleasedRecords();
-            bucket.releaseRecords(bucket.getStartTime() + TimeBucket.WIDTH_MS, held);
-            for (int index = 0; index < held.getRecordCount(); index++) {
-                addSparseRecord(held.getArray(), held.getOffset(index), held.getEndOffset(index));
+    /** Frees the chunks without records, and those with few while too much space is unused. */
+    private void freeChunks() {
+        due.clearEntries(pendingBytes > 0);
+        accountEntryBytes();
+        long slackBytes = Math.min(MAX_SLACK_BYTES, memory.getLimitBytes() / 256) + RecordChunk.MAX_SHARED_CHUNK_BYTES;
+        long excessBytes = chunkBytes - pendingBytes - pendingBytes / 2 - slackBytes;
+        for (RecordChunk chunk : chunks) {
+            excessBytes -= chunk.getPendingBytes() == 0 ? chunk.array.length : 0;
+        }
+        int keptCount = 0;
+        // Moving records may append chunks.
+        for (int index = 0, oldCount = chunks.size(); index < chunks.size(); index++) {
+            RecordChunk chunk = chunks.get(index);
+            int unusedBytes = chunk.array.length - chunk.getPendingBytes();
+            if (chunk.getPendingBytes() == 0) {
+                freeChunk(chunk);
+            } else if (excessBytes > 0 && index < oldCount && unusedBytes > chunk.getPendingBytes()) {
+                excessBytes -= unusedBytes;
+                moveRecords(chunk);
+                freeChunk(chunk);
+            } else {
+                chunks.set(keptCount++, chunk);
             }
-            removeBucket(bucket);
-            bucket.recycleArray();
         }
-        SortedRecords part = new SortedRecords();
-        while (!sparseRecords.isEmpty()
-                && barrier.isAfter(getSparseTime(), Bytes.getLong(sparseRecords.element(), Long.BYTES))) {
-            byte[] record = removeSparseRecord();
-            part.addRecord(record, 0, record.length);
+        chunks.subList(keptCount, chunks.size()).clear();
+    }
+
+    private void freeChunk(RecordChunk chunk) {
+        closeChunk(chunk);
+        pendingBytes -= chunk.getPendingBytes();
+        chunkBytes -= chunk.array.length;
+        memory.addBytes(-CHUNK_OVERHEAD_BYTES);
+        memory.recycleBuffer(chunk.array);
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void closeChunk(RecordChunk chunk) {
+        if (chunk == openChunk) {
+            openChunk = null;
         }
-        earliestTime = findEarliestTime(Long.MIN_VALUE);
-        return part;
     }
 
-    private void addSparseRecord(byte[] array, int start, int end) {
-        sparseRecords.add(Arrays.copyOfRange(array, start, end));
-        memory.addBytes(SPARSE_OVERHEAD_BYTES + end - start);
-    }
-
-    private byte[] removeSparseRecord() {
-        memory.addBytes(-SPARSE_OVERHEAD_BYTES - sparseRecords.element().length);
-        return sparseRecords.remove();
-    }
-
-    private void removeBucket(TimeBucket bucket) {
-        bucketsByStartTime.remove(bucket.getStartTime());
-        cachedBuckets[getCacheIndex(bucket.getStartTime())] = null;
-        bucketRecordBytes -= bucket.getRecordBytes();
-    }
-
-    /** Of the sparse records, and the buckets from {@code startTime} on; {@link Long#MAX_VALUE} if there is none. */
-    private long findEarliestTime(long startTime) {
-        Map.Entry<Long, TimeBucket> first = bucketsByStartTime.ceilingEntry(startTime);
-        return Math.min(
-                getSparseTime(),
-                first == null ? Long.MAX_VALUE : first.getValue().getEarliestTime());
-    }
-
-    private long getSparseTime() {
-        return sparseRecords.isEmpty() ? Long.MAX_VALUE : Bytes.getLong(sparseRecords.element(), 0);
-    }
-
-    /** Returns the bucket of {@code time} with its sparse records. No sparse record is in an earlier bucket. */
-    private TimeBucket collectBucket(long time) {
-        TimeBucket bucket = loadBucket(time & -TimeBucket.WIDTH_MS);
-        while (getSparseTime() < bucket.getStartTime() + TimeBucket.WIDTH_MS) {
-            byte[] record = removeSparseRecord();
-            bucketRecordBytes += bucket.addRecord(Bytes.getLong(record, 0), record, 0, record.length);
+    private void moveRecords(RecordChunk chunk) {
+        closeChunk(chunk);
+        for (int index = chunk.countRecords() - 1; index >= 0; index--) {
+            long location = chunk.getLocation(index);
+            appendRecord(
+                    RecordLocations.getGroupIndex(location),
+                    chunk.getTime(index),
+                    chunk.getSequence(index),
+                    chunk.array,
+                    RecordLocations.getOffset(location),
+                    chunk.getBodyLength(location));
         }
-        return bucket;
     }
 
-    private TimeBucket loadBucket(long startTime) {
-        TimeBucket bucket = bucketsByStartTime.get(startTime);
-        if (bucket == null) {
-            bucket = new TimeBucket(memory, startTime, isNearWatermark(startTime) ? expectedBucketBytes : 0);
-            bucketsByStartTime.put(startTime, bucket);
-        }
-        cachedBuckets[getCacheIndex(startTime)] = bucket;
-        return bucket;
+    private void accountEntryBytes() {
+        memory.addBytes(due.countMemoryBytes() - accountedEntryBytes);
+        accountedEntryBytes = due.countMemoryBytes();
     }
 
-    /** A bucket far ahead probably gets only a few records, from a producer with a fast clock. */
-    private boolean isNearWatermark(long startTime) {
-        return startTime < releasedWatermark + CACHED_BUCKET_COUNT * TimeBucket.WIDTH_MS;
+    /** Only the exception rows of one event have one time and sequence. */
+    private long compareBodies(long firstLocation, long secondLocation) {
+        return Arrays.compare(copyBody(firstLocation), copyBody(secondLocation));
     }
 
-    private static int getCacheIndex(long startTime) {
-        return (int) (startTime >> TimeBucket.WIDTH_BITS) & (CACHED_BUCKET_COUNT - 1);
+    private byte[] copyBody(long location) {
+        RecordChunk chunk = chunks.get(RecordLocations.getChunkIndex(location));
+        int offset = RecordLocations.getOffset(location);
+        return Arrays.copyOfRange(chunk.array, offset, offset + chunk.getBodyLength(location));
     }
 }

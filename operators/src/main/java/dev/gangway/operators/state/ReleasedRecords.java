@@ -4,16 +4,22 @@ import dev.gangway.operators.format.bytes.Bytes;
 import java.util.Arrays;
 
 /**
- * A reusable view of records that a {@link StageInput} released together, ordered by effective time. The input of a
- * stage without deferred state is in canonical order.
+ * A reusable copy of records that a {@link StageInput} released together, ordered by effective time. The input of a
+ * stage without deferred state is in canonical order. It is small enough to stay in the first-level cache while an
+ * operator makes several passes over it.
  */
 public final class ReleasedRecords {
-    private static final int MAX_INSERTION_SORT_COUNT = 32;
+    public static final int MAX_RECORD_COUNT = 256;
 
+    private static final int FULL_BYTES = 20 << 10;
+    /** Readable after each record, so that its fields can be read and copied in whole words. */
+    private static final int PADDING_BYTES = 32;
+
+    private final long[] times = new long[MAX_RECORD_COUNT];
+    private final int[] offsets = new int[MAX_RECORD_COUNT + 1];
     private byte[] array = new byte[0];
-    private int[] offsets = new int[64];
-    private int[] scratch = new int[0];
     private int recordCount;
+    private int byteCount;
 
     public int getRecordCount() {
         return recordCount;
@@ -28,78 +34,39 @@ public final class ReleasedRecords {
     }
 
     public int getEndOffset(int index) {
-        int offset = offsets[index];
-        return offset + TimeBucket.getRecordLength(array, offset);
+        return offsets[index + 1];
     }
 
     public long getEffectiveTime(int index) {
-        return Bytes.getLong(array, offsets[index]);
+        return times[index];
     }
 
-    void resetBatch(byte[] array) {
-        this.array = array;
+    public boolean isFull() {
+        return recordCount == MAX_RECORD_COUNT || byteCount >= FULL_BYTES;
+    }
+
+    public void clearRecords() {
         recordCount = 0;
+        byteCount = 0;
     }
 
-    void addRecord(int offset) {
-        if (recordCount == offsets.length) {
-            offsets = Arrays.copyOf(offsets, 2 * recordCount);
-        }
-        offsets[recordCount++] = offset;
+    /** Copies a whole record. Requires that this object is not full. */
+    public void addRecord(byte[] record, int offset, int length) {
+        addRecord(Bytes.getLong(record, offset), 0, 0, record, offset, length);
     }
 
-    /** Sorts the records of each time by the long after it. Only the exception rows of one event have equal ones. */
-    void sortBySequence() {
-        for (int start = 0, end = 1; end <= recordCount; end++) {
-            if (end == recordCount || getEffectiveTime(end) != getEffectiveTime(start)) {
-                sortRange(start, end);
-                start = end;
-            }
+    /** The record is the first {@code headerBytes} of the time and the sequence, and then the body. */
+    void addRecord(long time, long sequence, int headerBytes, byte[] body, int offset, int length) {
+        int start = byteCount;
+        int end = start + headerBytes + length;
+        if (end + PADDING_BYTES > array.length) {
+            array = Arrays.copyOf(array, end + end / 2 + PADDING_BYTES);
         }
-    }
-
-    private void sortRange(int start, int end) {
-        if (end - start <= MAX_INSERTION_SORT_COUNT) {
-            for (int next = start + 1; next < end; next++) {
-                int offset = offsets[next];
-                int index = next;
-                for (; index > start && isBefore(offset, offsets[index - 1]); index--) {
-                    offsets[index] = offsets[index - 1];
-                }
-                offsets[index] = offset;
-            }
-            return;
-        }
-        int middle = (start + end) >>> 1;
-        sortRange(start, middle);
-        sortRange(middle, end);
-        scratch = scratch.length < middle ? new int[offsets.length] : scratch;
-        System.arraycopy(offsets, start, scratch, start, middle - start);
-        for (int left = start, right = middle, index = start; left < middle; index++) {
-            offsets[index] =
-                    right < end && isBefore(offsets[right], scratch[left]) ? offsets[right++] : scratch[left++];
-        }
-    }
-
-    private boolean isBefore(int first, int second) {
-        long difference = Bytes.getLong(array, first + Long.BYTES) - Bytes.getLong(array, second + Long.BYTES);
-        return difference != 0
-                ? difference < 0
-                : Arrays.compare(
-                                array,
-                                first,
-                                first + TimeBucket.getRecordLength(array, first),
-                                array,
-                                second,
-                                second + TimeBucket.getRecordLength(array, second))
-                        < 0;
-    }
-
-    void reverseOrder() {
-        for (int low = 0, high = recordCount - 1; low < high; low++, high--) {
-            int offset = offsets[low];
-            offsets[low] = offsets[high];
-            offsets[high] = offset;
-        }
+        Bytes.putLong(array, start, time);
+        Bytes.putLong(array, start + Long.BYTES, sequence);
+        System.arraycopy(body, offset, array, start + headerBytes, length);
+        times[recordCount++] = time;
+        offsets[recordCount] = end;
+        byteCount = end;
     }
 }

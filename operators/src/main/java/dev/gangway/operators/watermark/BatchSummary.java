@@ -44,6 +44,19 @@ public final class BatchSummary {
     }
 
     public void addEventTime(long eventTimeMs, long watermark) {
+        if (eventTimeMs < watermark || eventTimeMs > appendTimeMs || futureRecordCount > 0) {
+            addUnusualTime(eventTimeMs, watermark);
+            return;
+        }
+        lateRecords.addRecord(false);
+        recentRecordCount++;
+        latestTimes.addTime(eventTimeMs);
+        oldestRecentTimeMs = Math.min(oldestRecentTimeMs, eventTimeMs);
+        newestPastTimeMs = Math.max(newestPastTimeMs, eventTimeMs);
+        newestTimeMs = Math.max(newestTimeMs, eventTimeMs);
+    }
+
+    private void addUnusualTime(long eventTimeMs, long watermark) {
         if (eventTimeMs <= appendTimeMs + ProducerIntervals.REGULAR_GAP_MS) {
             lateRecords.addRecord(eventTimeMs < watermark);
         }

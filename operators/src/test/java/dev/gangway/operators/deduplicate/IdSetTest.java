@@ -7,11 +7,17 @@ import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.job.UpdateHistory;
 import dev.gangway.protocol.job.UpdatedDuration;
+import dev.gangway.protocol.job.Watermarks;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IdSetTest {
     private final MemoryAccount memory = MemoryAccount.createUnlimited().createChild();
@@ -25,14 +31,14 @@ class IdSetTest {
         long second = 0;
         while (first == null) {
             id.setLong(++second);
-            first = valuesByHash.put(IdSet.computeHash(id.getBytes(), 0, id.getLength()), second);
+            first = valuesByHash.put(IdBatch.computeHash(id.getBytes(), 0, id.getLength()), second);
         }
         IdSet ids = new IdSet(1000, memory);
-        assertThat(addId(ids, id.setLong(first), 0)).isPositive();
-        assertThat(addId(ids, id.setLong(second), 1)).isPositive();
+        assertThat(addId(ids, id.setLong(first), 0)).isTrue();
+        assertThat(addId(ids, id.setLong(second), 1)).isTrue();
         ids.undoFrom(1);
-        assertThat(addId(ids, id.setLong(first), 2)).isNegative();
-        assertThat(addId(ids, id.setLong(second), 2)).isPositive();
+        assertThat(addId(ids, id.setLong(first), 2)).isFalse();
+        assertThat(addId(ids, id.setLong(second), 2)).isTrue();
     }
 
     /** Each 256-byte id takes a page of its own, so that positions pass the 35 bits of a slot quickly. */
@@ -42,13 +48,12 @@ class IdSetTest {
         IdSet ids = new IdSet(retentionMs, memory);
         byte[] content = new byte[Key.MAX_CONTENT_BYTES];
         long wrongResultCount = 0;
-        long position = 0;
-        for (long time = 0; position < (1L << 35) + (1L << 24); time++) {
+        for (long time = 0; time < (1 << 21) + (1 << 20); time++) {
             Bytes.putLong(content, 0, time % 1000);
-            position = addId(ids, id.setBytes(content, 0, content.length), time);
+            boolean isNew = addId(ids, id.setBytes(content, 0, content.length), time);
             Bytes.putLong(content, 0, Math.max(0, time - retentionMs) % 1000);
-            long duplicateResult = addId(ids, id.setBytes(content, 0, content.length), time);
-            wrongResultCount += position > 0 && duplicateResult < 0 ? 0 : 1;
+            boolean isCopyNew = addId(ids, id.setBytes(content, 0, content.length), time);
+            wrongResultCount += isNew && !isCopyNew ? 0 : 1;
             ids.releaseBefore(time);
         }
         assertThat(wrongResultCount).isZero();
@@ -56,7 +61,7 @@ class IdSetTest {
     }
 
     @Test
-    void restoredIdsAreFoundInEverySegment() {
+    void restoredIdsAreFoundInEveryPage() {
         int idCount = 100_000;
         IdSet ids = new IdSet(idCount, memory);
         for (int time = 0; time < idCount; time++) {
@@ -64,7 +69,7 @@ class IdSetTest {
         }
         int duplicateCount = 0;
         for (int value = 0; value < 2 * idCount; value++) {
-            duplicateCount += addId(ids, id.setLong(value), idCount) < 0 ? 1 : 0;
+            duplicateCount += addId(ids, id.setLong(value), idCount) ? 0 : 1;
         }
         assertThat(duplicateCount).isEqualTo(idCount);
     }
@@ -77,7 +82,7 @@ class IdSetTest {
         ids.restoreId(95, id.setLong(7).getBytes(), 0, id.getLength());
         ids.restoreId(106, id.getBytes(), 0, id.getLength());
 
-        assertThat(addId(ids, id, 115)).isNegative();
+        assertThat(addId(ids, id, 115)).isFalse();
     }
 
     @Test
@@ -85,12 +90,12 @@ class IdSetTest {
         IdSet ids = new IdSet(10, memory);
         ids.restoreId(0, id.setLong(7).getBytes(), 0, id.getLength());
         ids.restoreId(20, id.getBytes(), 0, id.getLength());
-        assertThat(addId(ids, id, 30)).isNegative();
+        assertThat(addId(ids, id, 30)).isFalse();
 
         ids.undoFrom(5);
 
-        assertThat(addId(ids, id, 10)).isNegative();
-        assertThat(addId(ids, id, 11)).isPositive();
+        assertThat(addId(ids, id, 10)).isFalse();
+        assertThat(addId(ids, id, 11)).isTrue();
     }
 
     @Test
@@ -104,7 +109,7 @@ class IdSetTest {
         }
 
         for (int time = 3500; time < 5000; time++) {
-            assertThat(addId(ids, id.setLong(time % 1500), 5000) < 0).isEqualTo(time >= 4000);
+            assertThat(addId(ids, id.setLong(time % 1500), 5000)).isEqualTo(time < 4000);
         }
     }
 
@@ -115,29 +120,68 @@ class IdSetTest {
 
         ids.undoFrom(5);
 
-        assertThat(addId(ids, id, 5)).isPositive();
+        assertThat(addId(ids, id, 5)).isTrue();
     }
 
-    /** A load sizes the segments for uniform hashes. */
+    /** The rate of ids rises and falls, so undos, restores and returning ids meet resizes in both directions. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 400})
+    void resultsEqualThoseOfAMapWhileTheTableIsResized(int retentionMs) {
+        Random random = new Random(retentionMs);
+        IdSet ids = new IdSet(retentionMs, memory);
+        Map<Long, Long> timesById = new HashMap<>();
+        List<Runnable> undoActions = new ArrayList<>();
+        long committedTime = 0;
+        for (long time = 0, round = 0; round < 3000; time++, round++) {
+            for (int count = random.nextInt(round / 750 % 2 == 0 ? 400 : 10); count > 0; count--) {
+                long value = random.nextInt(random.nextBoolean() ? 200_000 : 1000);
+                Long previous = timesById.get(value);
+                boolean isNew = previous == null || previous < time - retentionMs;
+                if (addId(ids, id.setLong(value), time) != isNew) {
+                    throw new AssertionError("expected isNew=" + isNew + " for id=" + value + " at time=" + time);
+                } else if (isNew) {
+                    timesById.put(value, time);
+                    undoActions.add(() -> timesById.put(value, previous));
+                }
+            }
+            if (random.nextInt(25) == 0) {
+                ids.undoFrom(committedTime);
+                Collections.reverse(undoActions);
+                undoActions.forEach(Runnable::run);
+                undoActions.clear();
+                time = committedTime - 1;
+            } else if (random.nextInt(5) == 0) {
+                undoActions.clear();
+                committedTime = time + 1;
+                ids.releaseBefore(committedTime);
+            }
+        }
+        assertThat(memory.getUsedBytes()).isLessThan(10_000 + 40 * ids.getIdCount());
+        ids.releaseBefore(Watermarks.MAX);
+        assertThat(memory.getUsedBytes()).isZero();
+    }
+
+    /** A load sizes the pages for uniform hashes. */
     @Test
     void restoredIdsWithSkewedHashesAreFound() {
         IdSet ids = new IdSet(1, memory);
         long[] values = LongStream.range(0, 400_000)
-                .filter(value -> IdSet.computeHash(id.setLong(value).getBytes(), 0, id.getLength()) >>> 29 == 0)
+                .filter(value -> IdBatch.computeHash(id.setLong(value).getBytes(), 0, id.getLength()) >>> 29 == 0)
                 .toArray();
         for (long value : values) {
             ids.restoreId(0, id.setLong(value).getBytes(), 0, id.getLength());
         }
 
-        assertThat(LongStream.of(values).allMatch(value -> addId(ids, id.setLong(value), 1) < 0))
+        assertThat(LongStream.of(values).noneMatch(value -> addId(ids, id.setLong(value), 1)))
                 .isTrue();
-        assertThat(addId(ids, id.setLong(-1), 1)).isPositive();
+        assertThat(addId(ids, id.setLong(-1), 1)).isTrue();
     }
 
-    private long addId(IdSet ids, Key key, long time) {
+    /** Returns whether the id is new. */
+    private boolean addId(IdSet ids, Key key, long time) {
         batch.resetBatch(key.getBytes());
         batch.addId(time, 0);
         ids.addIds(batch);
-        return batch.results[0];
+        return batch.canonicalTimes[0] == IdBatch.NEW;
     }
 }

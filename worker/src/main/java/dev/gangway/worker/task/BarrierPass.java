@@ -1,6 +1,6 @@
 package dev.gangway.worker.task;
 
-import dev.gangway.operators.stage.KeyGroupProcessor;
+import dev.gangway.operators.state.PendingRecords;
 import dev.gangway.protocol.job.CanonicalPosition;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
@@ -19,7 +19,8 @@ final class BarrierPass {
     /** The first passes of an attempt are smaller, since all rows wait for them. */
     private static final int FIRST_PASS_DIVISOR = 16;
 
-    private final List<KeyGroupProcessor> processors;
+    private final List<PendingRecords> inputs;
+    private final int keyGroupCount;
     private final LongUnaryOperator watermarkLimiter;
     private final long maxKeyGroupBytes;
     private long keyGroupBytes;
@@ -29,11 +30,13 @@ final class BarrierPass {
     private int nextIndex;
     private long runningNs;
 
-    BarrierPass(List<KeyGroupProcessor> processors, long watermark, long maxBytes, LongUnaryOperator watermarkLimiter) {
+    BarrierPass(List<PendingRecords> inputs, long watermark, long maxBytes, LongUnaryOperator watermarkLimiter) {
         this.watermarkLimiter = watermarkLimiter;
-        this.processors = processors;
+        this.inputs = inputs;
+        keyGroupCount =
+                inputs.stream().mapToInt(PendingRecords::getKeyGroupCount).sum();
         position = CanonicalPosition.atTime(watermark);
-        maxKeyGroupBytes = Math.min(MAX_SLICE_BYTES, maxBytes / Math.max(1, processors.size()));
+        maxKeyGroupBytes = Math.min(MAX_SLICE_BYTES, maxBytes / Math.max(1, keyGroupCount));
         keyGroupBytes = maxKeyGroupBytes / FIRST_PASS_DIVISOR + 1;
         target = position;
         newestBarrier = position;
@@ -52,7 +55,7 @@ final class BarrierPass {
         if (nextIndex == 0) {
             startPass();
         }
-        if (nextIndex < processors.size()) {
+        if (nextIndex < keyGroupCount) {
             return nextIndex++;
         }
         nextIndex = 0;
@@ -77,8 +80,8 @@ final class BarrierPass {
 
     private void startPass() {
         long limit = newestBarrier.getWatermark();
-        for (KeyGroupProcessor processor : processors) {
-            limit = processor.limitWatermark(limit, keyGroupBytes);
+        for (PendingRecords input : inputs) {
+            limit = input.limitWatermark(limit, keyGroupBytes * input.getKeyGroupCount());
         }
         limit = watermarkLimiter.applyAsLong(limit);
         target = limit < newestBarrier.getWatermark() ? CanonicalPosition.atTime(limit) : newestBarrier;

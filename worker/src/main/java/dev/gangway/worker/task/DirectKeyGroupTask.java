@@ -66,7 +66,7 @@ final class DirectKeyGroupTask implements KeyGroupTask {
         }
         processor.advanceWatermark(barrier.time(), changelog, rows);
         rows.sealRange(barrier.time());
-        processor.advanceWithinTime(barrier, changelog, rows);
+        processor.advanceToBarrier(barrier, changelog, rows);
         rows.sealPart();
         accountHeldBytes();
     }

@@ -8,6 +8,7 @@ import dev.gangway.operators.stage.KeyGroupProcessor;
 import dev.gangway.operators.stage.OperatorContext;
 import dev.gangway.operators.stage.Stage;
 import dev.gangway.operators.stage.StageOperator;
+import dev.gangway.operators.state.PendingRecords;
 import dev.gangway.protocol.cluster.EmitPosition;
 import dev.gangway.protocol.cluster.EpochStep;
 import dev.gangway.protocol.job.CanonicalPosition;
@@ -83,19 +84,20 @@ final class PlanTasks {
                 createRouter(stages), counts, context.getServices().policy().shouldCombineCounts(), startCheck);
         List<StageOperator> operators = new ArrayList<>();
         List<KeyGroupTask> tasks = new ArrayList<>();
-        List<KeyGroupProcessor> processors = new ArrayList<>();
+        List<PendingRecords> inputs = new ArrayList<>();
         int earlierReplicaCount = directReplicas.size();
         for (Stage stage : stages) {
             StageOperator operator = stage.createOperator(operatorContext);
             operators.add(operator);
+            PendingRecords input = operator.createInput(context.getMemory());
+            inputs.add(input);
             operatorsByStageId.put(stage.getStageId(), operator);
             int[] owners = context.getDeployment().findStage(stage.getStageId()).keyGroupOwners();
             processorsByStageId[stage.getStageId()] = new KeyGroupProcessor[owners.length];
             for (int keyGroup = 0; keyGroup < owners.length; keyGroup++) {
                 if (owners[keyGroup] == context.getMemberIndex()) {
                     VersionedKeyGroup replica = replicas.get(new KeyGroupId(stage.getStageId(), keyGroup));
-                    tasks.add(createTask(stage, operator, keyGroup, replica));
-                    processors.add(processorsByStageId[stage.getStageId()][keyGroup]);
+                    tasks.add(createTask(stage, operator, input, keyGroup, replica));
                 }
             }
         }
@@ -103,7 +105,7 @@ final class PlanTasks {
                 operators,
                 tasks,
                 new BarrierPass(
-                        processors,
+                        inputs,
                         context.getDeployment().base().watermark(),
                         budget.computePassBytes(),
                         watermark -> limitWatermark(tasks, watermark)),
@@ -137,9 +139,13 @@ final class PlanTasks {
     }
 
     private KeyGroupTask createTask(
-            Stage stage, StageOperator operator, int keyGroup, @Nullable VersionedKeyGroup replica) {
-        KeyGroupProcessor processor = new KeyGroupProcessor(
-                operator, keyGroup, replica == null ? null : replica.getState(), context.getMemory());
+            Stage stage,
+            StageOperator operator,
+            PendingRecords input,
+            int keyGroup,
+            @Nullable VersionedKeyGroup replica) {
+        KeyGroupProcessor processor =
+                new KeyGroupProcessor(operator, input, keyGroup, replica == null ? null : replica.getState());
         processorsByStageId[stage.getStageId()][keyGroup] = processor;
         if (replica != null && replica.getState() instanceof DeferredState state) {
             DeferredKeyGroupTask task =

@@ -77,10 +77,7 @@ public final class ByteReader {
             int end = start + Bits.countTrailingZeroBytes(terminators) + 1;
             if (terminators != 0 && end <= limit) {
                 position = end;
-                long value = word & (terminators ^ (terminators - 1)) & ~CONTINUATION_BITS;
-                value = (value & 0x007F007F007F007FL) | ((value & 0x7F007F007F007F00L) >>> 1);
-                value = (value & 0x00003FFF00003FFFL) | ((value & 0x3FFF00003FFF0000L) >>> 2);
-                return (value & 0x000000000FFFFFFFL) | ((value & 0x0FFFFFFF00000000L) >>> 4);
+                return Bytes.decodeVarint(word, terminators);
             }
         }
         return readVarintByBytes();

@@ -11,7 +11,6 @@ import java.nio.ByteOrder;
 public final class Bytes {
     public static final int MAX_VARINT_BYTES = 10;
 
-    private static final int MAX_WORD_COPY_BYTES = 96;
     private static final VarHandle LONG = createView(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INT = createView(int[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -42,22 +41,16 @@ public final class Bytes {
     }
 
     /**
-     * Copies between two different arrays, and may overwrite up to 23 bytes after the target range. For a key or a
-     * short record, whole words are faster than {@link System#arraycopy}; journal/decisions/operator-cpu.md has the measurements.
+     * Copies between two different arrays, and may overwrite up to 23 bytes after the target range. For a key, whole words are faster than {@link System#arraycopy}; journal/decisions/operator-cpu.md has the measurements.
      */
     public static void copyPadded(byte[] source, int sourceOffset, byte[] target, int targetOffset, int length) {
         int availableBytes = Math.min(source.length - sourceOffset, target.length - targetOffset);
         if (length <= Long.BYTES && availableBytes >= Long.BYTES) {
             putLong(target, targetOffset, getLong(source, sourceOffset));
-        } else if (length <= MAX_WORD_COPY_BYTES && availableBytes >= length + 3 * Long.BYTES) {
-            int end = sourceOffset + length;
-            do {
-                putLong(target, targetOffset, getLong(source, sourceOffset));
-                putLong(target, targetOffset + Long.BYTES, getLong(source, sourceOffset + Long.BYTES));
-                putLong(target, targetOffset + 2 * Long.BYTES, getLong(source, sourceOffset + 2 * Long.BYTES));
-                sourceOffset += 3 * Long.BYTES;
-                targetOffset += 3 * Long.BYTES;
-            } while (sourceOffset < end);
+        } else if (length <= 3 * Long.BYTES && availableBytes >= 3 * Long.BYTES) {
+            putLong(target, targetOffset, getLong(source, sourceOffset));
+            putLong(target, targetOffset + Long.BYTES, getLong(source, sourceOffset + Long.BYTES));
+            putLong(target, targetOffset + 2 * Long.BYTES, getLong(source, sourceOffset + 2 * Long.BYTES));
         } else {
             System.arraycopy(source, sourceOffset, target, targetOffset, length);
         }
@@ -69,6 +62,14 @@ public final class Bytes {
 
     public static void putInt(byte[] array, int offset, int value) {
         INT.set(array, offset, value);
+    }
+
+    public static long getLongBigEndian(byte[] array, int offset) {
+        return Long.reverseBytes(getLong(array, offset));
+    }
+
+    public static int getIntBigEndian(byte[] array, int offset) {
+        return Integer.reverseBytes(getInt(array, offset));
     }
 
     public static void putLongBigEndian(byte[] array, int offset, long value) {
@@ -124,6 +125,14 @@ public final class Bytes {
         long marks = Bits.markSignificantBytes(word) & AsciiWords.HIGH_BITS;
         putLong(array, offset, word | marks >>> Byte.SIZE);
         return offset + Bits.countHighBits(marks);
+    }
+
+    /** Decodes the varint at the start of {@code word}, which ends in the byte of the lowest bit of {@code terminators}. */
+    public static long decodeVarint(long word, long terminators) {
+        long value = word & (terminators ^ (terminators - 1));
+        value = (value & 0x007F007F007F007FL) | ((value & 0x7F007F007F007F00L) >>> 1);
+        value = (value & 0x00003FFF00003FFFL) | ((value & 0x3FFF00003FFF0000L) >>> 2);
+        return (value & 0x000000000FFFFFFFL) | ((value & 0x0FFFFFFF00000000L) >>> 4);
     }
 
     /** Reads a varint that {@link #putVarint} wrote; its size is {@link #getVarintSize} of the result. */

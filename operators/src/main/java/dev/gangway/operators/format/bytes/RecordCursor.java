@@ -30,18 +30,17 @@ public final class RecordCursor {
         return this;
     }
 
-    /** Makes {@code length} bytes of {@code array} the value of the current record, which is the last. */
-    public RecordCursor wrapValue(byte[] array, int offset, int length) {
-        valueOffset = offset;
-        valueLength = length;
-        return wrapRecords(array, offset + length, 0);
-    }
-
     /** Checks that exactly {@code expectedCount} records follow, without moving the cursor. */
     public void validateRecordCount(long expectedCount) {
-        record.wrapArray(records.getArray(), records.getPosition(), records.getRemaining());
+        byte[] array = records.getArray();
+        int position = records.getPosition();
+        int limit = position + records.getRemaining();
         long count = 0;
-        for (; record.getRemaining() > 0; count++) {
+        // A record of under 64 bytes has a length of one byte.
+        for (; position < limit && (array[position] & 0x81) == 0 && array[position] >> 1 < limit - position; count++) {
+            position += 1 + (array[position] >> 1);
+        }
+        for (record.wrapArray(array, position, limit - position); record.getRemaining() > 0; count++) {
             record.skipPrefixedBytes();
         }
         if (count != expectedCount) {

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.gangway.operators.format.avro.AvroType;
 import dev.gangway.operators.format.avro.AvroValueReader;
+import dev.gangway.operators.format.bytes.AsciiWords;
+import dev.gangway.operators.format.bytes.Bits;
 import dev.gangway.operators.format.bytes.ByteReader;
 import dev.gangway.operators.format.bytes.Bytes;
 import dev.gangway.operators.format.bytes.MalformedDataException;
@@ -15,6 +17,7 @@ import dev.gangway.operators.format.value.MissingKeyCause;
 import dev.gangway.operators.format.value.TimeParser;
 import dev.gangway.protocol.job.AvroSchemas;
 import dev.gangway.runtime.memory.LargeStack;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.apache.avro.Schema;
@@ -27,8 +30,6 @@ final class AvroEventDecoder implements EventDecoder {
      *
      * @param name its path
      * @param usage null if the job does not read the field
-     * @param plainLong whether the field is required and a long, without a union
-     * @param plainUuid whether the field is required and a fixed of 16 bytes, without a union
      * @param onlyKey the key that receives the value, if that is the field's only use
      * @param defaultDatum what replaces the field if the value ends before it; null if it may not
      * @param logicalType decides which spellings are one key; empty if each is its own
@@ -41,17 +42,40 @@ final class AvroEventDecoder implements EventDecoder {
             @Nullable EventField usage,
             long timeUnitsPerMs,
             List<Key> enumSymbols,
-            boolean plainLong,
-            boolean plainUuid,
             @Nullable Key onlyKey,
             byte @Nullable [] defaultDatum,
             String logicalType,
             @Nullable AvroValueReader valueReader,
             List<Step> children) {}
 
+    /**
+     * A step that every datum has: one of the top level, or of a nested record that cannot be null.
+     *
+     * @param topName the field of the top level, which a failure names
+     * @param kind one of the constants for plain steps, whose usual values {@link #readFields} decodes itself
+     * @param branchByte the encoding of the union branch that is not null, or -1 without a union
+     * @param terminatorMask the high bits of the bytes at which a varint may end without a check of its range
+     * @param key the only key of the step, or an unused one
+     */
+    private record Operation(
+            Step step,
+            String topName,
+            int depth,
+            int kind,
+            int branchByte,
+            long terminatorMask,
+            Key key,
+            boolean isId) {}
+
+    private static final int NOT_PLAIN = 0;
+    private static final int UUID_KEY = 1;
+    private static final int UNUSED_INTEGER = 2;
+    private static final int INTEGER_KEY = 3;
+    private static final int TIME_IN_MS = 4;
+
     private final DecodedEvent event;
     private final AvroType.Compiler typeCompiler = new AvroType.Compiler();
-    private final Step[] steps;
+    private final Operation[] operations;
     private final ByteReader input = new ByteReader();
     private final TimeParser timeParser = new TimeParser();
     private boolean idReadable;
@@ -64,9 +88,12 @@ final class AvroEventDecoder implements EventDecoder {
         this.event = event;
         Schema schema = AvroSchemas.parseSchema(schemaText);
         int requiredFieldCount = AvroSchemas.countRequiredFields(schema);
-        steps = schema.getFields().stream()
-                .map(field -> compileStep("", field, usages, field.pos() >= requiredFieldCount))
-                .toArray(Step[]::new);
+        List<Operation> operationList = new ArrayList<>();
+        for (Schema.Field field : schema.getFields()) {
+            Step step = compileStep("", field, usages, field.pos() >= requiredFieldCount);
+            addOperations(step, field.schema(), step.name, 0, operationList);
+        }
+        operations = operationList.toArray(Operation[]::new);
         usages.stream()
                 .filter(usage -> AvroSchemas.findFieldType(schema, usage.name()) == null)
                 .forEach(usage -> usage.markKeysMissing(MissingKeyCause.ABSENT));
@@ -83,7 +110,6 @@ final class AvroEventDecoder implements EventDecoder {
                 .findFirst()
                 .orElse(null);
         boolean readsValue = usage != null && usage.value() != null;
-        boolean plain = !optional && !readsValue;
         boolean required =
                 (usage != null && usage.isRequired()) || nestedUsages.stream().anyMatch(EventField::isRequired);
         return new Step(
@@ -92,10 +118,6 @@ final class AvroEventDecoder implements EventDecoder {
                 usage,
                 AvroSchemas.findTimeUnitsPerMs(valueSchema).orElse(1),
                 AvroType.createSymbolKeys(valueSchema),
-                plain && field.schema().getType() == Schema.Type.LONG,
-                plain
-                        && field.schema().getType() == Schema.Type.FIXED
-                        && field.schema().getFixedSize() == KeyText.UUID_BYTES,
                 usage != null && usage.keys().length == 1 && !usage.eventTime() ? usage.keys()[0] : null,
                 optional && !required ? AvroSchemas.encodeDefault(field) : null,
                 Objects.requireNonNullElse(valueSchema.getProp("logicalType"), ""),
@@ -105,6 +127,39 @@ final class AvroEventDecoder implements EventDecoder {
                         : valueSchema.getFields().stream()
                                 .map(child -> compileStep(path + ".", child, nestedUsages, false))
                                 .toList());
+    }
+
+    private static void addOperations(Step step, Schema schema, String topName, int depth, List<Operation> target) {
+        if (step.usage == null && !step.children.isEmpty() && !schema.isUnion() && step.defaultDatum == null) {
+            for (Schema.Field child : schema.getFields()) {
+                addOperations(step.children.get(child.pos()), child.schema(), topName, depth + 1, target);
+            }
+            return;
+        }
+        Schema valueSchema = AvroSchemas.removeNullBranch(schema);
+        target.add(new Operation(
+                step,
+                topName,
+                depth,
+                selectKind(step, valueSchema),
+                schema.isUnion() ? 2 * schema.getTypes().indexOf(valueSchema) : -1,
+                valueSchema.getType() == Schema.Type.INT ? AsciiWords.HIGH_BITS >>> Integer.SIZE : AsciiWords.HIGH_BITS,
+                Objects.requireNonNullElseGet(step.onlyKey, Key::new),
+                step.usage != null && step.usage.id()));
+    }
+
+    private static int selectKind(Step step, Schema valueSchema) {
+        Schema.Type type = valueSchema.getType();
+        EventField usage = step.usage;
+        if (step.valueReader != null) {
+            return NOT_PLAIN;
+        } else if (type != Schema.Type.INT && type != Schema.Type.LONG) {
+            boolean isUuid = type == Schema.Type.FIXED && valueSchema.getFixedSize() == KeyText.UUID_BYTES;
+            return isUuid && step.onlyKey != null ? UUID_KEY : NOT_PLAIN;
+        } else if (usage == null || step.onlyKey != null) {
+            return usage == null ? UNUSED_INTEGER : INTEGER_KEY;
+        }
+        return usage.eventTime() && usage.keys().length == 0 && step.timeUnitsPerMs == 1 ? TIME_IN_MS : NOT_PLAIN;
     }
 
     @Override
@@ -118,43 +173,61 @@ final class AvroEventDecoder implements EventDecoder {
     }
 
     private void readFields(byte[] value, int offset, int length) {
-        input.wrapArray(value, offset, length);
+        int position = offset;
+        int limit = offset + length;
+        // Before this offset, a union's branch and two words can be read.
+        int plainLimit = Math.min(limit, value.length - 2 * Long.BYTES);
         idReadable = false;
         nullField = null;
-        for (Step step : steps) {
-            try {
-                EventField usage = step.usage;
-                Key onlyKey = step.onlyKey;
-                if (step.plainLong) {
-                    long zigzag = input.readVarint();
-                    if (usage != null) {
-                        if (onlyKey != null) {
-                            onlyKey.setZigzag(zigzag);
-                        } else {
-                            assignInteger(step, usage, Bytes.decodeZigzag(zigzag));
-                        }
-                        idReadable |= usage.id();
-                    }
-                } else if (step.plainUuid && usage != null && onlyKey != null) {
-                    int start = input.skipBytes(KeyText.UUID_BYTES);
-                    onlyKey.setUuid(Bytes.getLong(value, start), Bytes.getLong(value, start + Long.BYTES));
-                    idReadable |= usage.id();
-                } else {
-                    readStep(step, 0);
-                }
-            } catch (MalformedDataException e) {
-                throw EventField.describeFailure(step.name, e);
+        for (Operation operation : operations) {
+            int kind = operation.kind;
+            int start = operation.branchByte < 0 ? position : position + 1;
+            if (kind == NOT_PLAIN
+                    || position >= plainLimit
+                    || (start > position && value[position] != operation.branchByte)) {
+                position = readOperation(operation, value, position, limit);
+                continue;
             }
+            long word = Bytes.getLong(value, start);
+            long terminators = ~word & operation.terminatorMask;
+            int end = start + (kind == UUID_KEY ? KeyText.UUID_BYTES : Bits.countTrailingZeroBytes(terminators) + 1);
+            if (end > limit || (kind != UUID_KEY && terminators == 0)) {
+                position = readOperation(operation, value, position, limit);
+                continue;
+            }
+            if (kind == UUID_KEY) {
+                operation.key.setUuid(word, Bytes.getLong(value, start + Long.BYTES));
+            } else if (kind == INTEGER_KEY) {
+                operation.key.setZigzag(Bytes.decodeVarint(word, terminators));
+            } else if (kind == TIME_IN_MS) {
+                event.setEventTimeMs(Bytes.decodeZigzag(Bytes.decodeVarint(word, terminators)));
+            }
+            idReadable |= operation.isId;
+            position = end;
         }
+        if (nullField != null || position < limit) {
+            throw describeInvalidDatum(limit - position);
+        }
+    }
+
+    /** Reads any value, valid or not, and returns the offset after it. */
+    private int readOperation(Operation operation, byte[] value, int position, int limit) {
+        input.wrapArray(value, position, limit - position);
+        try {
+            readStep(operation.step, operation.depth);
+        } catch (MalformedDataException e) {
+            throw EventField.describeFailure(operation.topName, e);
+        }
+        return limit - input.getRemaining();
+    }
+
+    private MalformedDataException describeInvalidDatum(int trailingBytes) {
         if (nullField != null) {
-            throw EventField.describeFailure(nullField, new MalformedDataException(MissingKeyCause.NULL.getDetail()));
+            return EventField.describeFailure(nullField, new MalformedDataException(MissingKeyCause.NULL.getDetail()));
         }
-        if (input.getRemaining() > 0) {
-            throw new MalformedDataException(
-                    input.getRemaining() + " trailing bytes after field "
-                            + steps[steps.length - 1].name
-                            + "; expected one raw Avro datum without a container or a registry prefix, and no field that the job's schema lacks");
-        }
+        return new MalformedDataException(
+                trailingBytes + " trailing bytes after field " + operations[operations.length - 1].topName
+                        + "; expected one raw Avro datum without a container or a registry prefix, and no field that the job's schema lacks");
     }
 
     /** Points {@link #input} at the field's default if the value has ended before the field. */

@@ -32,6 +32,8 @@ public final class RecordBatchWriter {
     /** The largest length whose zigzag varint is one byte. */
     private static final int MAX_SHORT_LENGTH = 63;
 
+    private static final int TWO_BYTE_ZIGZAG_BITS = 13;
+
     /** A row that encodes itself directly into the batch. */
     public interface RowContent {
         void writeKey(ByteWriter output);
@@ -115,6 +117,51 @@ public final class RecordBatchWriter {
         batch.writeZigzag(length);
         batch.writeBytes(value, offset, length);
         endRecord();
+    }
+
+    /** Like {@link #setTimestampMs} and {@link #appendRow}. It writes the fields before a value of under 8 KiB as two words. */
+    public void appendKeylessRow(long rowTimestampMs, byte[] value, int offset, int length) {
+        byte[] array = batch.getArray();
+        int start = batch.getLength();
+        long timeDelta = rowTimestampMs - baseTimestampMs;
+        int maxEnd = start + MAX_RECORD_OVERHEAD_BYTES + length;
+        if (recordCount == 0
+                || timestampMs < 0
+                || (timeDelta | recordCount | (length + 2 * Long.BYTES)) >>> TWO_BYTE_ZIGZAG_BITS != 0
+                || maxEnd > array.length
+                || maxEnd > SPLIT_BYTES) {
+            setTimestampMs(rowTimestampMs);
+            appendKeylessRow(value, offset, length);
+            return;
+        }
+        timestampMs = rowTimestampMs;
+        maxTimestampMs = rowTimestampMs;
+        int timeBytes = countZigzagBytes((int) timeDelta);
+        int deltaBytes = timeBytes + countZigzagBytes(recordCount);
+        int fieldBytes = 2 + deltaBytes + countZigzagBytes(length);
+        int recordBytes = fieldBytes + length + 1;
+        int fieldStart = start + countZigzagBytes(recordBytes);
+        long keyAndLength = NULL_LENGTH | encodeShortZigzag(length) << Byte.SIZE;
+        Bytes.putLong(array, start, encodeShortZigzag(recordBytes));
+        Bytes.putLong(
+                array,
+                fieldStart,
+                (encodeShortZigzag((int) timeDelta)
+                                | encodeShortZigzag(recordCount++) << Byte.SIZE * timeBytes
+                                | keyAndLength << Byte.SIZE * deltaBytes)
+                        << Byte.SIZE);
+        Bytes.copyPadded(value, offset, array, fieldStart + fieldBytes, length);
+        array[fieldStart + recordBytes - 1] = NO_HEADERS;
+        batch.truncate(fieldStart + recordBytes);
+    }
+
+    private static int countZigzagBytes(int value) {
+        return value <= MAX_SHORT_LENGTH ? 1 : 2;
+    }
+
+    /** {@code value} has at most {@link #TWO_BYTE_ZIGZAG_BITS}. */
+    private static long encodeShortZigzag(int value) {
+        return value <= MAX_SHORT_LENGTH ? 2 * value : (2 * value & 0x7F) | 0x80 | value >> 6 << Byte.SIZE;
     }
 
     /** Without a key, the record's length is known in advance. */

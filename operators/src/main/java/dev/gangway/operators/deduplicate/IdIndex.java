@@ -1,0 +1,137 @@
+package dev.gangway.operators.deduplicate;
+
+import dev.gangway.operators.state.MemoryAccount;
+import dev.gangway.operators.state.StateLimitException;
+
+/**
+ * Keeps an {@link IdTable} of the right size for an {@link IdLog}. A resize moves one page at a time to a new table, in
+ * hash order, so it neither pauses nor holds both tables in full. It also renews the base of the slots' positions.
+ */
+final class IdIndex {
+    private static final long HASH_COUNT = 1L << Integer.SIZE;
+    private static final long POSITION_COUNT = 1L << IdTable.POSITION_BITS;
+    private static final long MAX_LOG_SPAN = POSITION_COUNT / 2;
+
+    /** Ids per bucket of seven. Of the new ids, 6% find their bucket full at this load, and 10% at the maximum. */
+    private static final double STEADY_LOAD = 3.9;
+
+    private static final double MIN_STEADY_LOAD = 3.2;
+    private static final double MAX_LOAD = 4.6;
+    /** Until the first id expires, the log keeps growing. */
+    private static final double GROWING_LOAD = 2.9;
+
+    private static final int SPARE_BUCKET_COUNT = 2;
+    private static final int IDS_PER_MOVED_PAGE = 512;
+
+    private final IdLog log;
+    private final MemoryAccount memory;
+    private final long initialHeadPosition;
+
+    private IdTable table;
+    /** Has the hashes from {@link #movedEndHash} on. It is {@link #table} unless a resize is under way. */
+    private IdTable formerTable;
+
+    private long movedEndHash = HASH_COUNT;
+    private int movedPageCount;
+    private long idsSinceMove;
+
+    /** Stored only so that the compiler keeps the prefetching loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSum;
+
+    IdIndex(IdLog log, MemoryAccount memory) {
+        this.log = log;
+        this.memory = memory;
+        initialHeadPosition = log.getHeadPosition();
+        table = new IdTable(1, initialHeadPosition, memory);
+        formerTable = table;
+    }
+
+    /** Requires a call of {@link #prepareForIds} or {@link #startLoad} since the last {@link #clearSlots}. */
+    IdTable selectTable(int hash) {
+        return (hash & 0xFFFFFFFFL) < movedEndHash ? table : formerTable;
+    }
+
+    /** Overlaps the cache misses of the following operations on these hashes. */
+    void prefetchBuckets(int[] hashes, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += selectTable(hashes[index]).prefetchBucket(hashes[index]);
+        }
+        prefetchSum = sum;
+    }
+
+    /** Frees all pages. */
+    void clearSlots() {
+        formerTable.freePages();
+        table.freePages();
+        table = new IdTable(1, log.getHeadPosition(), memory);
+        formerTable = table;
+        movedEndHash = HASH_COUNT;
+    }
+
+    /** Replaces the content with about one slot for each entry of the log. */
+    IdTable.Loader startLoad() {
+        clearSlots();
+        table = createTable(log.getEntryCount(), STEADY_LOAD);
+        formerTable = table;
+        table.allocatePages(HASH_COUNT);
+        return table.new Loader();
+    }
+
+    /** Precedes the addition of {@code idCount} slots, which is at most {@link IdBatch#CAPACITY}. */
+    void prepareForIds(int idCount) {
+        long maxIdCount = log.getEntryCount() + idCount;
+        long positionSpan = log.getTailPosition() - formerTable.getBasePosition();
+        if (movedEndHash == HASH_COUNT) {
+            table.allocatePages(HASH_COUNT);
+            if (maxIdCount > MAX_LOAD * table.countBuckets() || positionSpan > POSITION_COUNT * 3 / 4) {
+                startResize(maxIdCount);
+            }
+        }
+        idsSinceMove += idCount;
+        while (movedEndHash < HASH_COUNT
+                && (idsSinceMove >= IDS_PER_MOVED_PAGE || positionSpan > POSITION_COUNT * 7 / 8)) {
+            moveNextPage();
+        }
+    }
+
+    /** Follows a release that leaves entries in the log, and frees some of the memory that the remaining entries do not need. */
+    void followHead() {
+        table.setHeadPosition(log.getHeadPosition());
+        formerTable.setHeadPosition(log.getHeadPosition());
+        if (movedEndHash < HASH_COUNT) {
+            moveNextPage();
+        } else if (hasExpiredIds() && log.getEntryCount() + IdBatch.CAPACITY < MIN_STEADY_LOAD * table.countBuckets()) {
+            startResize(log.getEntryCount());
+        }
+    }
+
+    private boolean hasExpiredIds() {
+        return log.getHeadPosition() > initialHeadPosition;
+    }
+
+    private void startResize(long idCount) {
+        table = createTable(idCount, hasExpiredIds() ? STEADY_LOAD : GROWING_LOAD);
+        movedPageCount = 0;
+        moveNextPage();
+    }
+
+    private IdTable createTable(long idCount, double load) {
+        if (log.getTailPosition() - log.getHeadPosition() > MAX_LOG_SPAN) {
+            throw new StateLimitException("one key group retains idCount=" + log.getEntryCount() + " in more than "
+                    + MAX_LOG_SPAN + " bytes; shorten deduplicate.retention or raise max_parallelism");
+        }
+        return new IdTable((long) (idCount / load) + SPARE_BUCKET_COUNT, log.getHeadPosition(), memory);
+    }
+
+    private void moveNextPage() {
+        idsSinceMove = 0;
+        movedEndHash = formerTable.findFirstHash(movedPageCount + 1);
+        table.allocatePages(movedEndHash);
+        formerTable.movePage(movedPageCount++, table);
+        if (movedEndHash == HASH_COUNT) {
+            formerTable = table;
+        }
+    }
+}

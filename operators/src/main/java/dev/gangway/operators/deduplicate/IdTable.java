@@ -1,0 +1,261 @@
+package dev.gangway.operators.deduplicate;
+
+import dev.gangway.operators.state.MemoryAccount;
+import java.util.Arrays;
+import java.util.function.LongPredicate;
+
+/**
+ * A hash table of fixed capacity from hashes to log positions. A slot is dead once the head of the log has passed its
+ * position, and is then overwritten. So expiry costs nothing, and a table of constant size is never rebuilt.
+ *
+ * <p>A hash selects a page, and a <b>bucket</b> of 64 bytes in it: seven slots and an overflow word. A slot has 29 bits
+ * of the hash, and 35 of the position minus {@link #basePosition}. A slot that finds its bucket full takes a later one,
+ * which may extend the page. The overflow word of each bucket that it passes has the highest such position, and a Bloom
+ * filter of the hashes.
+ */
+final class IdTable {
+    static final int POSITION_BITS = 35;
+
+    private static final long POSITION_MASK = (1L << POSITION_BITS) - 1;
+    private static final int HASH_MASK = -1 << (POSITION_BITS - Integer.SIZE);
+    private static final int BUCKET_WORDS = 8;
+    private static final int SLOT_COUNT = BUCKET_WORDS - 1;
+    /** Just under 256 KiB: few array headers to cache, and no humongous object for the garbage collector. */
+    private static final int MAX_PAGE_BUCKETS = 4000;
+
+    private static final int PAGE_OVERHEAD_BYTES = 24;
+    private static final long[] NO_PAGE = new long[0];
+    /** The index of the lowest set bit of each mask of slots. */
+    private static final byte[] LOWEST_BITS = new byte[1 << SLOT_COUNT];
+
+    static {
+        for (int mask = 1; mask < LOWEST_BITS.length; mask++) {
+            LOWEST_BITS[mask] = (byte) Integer.numberOfTrailingZeros(mask);
+        }
+    }
+
+    private final MemoryAccount memory;
+    private final long[][] pages;
+    private final int pageBucketCount;
+    private final long basePosition;
+
+    /** Slots with a lower relative position are dead. It is positive, so a slot of 0 is dead. */
+    private long minRelativePosition = 1;
+
+    /** The table has no page until {@link #allocatePages}. */
+    IdTable(long bucketCount, long headPosition, MemoryAccount memory) {
+        this.memory = memory;
+        pages = new long[(int) ((bucketCount + MAX_PAGE_BUCKETS - 1) / MAX_PAGE_BUCKETS)][];
+        Arrays.fill(pages, NO_PAGE);
+        pageBucketCount = (int) (bucketCount / pages.length);
+        basePosition = headPosition - 1;
+    }
+
+    /** The part of a key's hash that a slot stores, which all other methods expect. */
+    static int truncateHash(long hash) {
+        return (int) hash & HASH_MASK;
+    }
+
+    long countBuckets() {
+        return (long) pages.length * pageBucketCount;
+    }
+
+    long getBasePosition() {
+        return basePosition;
+    }
+
+    void setHeadPosition(long headPosition) {
+        minRelativePosition = headPosition - basePosition;
+    }
+
+    /** The lowest hash of a page, as an unsigned number; 2^32 after the last page. */
+    long findFirstHash(int pageIndex) {
+        return (((long) pageIndex << Integer.SIZE) + pages.length - 1) / pages.length;
+    }
+
+    /** Allocates the missing pages of the hashes below {@code endHash}. */
+    void allocatePages(long endHash) {
+        for (int index = (int) ((endHash - 1) * pages.length >>> Integer.SIZE);
+                index >= 0 && pages[index].length == 0;
+                index--) {
+            replacePage(index, new long[BUCKET_WORDS * (pageBucketCount + 1)]);
+        }
+    }
+
+    void freePages() {
+        for (int index = 0; index < pages.length; index++) {
+            replacePage(index, NO_PAGE);
+        }
+    }
+
+    private long[] replacePage(int index, long[] page) {
+        memory.addBytes(countBytes(page) - countBytes(pages[index]));
+        pages[index] = page;
+        return page;
+    }
+
+    private static long countBytes(long[] page) {
+        return page.length == 0 ? 0 : PAGE_OVERHEAD_BYTES + (long) Long.BYTES * page.length;
+    }
+
+    /** The upper half is the index of the page, and the lower one selects the bucket. */
+    private long scaleHash(int hash) {
+        return (hash & 0xFFFFFFFFL) * pages.length;
+    }
+
+    private int findBucket(long scaledHash) {
+        return (int) ((scaledHash & 0xFFFFFFFFL) * pageBucketCount >>> Integer.SIZE) * BUCKET_WORDS;
+    }
+
+    /** Loads the cache lines of the hash's bucket. The caller must store the result, or the compiler drops the loads. */
+    long prefetchBucket(int hash) {
+        long scaledHash = scaleHash(hash);
+        long[] page = pages[(int) (scaledHash >>> Integer.SIZE)];
+        int bucket = findBucket(scaledHash);
+        return page[bucket] + page[bucket + BUCKET_WORDS] + page[bucket + BUCKET_WORDS + SLOT_COUNT];
+    }
+
+    /** Whether a slot may have {@code hash}. It reads one bucket, and has no unpredictable branch. */
+    boolean mayContainHash(int hash) {
+        long scaledHash = scaleHash(hash);
+        long[] page = pages[(int) (scaledHash >>> Integer.SIZE)];
+        int bucket = findBucket(scaledHash);
+        long overflow = page[bucket + SLOT_COUNT];
+        return hasHash(page[bucket], hash)
+                || hasHash(page[bucket + 1], hash)
+                || hasHash(page[bucket + 2], hash)
+                || hasHash(page[bucket + 3], hash)
+                || hasHash(page[bucket + 4], hash)
+                || hasHash(page[bucket + 5], hash)
+                || hasHash(page[bucket + 6], hash)
+                // Both operands are unpredictable, but their conjunction is not.
+                || (-(overflow & selectFilterBit(hash)) & ~((overflow & POSITION_MASK) - minRelativePosition)) < 0;
+    }
+
+    private static boolean hasHash(long slot, int hash) {
+        return truncateHash(slot >>> Integer.SIZE) == hash;
+    }
+
+    /** From the lowest bits of the hash, which select no bucket. */
+    private static long selectFilterBit(int hash) {
+        return 1L << POSITION_BITS << (hash >>> (POSITION_BITS - Integer.SIZE) & 15);
+    }
+
+    private boolean isLive(long word) {
+        return (word & POSITION_MASK) >= minRelativePosition;
+    }
+
+    /** The highest position of the live slots with {@code hash} that satisfies {@code filter}, or 0. */
+    long findNewestPosition(int hash, LongPredicate filter) {
+        long scaledHash = scaleHash(hash);
+        long[] page = pages[(int) (scaledHash >>> Integer.SIZE)];
+        long newestPosition = 0;
+        for (int index = findBucket(scaledHash); index >= 0; index = findNextSlot(page, index, hash)) {
+            long slot = page[index];
+            long position = basePosition + (slot & POSITION_MASK);
+            if (hasHash(slot, hash) && isLive(slot) && position > newestPosition && filter.test(position)) {
+                newestPosition = position;
+            }
+        }
+        return newestPosition;
+    }
+
+    /** Removes the slot if there is one. */
+    void removePosition(int hash, long position) {
+        long scaledHash = scaleHash(hash);
+        long[] page = pages[(int) (scaledHash >>> Integer.SIZE)];
+        for (int index = findBucket(scaledHash); index >= 0; index = findNextSlot(page, index, hash)) {
+            if (page[index] == ((long) hash << Integer.SIZE | (position - basePosition))) {
+                page[index] = 0;
+            }
+        }
+    }
+
+    /** The next index that a probe for {@code hash} reads, or -1. */
+    private int findNextSlot(long[] page, int index, int hash) {
+        if ((index & SLOT_COUNT) < SLOT_COUNT - 1) {
+            return index + 1;
+        }
+        long overflow = page[index + 1];
+        return isLive(overflow) && (overflow & selectFilterBit(hash)) != 0 ? index + 2 : -1;
+    }
+
+    void addPosition(int hash, long position) {
+        long scaledHash = scaleHash(hash);
+        int pageIndex = (int) (scaledHash >>> Integer.SIZE);
+        long[] page = pages[pageIndex];
+        long relativePosition = position - basePosition;
+        long min = minRelativePosition;
+        for (int bucket = findBucket(scaledHash); ; bucket += BUCKET_WORDS) {
+            int deadMask = (int) (((page[bucket] & POSITION_MASK) - min) >>> 63
+                    | ((page[bucket + 1] & POSITION_MASK) - min) >> 63 & 2
+                    | ((page[bucket + 2] & POSITION_MASK) - min) >> 63 & 4
+                    | ((page[bucket + 3] & POSITION_MASK) - min) >> 63 & 8
+                    | ((page[bucket + 4] & POSITION_MASK) - min) >> 63 & 16
+                    | ((page[bucket + 5] & POSITION_MASK) - min) >> 63 & 32
+                    | ((page[bucket + 6] & POSITION_MASK) - min) >> 63 & 64);
+            if (deadMask != 0) {
+                page[bucket + LOWEST_BITS[deadMask]] = (long) hash << Integer.SIZE | relativePosition;
+                return;
+            }
+            page = markOverflow(pageIndex, bucket, hash, relativePosition);
+        }
+    }
+
+    /** Returns the page, which then has a bucket after {@code bucket}. */
+    private long[] markOverflow(int pageIndex, int bucket, int hash, long relativePosition) {
+        long[] page = pages[pageIndex];
+        long overflow = isLive(page[bucket + SLOT_COUNT]) ? page[bucket + SLOT_COUNT] : 0;
+        page[bucket + SLOT_COUNT] = (overflow & ~POSITION_MASK)
+                | selectFilterBit(hash)
+                | Math.max(overflow & POSITION_MASK, relativePosition);
+        return bucket + BUCKET_WORDS < page.length
+                ? page
+                : replacePage(pageIndex, Arrays.copyOf(page, 2 * page.length - BUCKET_WORDS * pageBucketCount));
+    }
+
+    /** Adds the live slots of a page to {@code target}, and frees the page. */
+    void movePage(int pageIndex, IdTable target) {
+        long[] page = pages[pageIndex];
+        int liveCount = 0;
+        for (int bucket = 0; bucket < page.length; bucket += BUCKET_WORDS) {
+            for (int index = bucket; index < bucket + SLOT_COUNT; index++) {
+                long slot = page[index];
+                page[liveCount] = slot;
+                liveCount += (int) (~((slot & POSITION_MASK) - minRelativePosition) >>> 63);
+            }
+        }
+        replacePage(pageIndex, NO_PAGE);
+        target.addSlots(page, liveCount, basePosition);
+    }
+
+    private void addSlots(long[] slots, int slotCount, long slotBasePosition) {
+        for (int index = 0; index < slotCount; index++) {
+            addPosition(truncateHash(slots[index] >>> Integer.SIZE), slotBasePosition + (slots[index] & POSITION_MASK));
+        }
+    }
+
+    /** Fills an empty table. It first appends the slots to their pages, so that it can arrange each page in the cache. */
+    final class Loader {
+        private final int[] slotCounts = new int[pages.length];
+
+        void addPosition(int hash, long position) {
+            int pageIndex = (int) (scaleHash(hash) >>> Integer.SIZE);
+            long[] page = pages[pageIndex];
+            int index = slotCounts[pageIndex]++;
+            if (index == page.length) {
+                page = replacePage(pageIndex, Arrays.copyOf(page, 2 * index));
+            }
+            page[index] = (long) hash << Integer.SIZE | (position - basePosition);
+        }
+
+        void finishLoad() {
+            long[] slots = new long[Arrays.stream(slotCounts).max().orElseThrow()];
+            for (int pageIndex = 0; pageIndex < pages.length; pageIndex++) {
+                System.arraycopy(pages[pageIndex], 0, slots, 0, slotCounts[pageIndex]);
+                Arrays.fill(pages[pageIndex], 0, slotCounts[pageIndex], 0);
+                addSlots(slots, slotCounts[pageIndex], basePosition);
+            }
+        }
+    }
+}
