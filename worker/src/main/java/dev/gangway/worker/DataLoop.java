@@ -48,7 +48,7 @@ final class DataLoop {
                 MemoryAccount.createRoot(
                         config.memoryLimitBytes() / config.loopAddresses().size()));
         memoryGrowth = new MemoryGrowth(services.memoryLimitBytes());
-        lookups = new LookupResponder(environment, this::findKeyGroup);
+        lookups = new LookupResponder(environment, this::findKeyGroup, services.scheduler()::shortenQuanta);
     }
 
     /** May be called from any thread. */

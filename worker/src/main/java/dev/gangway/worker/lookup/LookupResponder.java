@@ -59,6 +59,7 @@ public final class LookupResponder {
 
     private final Environment environment;
     private final StateSource states;
+    private final Runnable arrivalListener;
     private final ArrayDeque<Batch> batches = new ArrayDeque<>();
 
     /** Each queue is ordered by the minimum window end. */
@@ -72,7 +73,9 @@ public final class LookupResponder {
     private long creditNs;
     private long creditTimeNs;
 
-    public LookupResponder(Environment environment, StateSource states) {
+    /** {@code arrivalListener} runs for each frame of queries. */
+    public LookupResponder(Environment environment, StateSource states, Runnable arrivalListener) {
+        this.arrivalListener = arrivalListener;
         this.environment = environment;
         this.states = states;
         creditTimeNs = environment.loop().getNanoTime();
@@ -82,6 +85,7 @@ public final class LookupResponder {
         return new Connection.Listener() {
             @Override
             public void onFrame(ByteBuf frame) {
+                arrivalListener.run();
                 batches.add(new Batch(connection, LookupFrames.readEntries(frame, Query::readQuery)));
                 if (batches.size() == 1) {
                     answerBatches();

@@ -17,6 +17,11 @@ public final class MemberScheduler {
     /** An epoch waits for another job's quantum at each of its steps, so a shared loop has shorter ones. */
     static final long SHARED_QUANTUM_NS = TimeUnit.MICROSECONDS.toNanos(500);
 
+    /** A lookup waits for the rest of a quantum. Each quantum costs a poll of the sockets, so this applies only while lookups arrive. */
+    static final long LOOKUP_QUANTUM_NS = TimeUnit.MICROSECONDS.toNanos(100);
+
+    private static final long LOOKUP_PERIOD_NS = TimeUnit.SECONDS.toNanos(1);
+
     /** The virtual time of a member with a backlog advances this many times faster, so it gets at least a fifth. */
     static final int BACKLOG_COST_FACTOR = 4;
 
@@ -27,6 +32,7 @@ public final class MemberScheduler {
     private final List<Registration> registrations = new ArrayList<>();
     private final Runnable quantumTask = this::runNextQuantum;
     private Runnable quantumListener = () -> {};
+    private long shortQuantaEndNs;
     private long virtualClockNs;
     private boolean quantumScheduled;
 
@@ -40,11 +46,17 @@ public final class MemberScheduler {
 
     public MemberScheduler(EventLoop loop) {
         this.loop = loop;
+        shortQuantaEndNs = loop.getNanoTime();
     }
 
     /** {@code listener} runs after each quantum, which may have advanced the state. */
     public void setQuantumListener(Runnable listener) {
         quantumListener = listener;
+    }
+
+    /** Call it when a lookup arrives. */
+    public void shortenQuanta() {
+        shortQuantaEndNs = loop.getNanoTime() + LOOKUP_PERIOD_NS;
     }
 
     Registration registerMember(Schedulable member) {
@@ -113,7 +125,10 @@ public final class MemberScheduler {
             runnable = false;
             boolean shared = isShared();
             long startNs = loop.getNanoTime();
-            boolean hasWork = member.runQuantum(shared ? SHARED_QUANTUM_NS : EXCLUSIVE_QUANTUM_NS);
+            boolean hasWork = member.runQuantum(
+                    startNs - shortQuantaEndNs < 0
+                            ? LOOKUP_QUANTUM_NS
+                            : shared ? SHARED_QUANTUM_NS : EXCLUSIVE_QUANTUM_NS);
             runnable |= hasWork;
             // The minimum cost keeps the order fair under a clock that does not advance during a task.
             long costNs = Math.max(1, loop.getNanoTime() - startNs);
