@@ -94,6 +94,7 @@ class Benchmark:
             "verdict": recount["verdict"],
             "recount": recount["recount"],
             "lateness": recount.get("lateness"),
+            "lookups": recount.get("lookups"),
             "load": load,
             "latency": latency,
             "usage": usage,
@@ -132,6 +133,8 @@ class Benchmark:
     def start_recount(self, tools: Tools) -> None:
         heap_option = f" -Xmx{self.options.recount_heap}" if self.options.recount_heap else ""
         arguments = self.create_verify_arguments(tools, "recount")
+        if self.options.lookups:
+            arguments += ["--lookup-servers", self.cluster.fetch_status()["lookup_servers"]]
         tools.start_tool("recount", arguments, RECOUNT_JAVA_OPTIONS + heap_option, RECOUNT_NICENESS)
 
     def create_verify_arguments(self, tools: Tools, mode: str) -> list[Any]:

@@ -73,6 +73,7 @@ def parse_options() -> argparse.Namespace:
         "--recount", choices=["live", "deferred", "none"], default="live",
         help="when to recount; deferred keeps its CPU out of the measurement, but needs the whole log on disk",
     )
+    tools.add_argument("--lookups", action="store_true", help="the live recount also looks up keys, and compares the answers")
     tools.add_argument("--recount-heap", help="heap of the recount, such as 32g")
     for name, command in [("cluster", "cluster start"), ("load", "load"), ("verify", "verify")]:
         tools.add_argument(

@@ -124,6 +124,10 @@ def format_result(summary: dict[str, Any]) -> str:
         "restarts": summary["job"]["restart_count"],
         "state": summary["job"]["state"],
     }
+    if summary["lookups"]:
+        fields["compared_lookups"] = summary["recount"]["compared_lookup_count"]
+        fields["lookup_errors"] = summary["lookups"]["error_count"]
+        fields["lookup_error_ms"] = summary["lookups"]["longest_error_ms"]
     if summary["usage"]:
         fields["worker_us_per_event"] = f"{summary['usage']['roles']['worker']['cpu_us_per_event']:.2f}"
     if summary["job"]["state"] == "FAILED":

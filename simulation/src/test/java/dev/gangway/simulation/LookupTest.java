@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.runtime.Permissions;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulation.check.OutputCheck;
@@ -170,6 +171,23 @@ class LookupTest {
     }
 
     @Test
+    void noLookupFailsWhileTheWatermarkIsHeldOrWhenItJumps() {
+        fixture.submitJob(JOB.replaceSource(
+                new SourceBuilder(JOB.source()).setFailoverTimeoutMs(60_000).buildSource()));
+        fixture.sendEventToAllPartitions(fixture.getTimeMs());
+        base.runForSeconds(5);
+        openSession(0);
+        base.getLogNode(0).pauseProcess();
+        pollCards(8_000, 50);
+        assertThat(outcomes.get(outcomes.size() - 1).answer.readWindowEnd()).isLessThan(fixture.getTimeMs() - 8_000);
+
+        base.getLogNode(0).resumeProcess();
+        pollCards(20_000, 50);
+        assertThat(outcomes).allMatch(outcome -> outcome.error == null);
+        assertThat(outcomes.get(outcomes.size() - 1).answer.readWindowEnd()).isGreaterThan(fixture.getTimeMs() - 1_000);
+    }
+
+    @Test
     void suspendedAndCanceledJobsGiveErrorsAndNoZeros() {
         startJob(JOB, 0);
         base.callAdmin((service, id) -> service.suspendJob(new AdminRequest.ChangeJob(id, "job")));
@@ -245,8 +263,13 @@ class LookupTest {
     }
 
     private void pollCards(long durationMs) {
+        pollCards(durationMs, 2);
+    }
+
+    private void pollCards(long durationMs, long intervalMs) {
         for (long endMs = fixture.getTimeMs() + durationMs; fixture.getTimeMs() < endMs; ) {
             lookUp(outcomes.size() % CARD_COUNT, LookupRequest.ANY_WINDOW_END, 0);
+            base.simulator.runFor(Duration.ofMillis(intervalMs));
         }
     }
 

@@ -46,7 +46,7 @@ public enum Transport {
     }
 
     /** Keepalive probes free the connections of a host that disappeared. */
-    void configureSocket(ChannelConfig config) {
+    public void configureSocket(ChannelConfig config) {
         config.setOption(ChannelOption.TCP_NODELAY, true);
         config.setOption(ChannelOption.SO_KEEPALIVE, true);
         if (this == EPOLL) {

@@ -5,6 +5,7 @@ import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.format.encoder.RowResults;
 import dev.gangway.protocol.wire.BinaryFormat;
 import dev.gangway.runtime.MalformedFrameException;
+import dev.gangway.worker.state.VersionedKeyGroup;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,7 +53,7 @@ public final class LookupFrames {
     /**
      * The answer to the query with {@code id}.
      *
-     * @param windowEnd that of the state, or {@link DeferredState#NO_WINDOW_END}. Below the query's minimum, the reply has no results
+     * @param windowEnd of {@link VersionedKeyGroup#findLookupWindowEnd}. Below the query's minimum, the reply has no results
      * @param results the lower and the upper word of each result as zigzag varints, or {@link #NO_RECORD}
      */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.

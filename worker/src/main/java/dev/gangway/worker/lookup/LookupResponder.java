@@ -120,7 +120,7 @@ public final class LookupResponder {
     }
 
     static boolean hasReached(long windowEnd, long minWindowEnd) {
-        return windowEnd != DeferredState.NO_WINDOW_END && windowEnd >= minWindowEnd;
+        return windowEnd > VersionedKeyGroup.AWAITS_COMMIT && windowEnd >= minWindowEnd;
     }
 
     private void answerBatches() {

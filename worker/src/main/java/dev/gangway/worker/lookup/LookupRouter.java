@@ -10,6 +10,7 @@ import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.EventLoop;
 import dev.gangway.runtime.Permissions;
+import dev.gangway.worker.state.VersionedKeyGroup;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -36,6 +37,9 @@ public final class LookupRouter {
 
     /** Replaces it when the only owner has no state, since the session's later answers wait too. It covers a planned move. */
     private static final long MISSING_STATE_TIMEOUT_MS = 100;
+
+    /** Replaces it when the watermark has jumped, as at the end of a hold. An idle job reports a commit within three of its intervals. */
+    private static final long COMMIT_TIMEOUT_MS = 2_000;
 
     private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final long MAX_RETRY_INTERVAL_NS = LookupResponder.WAIT_NS * 4 / 5;
@@ -158,7 +162,7 @@ public final class LookupRouter {
         int copyCount = lookup.getStage().getRoute().copies().size();
         if (lookup.stateMissing && lookup.sendCount < copyCount) {
             sendLookup(lookup);
-        } else if (!lookup.stateMissing
+        } else if (reply.windowEnd() > VersionedKeyGroup.AWAITS_COMMIT
                 && lookup.request.timeoutMs() == 0
                 && reply.windowEnd() < lookup.request.minWindowEnd()) {
             failLookup(lookup, LookupError.Kind.UNAVAILABLE, describeWait(lookup));
@@ -288,7 +292,9 @@ public final class LookupRouter {
         if (timeoutMs == 0) {
             boolean lacksOnlyCopy =
                     lookup.stateMissing && lookup.getStage().getRoute().copies().size() == 1;
-            timeoutMs = lacksOnlyCopy ? MISSING_STATE_TIMEOUT_MS : DEFAULT_TIMEOUT_MS;
+            timeoutMs = lacksOnlyCopy
+                    ? MISSING_STATE_TIMEOUT_MS
+                    : lookup.windowEnd == VersionedKeyGroup.AWAITS_COMMIT ? COMMIT_TIMEOUT_MS : DEFAULT_TIMEOUT_MS;
         }
         return nowNs - lookup.startNs >= TimeUnit.MILLISECONDS.toNanos(timeoutMs);
     }
@@ -302,6 +308,8 @@ public final class LookupRouter {
             cause = "the state of the key's key group is not ready";
         } else if (lookup.windowEnd == DeferredState.NO_WINDOW_END) {
             cause = "the worker that has the key's state has not answered";
+        } else if (lookup.windowEnd == VersionedKeyGroup.AWAITS_COMMIT) {
+            cause = "the state is over " + LookupRoute.MAX_LEAD_MS + " ms beyond the job's last commit";
         } else {
             cause = "window_end=" + lookup.windowEnd + " has not reached min_window_end=" + lookup.minWindowEnd;
         }

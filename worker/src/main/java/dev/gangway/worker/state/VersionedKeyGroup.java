@@ -15,6 +15,9 @@ import java.util.List;
  * Those below {@code committedThrough} are known to be committed. Every attempt computes the same state.
  */
 public final class VersionedKeyGroup {
+    /** In place of a window end that is too far beyond the last commit. Like {@link DeferredState#NO_WINDOW_END}, it is below every real one. */
+    public static final long AWAITS_COMMIT = Long.MIN_VALUE + 1;
+
     /** A few times the work that new batches cause, so that a backlog of stored ones shrinks without a pause. */
     private static final long COPY_WORK_PER_BYTE = 2;
 
@@ -98,11 +101,11 @@ public final class VersionedKeyGroup {
         appliedThrough = Math.max(appliedThrough, watermark);
     }
 
-    /** The window end for which a lookup may read the state, or {@link DeferredState#NO_WINDOW_END}. */
+    /** The window end for which a lookup may read the state, {@link #AWAITS_COMMIT} or {@link DeferredState#NO_WINDOW_END}. */
     public long findLookupWindowEnd() {
         long windowEnd =
                 state instanceof DeferredState windows ? windows.getExactWindowEnd() : DeferredState.NO_WINDOW_END;
-        return windowEnd <= jobWatermark + LookupRoute.MAX_LEAD_MS ? windowEnd : DeferredState.NO_WINDOW_END;
+        return windowEnd <= jobWatermark + LookupRoute.MAX_LEAD_MS ? windowEnd : AWAITS_COMMIT;
     }
 
     public void markIncomplete() {

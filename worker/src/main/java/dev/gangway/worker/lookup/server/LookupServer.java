@@ -12,8 +12,10 @@ import dev.gangway.runtime.tls.TlsCredentials;
 import dev.gangway.worker.lookup.LookupRouter;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -51,6 +53,7 @@ public final class LookupServer {
     private final Address listenAddress;
     private final @Nullable SslContext sslContext;
     private final ConnectionBudget budget = new ConnectionBudget(MAX_BUFFERED_BYTES);
+    private final Transport transport = Transport.selectAvailable();
     private int connectionCount;
 
     /** {@code router} runs on an event loop of a {@link NettyRuntime}. With {@code credentials}, clients need a certificate. */
@@ -68,8 +71,7 @@ public final class LookupServer {
     public void start() {
         ChannelFuture bound = new ServerBootstrap()
                 .group(NettyRuntime.getThread(router.getLoop()))
-                .channelFactory(Transport.selectAvailable()::createServerChannel)
-                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .channelFactory(transport::createServerChannel)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .childOption(
                         ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(1024, 1024, MAX_READ_BYTES))
@@ -92,9 +94,13 @@ public final class LookupServer {
     private void acceptConnection(SocketChannel channel) {
         channel.closeFuture().addListener(closed -> connectionCount--);
         if (++connectionCount > MAX_CONNECTIONS) {
-            channel.close();
+            // A TLS client reports these bytes as a failed handshake.
+            channel.writeAndFlush(Unpooled.copiedBuffer(
+                            "-ERR this server has " + MAX_CONNECTIONS + " connections\r\n", US_ASCII))
+                    .addListener(ChannelFutureListener.CLOSE);
             return;
         }
+        transport.configureSocket(channel.config());
         if (sslContext != null) {
             channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
         }
