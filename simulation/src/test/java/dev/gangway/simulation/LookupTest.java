@@ -67,6 +67,27 @@ class LookupTest {
         checkAnswers(JOB);
     }
 
+    @Test
+    void undoNeitherLowersAWindowEndNorDelaysAnAnswer() {
+        startJob(JOB, 0);
+        pollCards(500);
+        base.cluster.getCoordinators().forEach(SimulatedHost::pauseProcess);
+        pollCards(500);
+        base.getLogNode(0).pauseProcess();
+        getWorker(1).killProcess();
+        base.cluster.getCoordinators().forEach(SimulatedHost::resumeProcess);
+        fixture.waitForJob("job", status -> status.restartCount() > 0);
+
+        // Without the log, the survivor stays at the committed watermark.
+        long watermark = base.getJob("job").committedWatermark();
+        assertThat(pollCardsAfter(() -> {}))
+                .filteredOn(outcome -> outcome.error == null)
+                .anyMatch(outcome -> outcome.answer.readWindowEnd() > watermark)
+                .allMatch(outcome -> outcome.durationMs < 5);
+        base.getLogNode(0).resumeProcess();
+        checkAnswers(JOB);
+    }
+
     @ParameterizedTest
     @CsvSource({"0,kill", "1,kill", "0,pause", "1,pause", "0,cut", "1,cut", "0,power", "1,power"})
     void noLookupFailsWithTwoCopies(int serverIndex, String fault) {
