@@ -17,6 +17,7 @@ from typing import Any, Callable, Optional
 from .critical_path import Pause, summarize_trace
 from .engines import create_cluster
 from .faults import FaultInjector
+from .firewall import enter_network_namespace
 from .job_file import find_fields, write_append_time_job, write_job_file
 from .options import REPOSITORY, parse_options
 from .recordings import Recordings
@@ -101,6 +102,8 @@ class Benchmark:
             "trace": trace,
             "disk_bytes": disk_bytes,
             "job": job,
+            "load_start_ms": round(1000 * load_start_s),
+            "exclusions": self.list_exclusions(),
         }
         (self.report_directory / "summary.json").write_text(json.dumps(summary, indent=1))
         return summary
@@ -158,6 +161,10 @@ class Benchmark:
         tools.wait_until(lambda: time.time() >= load_start_s + end_s)
         return {**compute_usage(first, take_snapshot(roles_by_pid), options.rate), "job_metrics": metrics}
 
+    def list_exclusions(self) -> list[str]:
+        lines = [line for path in self.cluster.directory.glob("logs/coordinator-*.log") for line in path.read_text().splitlines()]
+        return [line.partition(" Excluding ")[2] for line in sorted(lines) if " Excluding " in line]
+
     def copy_reports(self) -> None:
         shutil.copytree(self.report_directory, self.options.output, dirs_exist_ok=True)
         if (self.cluster.directory / "logs").exists():
@@ -190,6 +197,8 @@ def run_in_temporary_directory(parent: Optional[Path], run: Callable[[Path, Exit
 
 def main() -> int:
     options = parse_options()
+    if any(fault.action == "cut" for fault in options.fault):
+        enter_network_namespace()
     summary = run_in_temporary_directory(
         options.data_parent, lambda directory, cleanup: Benchmark(options, directory, cleanup).run_benchmark()
     )

@@ -1,4 +1,4 @@
-"""Kills, pauses, slows or drains nodes of the benchmark's own cluster at scheduled times."""
+"""Kills, pauses, slows, cuts off or drains nodes of the benchmark's own cluster at scheduled times."""
 
 import argparse
 import os
@@ -15,20 +15,25 @@ from typing import Any, Optional
 
 from .cluster import Cluster
 from .critical_path import Pause
+from .firewall import drop_packets, list_cut_rules
 
 FAULT_SYNTAX = (
-    "ACTION:TARGET@SECOND[+DURATION]; repeatable. ACTION is kill, pause, slow, jitter, drain, remove or suspend. "
-    "TARGET is worker, all-workers, log-leader, all-logs, coordinator-leader, load, or node ids separated by commas; that of suspend is job. "
-    "After DURATION seconds the nodes restart, resume or are undrained; slow, jitter and suspend need it"
+    "ACTION:TARGET@SECOND[+DURATION]; repeatable. ACTION is kill, pause, slow, jitter, cut, drain, remove or suspend. "
+    "TARGET is worker, all-workers, log-leader, all-logs, coordinator-leader, load, zone (a third of each role, with the active coordinator), "
+    "or node ids separated by commas; that of suspend is job. "
+    "cut isolates a worker, or drops the workers' packets to a log node; it needs root and nftables. "
+    "After DURATION seconds the nodes restart, resume or are undrained; slow, jitter, cut and suspend need it"
 )
 # A status command takes time, so targets are chosen ahead of the fault.
-SELECTION_LEAD_S = 3
+SELECTION_LEAD_S = 4
 # A slow node alternates between these, so it misses no heartbeat timeout.
 SLOW_PAUSE_S = 0.25
 SLOW_RUN_S = 0.03
 # Jitter stops one of the targets at a time, for a random duration and after a random interval.
 JITTER_PAUSE_RANGE_S = (0.02, 0.2)
 JITTER_INTERVAL_RANGE_S = (1, 3)
+# As with `cluster start --zones 3`, node i of each role is in zone i modulo this count.
+ZONE_COUNT = 3
 
 
 @dataclass(frozen=True)
@@ -40,10 +45,14 @@ class Fault:
 
 
 def parse_fault(text: str) -> Fault:
-    match = re.fullmatch(r"(kill|pause|slow|jitter|drain|remove|suspend):([\w,-]+)@(\d+(?:\.\d+)?)(?:\+(\d+(?:\.\d+)?))?", text)
-    if not match or (match[1] in ("slow", "jitter", "suspend") and not match[4]):
+    match = re.fullmatch(r"(kill|pause|slow|jitter|cut|drain|remove|suspend):([\w,-]+)@(\d+(?:\.\d+)?)(?:\+(\d+(?:\.\d+)?))?", text)
+    if not match or (match[1] in ("slow", "jitter", "cut", "suspend") and not match[4]):
         raise argparse.ArgumentTypeError(f"'{text}' is not {FAULT_SYNTAX}")
     return Fault(match[1], match[2], float(match[3]), float(match[4]) if match[4] else None)
+
+
+def find_zone(node: dict[str, Any]) -> int:
+    return int(node["id"].rpartition("-")[2]) % ZONE_COUNT
 
 
 @dataclass(frozen=True)
@@ -65,9 +74,15 @@ class FaultInjector:
             return
         nodes = self.select_nodes(fault.target)
         label = nodes[0]["id"] if len(nodes) == 1 else fault.target
+        cut_rules = list_cut_rules(nodes, self.cluster.fetch_status()["nodes"]) if fault.action == "cut" else []
         if not self.wait_until(start_s):
             return
-        if fault.action == "slow":
+        if fault.action == "cut":
+            with drop_packets(cut_rules):
+                self.record_event(f"cut {label}")
+                self.wait_until(start_s + (fault.duration_s or 0))
+            self.record_event(f"heal {label}")
+        elif fault.action == "slow":
             self.slow_nodes(nodes, label, start_s + (fault.duration_s or 0))
         elif fault.action == "jitter":
             self.jitter_nodes(nodes, label, start_s + (fault.duration_s or 0))
@@ -120,6 +135,8 @@ class FaultInjector:
         else:
             self.record_event(f"restart {label}")
             self.cluster.run_command("cluster", *(["start-node", label] if len(nodes) == 1 else ["start"]))
+            if len(nodes) > 1:
+                self.record_event(f"registered {label}")
 
     def select_nodes(self, target: str) -> list[dict[str, Any]]:
         status = self.cluster.fetch_status()
@@ -133,6 +150,9 @@ class FaultInjector:
             selected = [{"id": "load", "pid": self.load_pid}]
         elif target == "coordinator-leader":
             selected = [node for node in nodes if node["role"] == "coordinator" and node["leader"]]
+        elif target == "zone":
+            zones = {find_zone(node) for node in nodes if node["role"] == "coordinator" and node["leader"]}
+            selected = [node for node in nodes if find_zone(node) in zones]
         elif target == "log-leader":
             shard_counts = Counter(shard["leader"] for shard in status["shards"])
             selected = [max((node for node in nodes if node["role"] == "log"), key=lambda n: shard_counts[n["id"]])]

@@ -90,13 +90,23 @@ def format_latency(summary: dict[str, Any]) -> list[str]:
         if topic["from_event_time"]:
             lines.append(format_row("  from event time", topic["from_event_time"]))
     lines.append(format_row("input floor", summary["latency"]["input_floor"]))
-    lines += [
-        f"{fault['label']}: stall {fault['stall_ms']} ms, catch-up {fault['catch_up_ms']} ms"
-        for fault in summary["latency"]["faults"]
-    ]
+    lines += format_faults(summary)
     lines.append(f"P99 of the first seconds with output: {' '.join(list_peaks(summary, 1)[:FIRST_SECOND_COUNT])}")
     lines.append(f"highest one-second P99 per {TIMELINE_INTERVAL_S} s: {' '.join(list_peaks(summary, TIMELINE_INTERVAL_S))}")
     return lines + [f"longest GC pause of the latency consumer: {summary['latency']['max_gc_pause_ms']} ms"]
+
+
+def format_faults(summary: dict[str, Any]) -> list[str]:
+    """The injected faults and the job's restarts in time order, and then the exclusions."""
+    events = [
+        (fault["time_ms"], f"{fault['label']}: stall {fault['stall_ms']} ms, catch-up {fault['catch_up_ms']} ms")
+        for fault in summary["latency"]["faults"]
+    ]
+    for restart in summary["job"].get("recent_restarts", []):
+        phases = ", ".join(f"{name.removesuffix('_ms')} {duration_ms}" for name, duration_ms in (restart["phases"] or {}).items())
+        events.append((restart["time_ms"], f"  restart, {restart['cause']}: {phases}"))
+    lines = [f"second {(time_ms - summary['load_start_ms']) / 1000:.1f}: {text}" for time_ms, text in sorted(events)]
+    return lines + [f"excluded {exclusion}" for exclusion in summary["exclusions"]]
 
 
 def list_peaks(summary: dict[str, Any], interval_s: int) -> list[str]:

@@ -96,6 +96,8 @@ public final class Coordinator {
             if (leader != null) {
                 leader.getMembership().handleRedirects(report.redirectedNodeIds());
             }
+        } else if (leader != null && registration instanceof NodeMessage.FindLeader) {
+            connection.redirectToLeader(config.addresses().get(config.nodeId()));
         } else if (leader != null) {
             leader.getMembership().registerNode(connection, registration);
         } else {
@@ -112,18 +114,17 @@ public final class Coordinator {
 
     private LeaderTerm beginTerm(MetadataStore store) {
         LOG.info("Coordinator {} is active", config.nodeId());
-        leader =
-                new LeaderTerm(config, environment.loop(), coordinators, store, schemaRegistry, new LeaderTerm.Owner() {
-                    @Override
-                    public boolean tryTransferLeadership(boolean nodesReachOthers) {
-                        return transferLeadership(nodesReachOthers);
-                    }
+        leader = new LeaderTerm(config, environment, coordinators, store, schemaRegistry, new LeaderTerm.Owner() {
+            @Override
+            public boolean tryTransferLeadership(boolean nodesReachOthers) {
+                return transferLeadership(nodesReachOthers);
+            }
 
-                    @Override
-                    public void onTermEnd() {
-                        endTerm();
-                    }
-                });
+            @Override
+            public void onTermEnd() {
+                endTerm();
+            }
+        });
         return leader;
     }
 

@@ -29,6 +29,7 @@ import dev.gangway.coordinator.topic.KafkaRequestHandler;
 import dev.gangway.coordinator.upgrade.MetadataRepair;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.registry.SchemaRegistryService;
+import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.EventLoop;
 import java.util.List;
 import org.slf4j.Logger;
@@ -66,15 +67,16 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
 
     LeaderTerm(
             CoordinatorConfig config,
-            EventLoop loop,
+            Environment environment,
             CoordinatorGroup coordinators,
             MetadataStore store,
             SchemaRegistryService schemaRegistry,
             Owner owner) {
         this.owner = owner;
         this.store = store;
+        EventLoop loop = environment.loop();
         clock = new LeaderClock(loop);
-        membership = new Membership(clock, store, this);
+        membership = new Membership(clock, environment, store, this);
         registry = new NodeRegistry(clock, store, membership);
         executor = new JobExecutor(clock, store, membership, config.epochIntervalMs(), this::scheduleJobsSoon);
         scheduler = new Scheduler(clock, store, membership, executor);

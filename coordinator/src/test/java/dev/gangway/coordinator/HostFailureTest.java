@@ -59,4 +59,33 @@ class HostFailureTest {
         cluster.behavior.brokenLink = List.of("worker-1", "worker-5");
         assertOneRestartWithoutFirstHost(1.5);
     }
+
+    @Test
+    void linkThatPassesOnlyHandshakesExcludesOneOfItsHostsAtItsSecondStall() {
+        startJob();
+        cluster.behavior.brokenLinkPassesHandshakes = true;
+        cluster.behavior.brokenLink = List.of("worker-1", "worker-5");
+        JobStatus job =
+                cluster.waitUntilRunning("job", status -> !status.workers().contains("worker-1"), 8);
+        assertThat(job.attempt()).isEqualTo(3);
+        assertThat(job.workers()).doesNotContainAnyElementsOf(FIRST_HOST_IDS);
+    }
+
+    @Test
+    void workersThatReturnOverSeveralSecondsGetTheirTasksInOneAttempt() {
+        startJob();
+        List<String> workerIds = List.copyOf(cluster.workers.keySet());
+        workerIds.forEach(id -> cluster.getHost(id).killProcess());
+        cluster.runForMs(2_000);
+        int deploymentCount = cluster.checker.listDeployments("job").size();
+        for (int index = 0; index < workerIds.size(); index++) {
+            // The last ones follow further apart, as on hosts that start at different speeds.
+            cluster.runForMs(index < 13 ? 300 : 1_500);
+            assertThat(cluster.checker.listDeployments("job")).hasSize(deploymentCount);
+            cluster.getHost(workerIds.get(index)).restartProcess();
+        }
+        cluster.waitUntilRunning("job", job -> job.parallelism() == 12, 0.5);
+        cluster.runForMs(30_000);
+        assertThat(cluster.checker.listDeployments("job")).hasSize(deploymentCount + 1);
+    }
 }

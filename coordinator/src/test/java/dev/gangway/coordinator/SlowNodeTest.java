@@ -9,11 +9,11 @@ import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.protocol.cluster.TopicKind;
-import dev.gangway.testsupport.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SlowNodeTest {
     private static SimulatedCluster startJob() {
@@ -198,32 +198,38 @@ class SlowNodeTest {
         waitUntilLeadersLeave(cluster, "log-1", 2);
     }
 
-    @Test
-    void backlogThatSlowsSeveralLogNodesExcludesOnlyOneUntilItEnds() {
-        SimulatedCluster cluster = startJobWithBacklog(8);
-        cluster.logNodes.get("log-1").stalledMs = 240;
-        waitUntilLeadersLeave(cluster, "log-1", 2);
-        cluster.logNodes.get("log-2").stalledMs = 240;
-        cluster.runForMs(4_000);
-        assertThat(cluster.getNode("log-2").state()).isEqualTo(NodeStatus.State.UP);
+    /** The delay equals that of {@link #verySlowLogNodeIsExcludedDuringABacklog}, whose node stores no more than usual. */
+    @ParameterizedTest
+    @ValueSource(longs = {240, 450})
+    void logNodesWhoseQueuesEndWithTheBacklogAreNotExcluded(long delayMs) {
+        SimulatedCluster cluster = new SimulatedCluster(1, 3, 4, 8);
+        cluster.behavior.backlogEndMs = 30_000;
+        cluster.submitJob("job", 3);
+        cluster.runForMs(20_000);
+        long leaderEpochSum = sumLeaderEpochs(cluster);
+        List<FakeLogNode> saturated = List.of(cluster.logNodes.get("log-1"), cluster.logNodes.get("log-2"));
+        cluster.logNodes.values().forEach(node -> node.bytesPerHeartbeat *= 2);
+        saturated.forEach(node -> node.stalledMs = delayMs);
+        cluster.runForMs(10_000);
 
-        cluster.waitUntil(() -> cluster.getJob("job").committedWatermark() >= 2 * cluster.behavior.backlogEndMs, 20);
-        cluster.waitUntil(() -> cluster.getNode("log-2").state() == NodeStatus.State.EXCLUDED, 5.5);
+        cluster.logNodes.values().forEach(node -> node.bytesPerHeartbeat /= 2);
+        saturated.forEach(node -> node.stalledMs = 0);
+        cluster.runForMs(15_000);
+        assertThat(sumLeaderEpochs(cluster)).isEqualTo(leaderEpochSum);
     }
 
-    /** A delay does not tell a queue from a slow device, and {@link #verySlowLogNodeIsExcludedDuringABacklog} has the latter. */
     @Test
-    void logNodeWhoseQueueEndsWithTheBacklogIsNotExcluded() throws Exception {
-        SimulatedCluster cluster = startJobWithBacklog(8);
-        cluster.logNodes.get("log-1").stalledMs = 240;
-        cluster.runForMs(4_000);
+    void logNodeWhoseDelayOutlastsItsSaturationIsExcluded() {
+        SimulatedCluster cluster = startJob();
+        FakeLogNode node = cluster.logNodes.get("log-1");
+        cluster.runForMs(20_000);
+        node.bytesPerHeartbeat *= 5;
+        node.stalledMs = 240;
+        cluster.runForMs(10_000);
+        assertThat(cluster.getNode("log-1").state()).isEqualTo(NodeStatus.State.UP);
 
-        KnownIssue.expectFailure(
-                "K25",
-                "state of log-1",
-                () -> assertThat(cluster.getNode("log-1").state())
-                        .as("state of log-1")
-                        .isEqualTo(NodeStatus.State.UP));
+        node.bytesPerHeartbeat /= 5;
+        waitUntilLeadersLeave(cluster, "log-1", 2);
     }
 
     private static SimulatedCluster startJobWithBacklog(int logNodeCount) {

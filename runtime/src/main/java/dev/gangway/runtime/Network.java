@@ -34,5 +34,11 @@ public interface Network {
     /** Returns at once. Frames are queued until the connection is open; a failure arrives as {@code onClose}. */
     Connection connect(Address address, Connection.Listener listener);
 
+    /**
+     * Opens and closes a TCP connection, and runs {@code onHandshake} if it was accepted. The peer's kernel does that,
+     * so the result depends neither on the load of its process nor on the queues and timeouts of other connections.
+     */
+    void probeAddress(Address address, Runnable onHandshake);
+
     ByteBufAllocator getAllocator();
 }

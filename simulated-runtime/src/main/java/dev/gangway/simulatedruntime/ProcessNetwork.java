@@ -6,6 +6,7 @@ import dev.gangway.runtime.Network;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** One process's access to the {@link SimulatedNetwork}: binding and the connection handshake. */
 final class ProcessNetwork implements Network {
@@ -35,6 +36,15 @@ final class ProcessNetwork implements Network {
     }
 
     @Override
+    public void probeAddress(Address address, Runnable onHandshake) {
+        process.scheduleTask(network.sampleDelayNs() + network.sampleDelayNs(), () -> {
+            if (isReachable(network.findHost(address)) && network.findLiveBinding(address) != null) {
+                onHandshake.run();
+            }
+        });
+    }
+
+    @Override
     public ByteBufAllocator getAllocator() {
         return HEAP_ALLOCATOR;
     }
@@ -51,11 +61,8 @@ final class ProcessNetwork implements Network {
         if (!connection.isOpen()) {
             return;
         }
-        SimulatedHost localHost = process.getHost();
         SimulatedHost remoteHost = network.findHost(address);
-        boolean reachable = remoteHost != null
-                && network.canReach(localHost, remoteHost)
-                && network.canReach(remoteHost, localHost);
+        boolean reachable = isReachable(remoteHost);
         SimulatedNetwork.Binding binding = network.findLiveBinding(address);
         if (reachable && binding != null) {
             binding.owner().acceptConnection(connection, binding.acceptor());
@@ -68,6 +75,12 @@ final class ProcessNetwork implements Network {
                     SimulatedNetwork.RETRANSMISSION_TIMEOUT_NS,
                     () -> attemptHandshake(connection, address, deadlineNs));
         }
+    }
+
+    private boolean isReachable(@Nullable SimulatedHost remoteHost) {
+        return remoteHost != null
+                && network.canReach(process.getHost(), remoteHost)
+                && network.canReach(remoteHost, process.getHost());
     }
 
     /** As with a listen backlog, the handshake completes even if this process is paused. */

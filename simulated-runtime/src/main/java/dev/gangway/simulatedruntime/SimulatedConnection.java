@@ -26,6 +26,7 @@ final class SimulatedConnection implements Connection {
     /** Bytes that were sent and that the peer's listener has not received. */
     private long undeliveredBytes;
 
+    private long stallEndNs = Long.MIN_VALUE;
     private boolean open = true;
     private boolean failed;
     private boolean readEnabled = true;
@@ -154,6 +155,11 @@ final class SimulatedConnection implements Connection {
         process.scheduleTask(network.sampleDelayNs(), () -> closeAndNotify(notification));
     }
 
+    /** No frame that is sent from now on arrives before {@code endNs}. */
+    void stallUntil(long endNs) {
+        stallEndNs = endNs;
+    }
+
     void retransmitFrames() {
         transmissionPending = true;
         events.scheduleAction(network.sampleDelayNs(), this::transmitFrames);
@@ -165,7 +171,7 @@ final class SimulatedConnection implements Connection {
 
     private void enqueueSegment(byte @Nullable [] payload, @Nullable Runnable hostAction) {
         long delayNs = network.sampleDelayNs();
-        Segment segment = new Segment(events.getTimeNs() + delayNs, payload, hostAction);
+        Segment segment = new Segment(Math.max(stallEndNs, events.getTimeNs() + delayNs), payload, hostAction);
         framesInFlight.add(segment);
         undeliveredBytes += segment.getByteCount();
         if (!transmissionPending && peer != null) {

@@ -123,6 +123,15 @@ public final class SimulatedNetwork {
         }
     }
 
+    /** The open connections between the hosts wait for retransmissions until {@code delay} has elapsed. New ones work. */
+    public void stallConnections(SimulatedHost first, SimulatedHost second, Duration delay) {
+        for (SimulatedConnection connection : openConnections) {
+            if (connection.connectsHosts(first, second) || connection.connectsHosts(second, first)) {
+                connection.stallUntil(events.getTimeNs() + delay.toNanos());
+            }
+        }
+    }
+
     /** Fails every connection of {@code host}. */
     public void resetConnections(SimulatedHost host) {
         hostsByName.values().forEach(peer -> resetConnections(host, peer));

@@ -20,7 +20,6 @@ import dev.gangway.simulation.fault.OperatorActions;
 import dev.gangway.simulation.scenario.ClusterShape;
 import dev.gangway.simulation.scenario.Experiments;
 import dev.gangway.simulation.scenario.Scenario;
-import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,7 +106,7 @@ class RecoveryStallTest {
         listWorkers(2)
                 .forEach(first ->
                         listWorkers(4).forEach(second -> simulator.getNetwork().cutLink(first, second)));
-        JobStatus job = assertOneRestart("a broken link", 1_700);
+        JobStatus job = assertOneRestart("a broken link", 1_200);
         assertThat(job.workers()).hasSize(Math.min(PARALLELISM, (HOST_COUNT - 3) * WORKERS_PER_HOST));
     }
 
@@ -117,7 +116,7 @@ class RecoveryStallTest {
         side.add(cluster.getLogNodes().get(0));
         side.addAll(cluster.getConsensus().listLeadingHosts());
         simulator.getNetwork().partitionHosts(side);
-        assertOneRestart("a partition of three hosts", 3_000);
+        assertOneRestart("a partition of three hosts", 2_000);
     }
 
     @Test
@@ -139,24 +138,43 @@ class RecoveryStallTest {
         assertThat(assertOneRestart("a slow worker", 500).workers()).doesNotContain(slow.getName());
     }
 
-    /** Three losses in a row delay a frame by retransmission timeouts of 200, 400 and 800 ms. The link then works again. */
+    /** Three losses in a row delay a connection by retransmission timeouts of 200, 400 and 800 ms, while other packets pass. */
     @Test
-    void repeatedPacketLossOnOneLinkExcludesNoHost() throws Exception {
+    void repeatedPacketLossOnOneLinkExcludesNoHost() {
         for (SimulatedHost first : listWorkers(2)) {
             for (SimulatedHost second : listWorkers(4)) {
-                simulator.getNetwork().cutLink(first, second);
-                simulator.scheduleAction(
-                        Duration.ofMillis(1_400), () -> simulator.getNetwork().healLink(first, second));
+                simulator.getNetwork().stallConnections(first, second, Duration.ofMillis(1_400));
             }
         }
         simulator.runFor(Duration.ofSeconds(5));
 
         JobStatus job = monitor.takeStatus().orElseThrow().jobs().get(0);
         assertThat(job.state()).isEqualTo(JobState.RUNNING);
-        KnownIssue.expectFailure(
-                "K42",
-                "cannot exchange frames with another host",
-                () -> assertThat(job.recentRestarts()).isEmpty());
+        assertThat(job.recentRestarts()).isEmpty();
+    }
+
+    @Test
+    void leadersLeaveALogNodeThatNoWorkerReachesWithoutARestart() {
+        SimulatedHost logNode = cluster.getLogNodes().get(0);
+        cluster.getWorkers().forEach(worker -> simulator.getNetwork().cutOneWay(worker, logNode));
+        simulator.runFor(Duration.ofMillis(800));
+        assertThat(cluster.refreshTopology().shards())
+                .noneMatch(shard -> shard.leader().equals(logNode.getName()));
+
+        simulator.runFor(Duration.ofSeconds(5));
+        JobStatus job = monitor.takeStatus().orElseThrow().jobs().get(0);
+        assertThat(job.restartCount()).isZero();
+        assertThat(simulator.getCurrentTimeMs() - job.committedWatermark()).isLessThan(1_000);
+    }
+
+    @Test
+    void zoneThatIsKilledWithTheActiveCoordinatorCausesOneShortRestart() {
+        List<SimulatedHost> zone = new ArrayList<>(listWorkers(0));
+        zone.addAll(listWorkers(3));
+        zone.add(cluster.getLogNodes().get(0));
+        zone.addAll(cluster.getConsensus().listLeadingHosts());
+        zone.forEach(SimulatedHost::killProcess);
+        assertOneRestart("a killed zone", 1_200);
     }
 
     @Test

@@ -27,10 +27,11 @@ final class AssignedAttempt {
         return unsettledReports;
     }
 
-    /** The coordinator repeats its request for an epoch instead, and a member its request for schemas. */
+    /** The coordinator repeats its request for an epoch instead, and a member what it reports while it waits. */
     void addReport(NodeMessage report) {
         if (!(report instanceof NodeMessage.EpochPrepared
                 || report instanceof NodeMessage.InputArrived
+                || report instanceof NodeMessage.Unreachable
                 || report instanceof NodeMessage.NeedSchemas)) {
             unsettledReports.add(report);
         }

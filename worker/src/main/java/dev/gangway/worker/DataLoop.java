@@ -32,6 +32,7 @@ final class DataLoop {
     private final Map<Long, JobHost> hostsByJobId = new TreeMap<>();
     private final MemoryGrowth memoryGrowth;
     private final LookupResponder lookups;
+    private final PathMonitor paths;
     private boolean memoryCheckScheduled;
 
     /** {@code reports} receives the messages for the coordinator. */
@@ -47,6 +48,7 @@ final class DataLoop {
                 config.policy(),
                 MemoryAccount.createRoot(
                         config.memoryLimitBytes() / config.loopAddresses().size()));
+        paths = new PathMonitor(environment, reports);
         memoryGrowth = new MemoryGrowth(services.memoryLimitBytes());
         lookups = new LookupResponder(environment, this::findKeyGroup, services.scheduler()::shortenQuanta);
     }
@@ -65,6 +67,7 @@ final class DataLoop {
 
     void updateTopology(CoordinatorMessage.Topology message) {
         services.log().updateTopology(message.topology(), message.incarnationsByLogNodeId());
+        paths.updateTopology(message.topology());
     }
 
     void resetTopologyVersion() {
@@ -124,10 +127,16 @@ final class DataLoop {
         for (JobHost host : hostsByJobId.values()) {
             host.runOnMember(member -> {
                 if (member.isRunning()) {
-                    progress.add(member.readProgress(withMetrics ? member.readMetrics(host.getMemoryBytes()) : null));
+                    NodeMessage.MemberProgress memberProgress =
+                            member.readProgress(withMetrics ? member.readMetrics(host.getMemoryBytes()) : null);
+                    progress.add(memberProgress);
+                    if (!member.isJobIdleSince(services.loop().getNanoTime())) {
+                        paths.checkProgress(member.getDeployment(), memberProgress);
+                    }
                 }
             });
         }
+        paths.retainAttempts(progress);
         return progress;
     }
 

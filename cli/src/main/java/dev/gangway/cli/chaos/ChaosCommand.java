@@ -122,6 +122,7 @@ public final class ChaosCommand implements Callable<Integer> {
                 null,
                 null,
                 null,
+                null,
                 epochIntervalMs,
                 jvmOptions == null ? List.of() : jvmOptions);
     }

@@ -91,7 +91,7 @@ public record ClusterLayout(ClusterSettings settings) {
                         null,
                         role == NodeRole.WORKER ? findLookupAddress(addresses.get(index), dataLoopCount) : null,
                         null,
-                        null,
+                        settings.zoneCount() == null ? null : "zone-" + index % settings.zoneCount(),
                         "../data/" + id,
                         coordinators,
                         role == NodeRole.WORKER ? settings.slotsPerWorker() : null,

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the user chose for a local cluster. A null value is derived from the host.
  *
+ * @param zoneCount node i of each role is in zone i modulo this count; null for no zones
  * @param jvmOptions appended to the options of every node
  */
 public record ClusterSettings(
@@ -17,6 +18,7 @@ public record ClusterSettings(
         int logNodeCount,
         int coordinatorCount,
         int basePort,
+        @Nullable Integer zoneCount,
         @Nullable ByteSize workerHeap,
         @Nullable ByteSize logHeap,
         @Nullable Integer dataLoopCount,
@@ -46,6 +48,7 @@ public record ClusterSettings(
                 null,
                 null,
                 null,
+                null,
                 List.of(jvmOptions));
     }
 
@@ -56,6 +59,7 @@ public record ClusterSettings(
         requireRange("--log-nodes", logNodeCount, ClusterLayout.MAX_LOG_NODES);
         requireRange("--coordinators", coordinatorCount, ClusterLayout.MAX_COORDINATORS);
         requireRange("--base-port", basePort, NodeConfig.MAX_PORT + 1 - ClusterLayout.PORT_COUNT);
+        requireRange("--zones", zoneCount, ClusterLayout.MAX_LOG_NODES);
         requireRange("--data-loops", dataLoopCount, ClusterLayout.countPortsPerWorker(this));
         requireRange("--epoch-interval-ms", epochIntervalMs, MAX_EPOCH_INTERVAL_MS);
     }
@@ -78,6 +82,7 @@ public record ClusterSettings(
                 logNodeCount,
                 coordinatorCount,
                 basePort,
+                zoneCount,
                 workerHeap,
                 logHeap,
                 dataLoopCount,

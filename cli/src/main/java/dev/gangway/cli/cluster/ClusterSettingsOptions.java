@@ -27,6 +27,9 @@ final class ClusterSettingsOptions {
     @Option(names = "--base-port", paramLabel = "P", description = "Use ports from P to P + 999 (default: 17000).")
     private @Nullable Integer basePort;
 
+    @Option(names = "--zones", paramLabel = "Z", description = "Divide the nodes of each role among Z zones.")
+    private @Nullable Integer zoneCount;
+
     @Option(names = "--worker-heap", paramLabel = "SIZE", description = "Heap per worker (default: from the memory).")
     private @Nullable ByteSize workerHeap;
 
@@ -60,6 +63,7 @@ final class ClusterSettingsOptions {
                 requireNonNullElse(logNodeCount, base.logNodeCount()),
                 requireNonNullElse(coordinatorCount, base.coordinatorCount()),
                 requireNonNullElse(basePort, base.basePort()),
+                zoneCount != null ? zoneCount : base.zoneCount(),
                 workerHeap != null ? workerHeap : base.workerHeap(),
                 logHeap != null ? logHeap : base.logHeap(),
                 dataLoopCount != null ? dataLoopCount : base.dataLoopCount(),

@@ -25,6 +25,11 @@ record BindMappingNetwork(Network delegate, UnaryOperator<Address> toBindAddress
     }
 
     @Override
+    public void probeAddress(Address address, Runnable onHandshake) {
+        delegate.probeAddress(address, onHandshake);
+    }
+
+    @Override
     public ByteBufAllocator getAllocator() {
         return delegate.getAllocator();
     }

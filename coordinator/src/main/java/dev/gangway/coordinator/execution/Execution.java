@@ -46,6 +46,7 @@ public final class Execution {
     private @Nullable AttemptFailure failure;
     private boolean stopped;
     private boolean crashed;
+    private boolean progressCheckScheduled;
 
     /** The committed watermark at the last exception in a task, of this execution or an earlier one. */
     private @Nullable Long crashWatermark;
@@ -118,6 +119,19 @@ public final class Execution {
         }
     }
 
+    /** One check covers the reports that a member sends together. */
+    private void scheduleProgressCheck() {
+        if (!progressCheckScheduled) {
+            progressCheckScheduled = true;
+            clock.scheduleMs(REPORT_DELAY_MS, () -> {
+                progressCheckScheduled = false;
+                if (!stopped) {
+                    checkProgress();
+                }
+            });
+        }
+    }
+
     void handleRegistration(WorkerSession session) {
         String workerId = session.getNodeId();
         if (!driver.getWorkerIds().contains(workerId) || failure != null) {
@@ -179,6 +193,9 @@ public final class Execution {
                 driver.stop();
                 handleError(session, new NodeMessage.AttemptFailed(report.attempt(), violation, null, false));
             }
+        } else if (report instanceof NodeMessage.Unreachable unreachable) {
+            stalls.recordUnreachable(session.getNodeId(), unreachable.nodeId());
+            scheduleProgressCheck();
         } else if (report instanceof NodeMessage.InputArrived) {
             driver.handleInputArrived();
         } else if (report instanceof NodeMessage.Restored) {

@@ -14,8 +14,12 @@ import dev.gangway.coordinator.shard.ShardHealth;
 import dev.gangway.protocol.control.NodeMessage.MemberProgress;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,10 +36,14 @@ final class StallDetector {
     private static final long START_TIMEOUT_MS = 15_000;
     /** A bootstrap that stalls for this long restarts on the same workers. */
     private static final long BOOTSTRAP_TIMEOUT_MS = 60_000;
-    /** Above two consecutive retransmission timeouts of TCP and one epoch. */
-    private static final long LINK_TIMEOUT_MS = 1_000;
     /** Reports and operations are current within this time. */
     private static final long MAX_DELAY_MS = 500;
+
+    /** Members check their paths at different instants of a heartbeat interval. */
+    private static final long REPORT_SPREAD_MS = 150;
+
+    /** A member of {@code workerId} waits for the worker or log node {@code nodeId}. */
+    private record Wait(String workerId, String nodeId) {}
 
     private final LeaderClock clock;
     private final MetadataStore store;
@@ -48,6 +56,9 @@ final class StallDetector {
     private long timerStartMs;
     /** The last check at which the waits did not point to a link. */
     private long linksHealthyMs;
+
+    /** The waits of the current stall whose path is broken, with the time of their first report. */
+    private final Map<Wait, Long> brokenPaths = new LinkedHashMap<>();
 
     StallDetector(LeaderClock clock, MetadataStore store, Membership membership, AttemptDriver driver) {
         this.clock = clock;
@@ -68,6 +79,13 @@ final class StallDetector {
         receiveTimesMs[progress.memberIndex()] = clock.getTimeMs();
     }
 
+    /** A node that does not answer this coordinator promptly either has failed or is overloaded, whatever the path does. */
+    void recordUnreachable(String workerId, String nodeId) {
+        if (membership.isResponsive(workerId) && membership.isResponsive(nodeId)) {
+            brokenPaths.putIfAbsent(new Wait(workerId, nodeId), clock.getTimeMs());
+        }
+    }
+
     long countRestoringMembers() {
         return Stream.of(progressByMember).filter(MemberProgress::restoring).count();
     }
@@ -80,7 +98,21 @@ final class StallDetector {
             timerStartMs = nowMs;
         }
         long stallMs = nowMs - Math.max(timerStartMs, findLastProgressMs());
-        if (stallMs < CHECK_INTERVAL_MS) {
+        // The leaders of an excluded log node are about to move.
+        brokenPaths
+                .entrySet()
+                .removeIf(path -> path.getValue() <= nowMs - Math.min(stallMs, MAX_DELAY_MS)
+                        || (isLogNode(path.getKey().nodeId())
+                                && membership
+                                        .getExclusions()
+                                        .isExcluded(path.getKey().nodeId())));
+        if (!brokenPaths.isEmpty()) {
+            AttemptFailure failure = handleBrokenPaths(stallMs);
+            if (failure != null) {
+                return failure;
+            }
+        }
+        if (stallMs < CHECK_INTERVAL_MS || timerStartMs >= nowMs) {
             linksHealthyMs = nowMs;
             return null;
         } else if (!driver.isStarted()) {
@@ -101,27 +133,53 @@ final class StallDetector {
                 .reduce(lastProgressMs, Math::min);
     }
 
+    /** Acts without a timeout. Only the first exclusion of a log node, which restarts nothing, does not wait for all reports. */
+    private @Nullable AttemptFailure handleBrokenPaths(long stallMs) {
+        List<Wait> logWaits = brokenPaths.keySet().stream()
+                .filter(wait -> isLogNode(wait.nodeId()))
+                .toList();
+        if (clock.getTimeMs() - Collections.min(brokenPaths.values()) < REPORT_SPREAD_MS && !isFirstLogNode(logWaits)) {
+            return null;
+        } else if (!logWaits.isEmpty()) {
+            return handleLogWaits(logWaits, stallMs);
+        }
+        String host = countHosts(brokenPaths.keySet()).findMostVotedNode();
+        if (host != null) {
+            return excludeHost(host, Exclusions.Fault.BLOCKING);
+        }
+        VoteCounter workers = new VoteCounter();
+        for (Wait wait : brokenPaths.keySet()) {
+            workers.addVotes(wait.workerId(), 1);
+            workers.addVotes(wait.nodeId(), 1.5);
+        }
+        return excludeWorker(requireNonNull(workers.findMostVotedNode()), "cannot exchange frames with another worker");
+    }
+
     private @Nullable AttemptFailure findBlockingNode(long stallMs) {
         long nowMs = clock.getTimeMs();
         List<MemberProgress> blocked = listBlockedMembers();
         boolean waitForWorkers = blocked.stream().allMatch(this::isWaitingForWorkers);
         // If the members at the earliest shuffle step wait for responsive workers, those have sent their frames.
         String host = waitForWorkers && Arrays.stream(receiveTimesMs).allMatch(timeMs -> nowMs - timeMs < MAX_DELAY_MS)
-                ? countEarliestWaits(blocked, true).findMostVotedNode()
+                ? countHosts(listWaits(listEarliestMembers(blocked))).findMostVotedNode()
                 : null;
         linksHealthyMs = host == null ? nowMs : linksHealthyMs;
-        long timeoutMs = scaleTimeoutMs(STALL_TIMEOUT_MS, 4, membership.getTimeoutMs());
-        long linkTimeoutMs = scaleTimeoutMs(LINK_TIMEOUT_MS * (driver.hasCommitted() ? 1 : 2), 2, 0);
-        // Members report at different instants, so only a wait that lasts is evidence.
-        if (host != null && nowMs - linksHealthyMs > MAX_DELAY_MS && stallMs >= linkTimeoutMs) {
-            String cause = "cannot exchange frames with another host";
-            membership.excludeWorkers(host, Exclusions.Fault.BLOCKING, "is on a host that " + cause, timerStartMs);
-            return new AttemptFailure(null, "host " + host + " " + cause, false);
-        } else if (stallMs < timeoutMs) {
+        // A member that the log has just answered only waits for its next request.
+        List<Wait> logWaits =
+                listWaits(blocked.stream()
+                                .filter(member -> member.stalledMs() >= MAX_DELAY_MS)
+                                .toList())
+                        .stream()
+                        .filter(wait -> isLogNode(wait.nodeId()))
+                        .toList();
+        if (stallMs < (waitsForSaturatedNode(blocked) ? START_TIMEOUT_MS : scaleTimeoutMs())) {
             return null;
-        } else if (blocked.stream()
-                .anyMatch(member -> !listAwaitedLogNodes(member).isEmpty())) {
-            return handleLogWait(blocked, stallMs);
+        } else if (host != null && nowMs - linksHealthyMs > MAX_DELAY_MS) {
+            // Members report at different instants, so only a wait that lasts is evidence. The link passes new
+            // connections, so a restart may cure it, and only a repetition excludes the host.
+            return excludeHost(host, Exclusions.Fault.ERROR);
+        } else if (!logWaits.isEmpty()) {
+            return handleLogWaits(logWaits, stallMs);
         } else if (isBootstrap()) {
             return stallMs < BOOTSTRAP_TIMEOUT_MS
                     ? null
@@ -133,7 +191,7 @@ final class StallDetector {
                 .filter(member -> member.waitingFor().isEmpty())
                 .max(Comparator.comparingLong(MemberProgress::stalledMs))
                 .map(this::getWorkerId)
-                .orElseGet(() -> countEarliestWaits(blocked, false).findMostVotedNode());
+                .orElseGet(() -> countAwaitedNodes(listEarliestMembers(blocked)).findMostVotedNode());
         return workerId == null ? null : excludeWorker(workerId, "blocked the job for " + stallMs + " ms");
     }
 
@@ -144,9 +202,10 @@ final class StallDetector {
     }
 
     /** On overloaded hosts, a timeout grows with the delays that the attempt has recently survived. */
-    private long scaleTimeoutMs(long timeoutMs, int factor, long delayMs) {
-        long survivedMs = Math.max(delayMs, driver.getMetrics().getRecentMaxProgressGapMs());
-        return Math.max(timeoutMs, Math.min(START_TIMEOUT_MS, factor * survivedMs));
+    private long scaleTimeoutMs() {
+        long survivedMs =
+                Math.max(membership.getTimeoutMs(), driver.getMetrics().getRecentMaxProgressGapMs());
+        return Math.max(STALL_TIMEOUT_MS, Math.min(START_TIMEOUT_MS, 4 * survivedMs));
     }
 
     /**
@@ -154,24 +213,21 @@ final class StallDetector {
      * that then cannot reach the next leader either is itself the cause. If most workers of the cluster wait for several log nodes,
      * the log is probably overloaded.
      */
-    private @Nullable AttemptFailure handleLogWait(List<MemberProgress> blocked, long stallMs) {
+    private @Nullable AttemptFailure handleLogWaits(List<Wait> waits, long stallMs) {
         VoteCounter logNodes = new VoteCounter();
         VoteCounter workers = new VoteCounter();
-        for (MemberProgress member : blocked) {
-            for (String nodeId : listAwaitedLogNodes(member)) {
-                logNodes.addVotes(nodeId, 1);
-                workers.addVotes(getWorkerId(member), 1);
-            }
+        for (Wait wait : waits) {
+            logNodes.addVotes(wait.nodeId(), 1);
+            workers.addVotes(wait.workerId(), 1);
         }
         Exclusions exclusions = membership.getExclusions();
         String logNodeId = requireNonNull(logNodes.findMostVotedNode());
         boolean leadersCanMove = membership.getLogNodes().size() > 1 && !exclusions.isExcluded(logNodeId);
-        boolean firstNode = logNodes.countNodes() == 1 && exclusions.countExcluded(membership.getLogNodes()) == 0;
         // Workers outside the attempt are presumed to reach the log, until the replacement of one waits too.
         int workerCount = exclusions.countExcluded(membership.getWorkers()) == 0
                 ? membership.getWorkers().size()
                 : driver.getWorkerIds().size();
-        if (!(leadersCanMove && firstNode) && 2 * workers.countNodes() <= workerCount) {
+        if (!isFirstLogNode(waits) && 2 * workers.countNodes() <= workerCount) {
             return excludeWorker(requireNonNull(workers.findMostVotedNode()), "cannot reach log node " + logNodeId);
         } else if (leadersCanMove && (logNodes.countNodes() == 1 || stallMs >= START_TIMEOUT_MS)) {
             exclusions.recordFault(
@@ -184,6 +240,13 @@ final class StallDetector {
         return null;
     }
 
+    /** Whether all {@code waits} are for one log node whose leaders can move, and no other is excluded. */
+    private boolean isFirstLogNode(List<Wait> waits) {
+        return waits.stream().map(Wait::nodeId).distinct().count() == 1
+                && membership.getLogNodes().size() > 1
+                && membership.getExclusions().countExcluded(membership.getLogNodes()) == 0;
+    }
+
     private List<MemberProgress> listBlockedMembers() {
         long watermark = Stream.of(progressByMember)
                 .mapToLong(MemberProgress::durableWatermark)
@@ -194,25 +257,35 @@ final class StallDetector {
                 .toList();
     }
 
-    /**
-     * Votes for the awaited workers, or with {@code byHost} for both hosts of each wait that crosses hosts. Members at
-     * later shuffle steps wait for relays, which only pass the delay on.
-     */
-    private VoteCounter countEarliestWaits(List<MemberProgress> blocked, boolean byHost) {
+    /** Members at later shuffle steps wait for relays, which only pass the delay on. */
+    private static List<MemberProgress> listEarliestMembers(List<MemberProgress> blocked) {
         int step = blocked.stream().mapToInt(MemberProgress::shuffleStep).min().orElseThrow();
+        return blocked.stream().filter(member -> member.shuffleStep() == step).toList();
+    }
+
+    private List<Wait> listWaits(List<MemberProgress> members) {
+        return members.stream()
+                .flatMap(member -> member.waitingFor().stream().map(nodeId -> new Wait(getWorkerId(member), nodeId)))
+                .toList();
+    }
+
+    private static VoteCounter countAwaitedNodes(List<MemberProgress> members) {
         VoteCounter votes = new VoteCounter();
-        for (MemberProgress member : blocked) {
-            for (String awaitedId : member.shuffleStep() == step ? member.waitingFor() : List.<String>of()) {
-                WorkerSession waiting = membership.findLiveWorker(getWorkerId(member));
-                WorkerSession awaited = membership.findLiveWorker(awaitedId);
-                if (!byHost) {
-                    votes.addVotes(awaitedId, 1.0 / member.waitingFor().size());
-                } else if (waiting != null
-                        && awaited != null
-                        && !waiting.getHost().equals(awaited.getHost())) {
-                    votes.addVotes(waiting.getHost(), 1);
-                    votes.addVotes(awaited.getHost(), 1);
-                }
+        members.forEach(member -> member.waitingFor()
+                .forEach(nodeId ->
+                        votes.addVotes(nodeId, 1.0 / member.waitingFor().size())));
+        return votes;
+    }
+
+    /** Votes for both hosts of each wait for a worker on another host. */
+    private VoteCounter countHosts(Collection<Wait> waits) {
+        VoteCounter votes = new VoteCounter();
+        for (Wait wait : waits) {
+            WorkerSession waiting = membership.findLiveWorker(wait.workerId());
+            WorkerSession awaited = membership.findLiveWorker(wait.nodeId());
+            if (waiting != null && awaited != null && !waiting.getHost().equals(awaited.getHost())) {
+                votes.addVotes(waiting.getHost(), 1);
+                votes.addVotes(awaited.getHost(), 1);
             }
         }
         return votes;
@@ -222,12 +295,16 @@ final class StallDetector {
         return !member.waitingFor().isEmpty() && driver.getWorkerIds().containsAll(member.waitingFor());
     }
 
-    /** A member that the log has just answered only waits for its next request. */
-    private List<String> listAwaitedLogNodes(MemberProgress member) {
-        return member.waitingFor().stream()
-                .filter(nodeId -> member.stalledMs() >= MAX_DELAY_MS
-                        && store.getCommitted().findLogNode(nodeId) != null)
-                .toList();
+    private boolean waitsForSaturatedNode(List<MemberProgress> members) {
+        return members.stream()
+                .flatMap(member -> member.waitingFor().stream())
+                .distinct()
+                .map(membership::findLiveLogNode)
+                .anyMatch(node -> node != null && node.isSaturatedSince(clock.getTimeMs() - STALL_TIMEOUT_MS));
+    }
+
+    private boolean isLogNode(String nodeId) {
+        return store.getCommitted().findLogNode(nodeId) != null;
     }
 
     private boolean isRestoreAdvancing() {
@@ -245,13 +322,16 @@ final class StallDetector {
                 .allMatch(report -> report != null && report.stalledMs() < MAX_DELAY_MS);
     }
 
+    private AttemptFailure excludeHost(String host, Exclusions.Fault fault) {
+        String cause = "cannot exchange frames with another host";
+        membership.excludeWorkers(host, fault, "is on a host that " + cause, timerStartMs);
+        return new AttemptFailure(null, "host " + host + " " + cause, false);
+    }
+
     private AttemptFailure excludeWorker(String workerId, String cause) {
         membership.getExclusions().recordFault(workerId, Exclusions.Fault.BLOCKING, cause, timerStartMs);
         // The node that most members wait for may be a log node.
-        String role =
-                driver.getWorkerIds().contains(workerId) || store.getCommitted().findLogNode(workerId) == null
-                        ? "worker "
-                        : "log node ";
+        String role = driver.getWorkerIds().contains(workerId) || !isLogNode(workerId) ? "worker " : "log node ";
         return new AttemptFailure(workerId, role + workerId + " " + cause, false);
     }
 

@@ -22,6 +22,10 @@ final class DelayHistory {
         }
     }
 
+    boolean hasSampleBefore(long timeMs) {
+        return !samples.isEmpty() && samples.element().timeMs() < timeMs;
+    }
+
     /** The mean of the samples after {@code startMs}; NaN if there is none. */
     double computeMeanMs(long startMs) {
         return Arrays.stream(listDelaysMs(startMs, 0)).average().orElse(Double.NaN);

@@ -3,6 +3,7 @@ package dev.gangway.coordinator.membership;
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.clock.RecentMaximum;
 import dev.gangway.protocol.control.CoordinatorSession;
+import dev.gangway.runtime.ReachabilityCheck;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -15,7 +16,8 @@ import java.util.TreeMap;
  * <p>The timeout is {@link #BASE_TIMEOUT_MS} on a lightly loaded cluster. It grows with the longest recent gap between
  * the messages of a node that stayed alive: on the same host, or on a quarter of all hosts, so that one slow host does
  * not delay detection on the others. It also grows with this process's own pauses. A node that has just begun to work
- * is compiling, like the others on its host, and gets a longer timeout.
+ * is compiling, like the others on its host, and gets a longer timeout. Load does not keep a host from
+ * accepting connections, so none of this applies to a node that a worker cannot reach either.
  */
 final class FailureDetector {
     static final long BASE_TIMEOUT_MS = 600;
@@ -79,7 +81,9 @@ final class FailureDetector {
             if (!liveness.alive || 3 * silenceMs < 2 * (session.isBusy() ? BASE_TIMEOUT_MS : IDLE_TIMEOUT_MS)) {
                 continue;
             }
-            long timeoutMs = Math.max(getTimeoutMs(session.getHost()), findMinimumTimeoutMs(session, sessions, nowMs));
+            long timeoutMs = liveness.unreachableMs > liveness.lastReceivedMs + ReachabilityCheck.DURATION_MS
+                    ? BASE_TIMEOUT_MS
+                    : Math.max(getTimeoutMs(session.getHost()), findMinimumTimeoutMs(session, sessions, nowMs));
             if (3 * silenceMs >= 2 * timeoutMs) {
                 suspects.add(session);
                 anyTimedOut |= silenceMs >= timeoutMs;

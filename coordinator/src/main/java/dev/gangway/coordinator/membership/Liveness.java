@@ -13,6 +13,9 @@ final class Liveness {
     boolean alive = true;
     long lastReceivedMs;
 
+    /** When a worker last reported that it cannot connect to the node. */
+    long unreachableMs = Long.MIN_VALUE;
+
     /** The start of the current period of frequent heartbeats. */
     long busySinceMs = NEVER;
 

@@ -20,11 +20,13 @@ public final class LogSession extends Session {
             new NodeMessage.LogHeartbeat(0, 0, 0, List.of(), List.of(), List.of(), DiskForecast.NONE, 0);
     private long lastHeartbeatMs;
     private long lastSlowMs;
+    private final ThroughputHistory throughput;
 
     LogSession(NodeConnection connection, NodeMessage.RegisterLogNode registration, long nowMs) {
         super(connection, registration.nodeId(), registration.incarnation(), registration.host(), nowMs);
         this.registration = registration.createSummary();
         lastHeartbeatMs = nowMs;
+        throughput = new ThroughputHistory(nowMs);
     }
 
     /** Has only the summary of the node's metadata. */
@@ -57,8 +59,27 @@ public final class LogSession extends Session {
         }
         lastHeartbeatMs = nowMs;
         heartbeat = newHeartbeat;
+        throughput.addBytes(
+                nowMs,
+                newHeartbeat.shards().stream().mapToLong(this::countNewBytes).sum());
         reports.clear();
         newHeartbeat.shards().forEach(report -> reports.put(report.shardId(), report));
+    }
+
+    /** The bytes that a replica has synced since its last report. One that recovers may skip to the tail. */
+    private long countNewBytes(ShardReport report) {
+        ShardReport previous = reports.get(report.shardId());
+        return previous == null || previous.state() == ShardReport.State.RECOVERING
+                ? 0
+                : Math.max(
+                        0,
+                        report.progress().syncedPosition() - previous.progress().syncedPosition());
+    }
+
+    /** Whether the node has stored more than usual since {@code startMs}. Its delay is then a queue, and no fault. */
+    @Override
+    public boolean isSaturatedSince(long startMs) {
+        return throughput.isAboveUsualRate(startMs);
     }
 
     boolean isLeader() {

@@ -2,8 +2,11 @@ package dev.gangway.coordinator.membership;
 
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.metadata.MetadataStore;
+import dev.gangway.coordinator.metadata.NodeMode;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.runtime.Environment;
+import dev.gangway.runtime.ReachabilityCheck;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -27,6 +30,9 @@ public final class Membership {
     private static final long SESSION_TIMEOUT_MS = 20_000;
 
     private static final long DISCONNECTING_PAUSE_MS = 400;
+
+    /** A path between two nodes with this delay each still completes a {@link ReachabilityCheck}. */
+    private static final long RESPONSIVE_DELAY_MS = ReachabilityCheck.DURATION_MS / 3;
 
     /** Receives the events of all sessions. */
     public interface Listener {
@@ -66,13 +72,14 @@ public final class Membership {
     private final Map<String, WorkerSession> workers = new TreeMap<>();
     private final Map<String, LogSession> logNodes = new TreeMap<>();
 
-    private long lastWorkerJoinMs;
+    private final WorkerJoins joins;
     private long lastMessageMs;
 
-    public Membership(LeaderClock clock, MetadataStore store, Listener listener) {
+    public Membership(LeaderClock clock, Environment environment, MetadataStore store, Listener listener) {
         this.clock = clock;
         this.store = store;
         this.listener = listener;
+        joins = new WorkerJoins(clock);
         detector = new FailureDetector(clock);
         exclusions = new Exclusions(clock, store, this::isLagging);
         slowNodes =
@@ -82,7 +89,7 @@ public final class Membership {
             listener.onHostVerified();
         });
         workerProbes = new WorkerProbes(clock, lost -> declareLost(lost, "did not answer before an admission"));
-        awaited = new AwaitedNodes(clock, store.getCommitted());
+        awaited = new AwaitedNodes(clock, environment, store.getCommitted());
         isolation = new IsolationDetector(clock, listener::onIsolation);
         rollbackDetector = new MetadataRollbackDetector(clock, store);
         validator = new RegistrationValidator(clock, store, rollbackDetector);
@@ -144,6 +151,16 @@ public final class Membership {
         return estimateLogTimeMs().orElse(clock.getWallClockMs());
     }
 
+    /** Whether the node has answered this leader promptly during the last {@link ReachabilityCheck}. */
+    public boolean isResponsive(String nodeId) {
+        Session session = sessions.get(nodeId);
+        long startMs = clock.getTimeMs() - ReachabilityCheck.DURATION_MS;
+        return session != null
+                && session.getLiveness().lastReceivedMs > startMs
+                && session.getDelays().hasSampleBefore(startMs)
+                && session.getDelays().computeMeanMs(startMs - ReachabilityCheck.DURATION_MS) < RESPONSIVE_DELAY_MS;
+    }
+
     public boolean isAwaited(String nodeId) {
         return awaited.getNodeIds().contains(nodeId);
     }
@@ -163,7 +180,14 @@ public final class Membership {
 
     /** How long ago a worker last registered or returned from silence. */
     public long getTimeSinceWorkerJoinMs() {
-        return clock.getTimeMs() - lastWorkerJoinMs;
+        return joins.getTimeSinceJoinMs();
+    }
+
+    /** Whether known workers are missing, and may be about to follow those that have just joined. */
+    public boolean areWorkersReturning() {
+        return joins.areJoinsOngoing()
+                && store.getProposed().getWorkers().stream()
+                        .anyMatch(worker -> worker.mode() == NodeMode.ACTIVE && findLiveWorker(worker.id()) == null);
     }
 
     /** The longest current silence timeout, which grows on overloaded hosts. */
@@ -256,7 +280,7 @@ public final class Membership {
         sessions.put(session.getNodeId(), session);
         if (session instanceof WorkerSession worker) {
             workers.put(worker.getNodeId(), worker);
-            lastWorkerJoinMs = clock.getTimeMs();
+            joins.recordJoin();
         } else {
             logNodes.put(session.getNodeId(), (LogSession) session);
         }
@@ -302,11 +326,12 @@ public final class Membership {
         }
         detector.recordMessage(session);
         lastMessageMs = liveness.lastReceivedMs;
+        isolation.recordContact(session.getNodeId());
         if (!liveness.alive) {
             LOG.info("Node {} is alive again", session.getNodeId());
             liveness.alive = true;
             if (session instanceof WorkerSession) {
-                lastWorkerJoinMs = liveness.lastReceivedMs;
+                joins.recordJoin();
             }
         }
         if (message instanceof NodeMessage.ProbeReply reply) {
@@ -321,6 +346,11 @@ public final class Membership {
         } else if (message instanceof NodeMessage.LogHeartbeat heartbeat && session instanceof LogSession log) {
             session.setClockOffsetMs(heartbeat.wallClockMs() - clock.getWallClockMs());
             log.recordHeartbeat(heartbeat, liveness.lastReceivedMs);
+        } else if (message instanceof NodeMessage.Unreachable report) {
+            Session target = sessions.get(report.nodeId());
+            if (target != null) {
+                target.getLiveness().unreachableMs = liveness.lastReceivedMs;
+            }
         }
         listener.onMessage(session, message);
     }

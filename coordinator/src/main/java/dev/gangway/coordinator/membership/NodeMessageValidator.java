@@ -64,6 +64,10 @@ final class NodeMessageValidator {
                     && (node.metadata() == null || isValidCopy(node.metadata()));
         } else if (message instanceof NodeMessage.RedirectReport report) {
             return hasNoNull(report.redirectedNodeIds());
+        } else if (message instanceof NodeMessage.FindLeader request) {
+            return isName(request.nodeId());
+        } else if (message instanceof NodeMessage.Unreachable report) {
+            return isName(report.nodeId());
         } else if (message instanceof NodeMessage.AttemptFailed failure) {
             return failure.reason() != null;
         } else if (message instanceof NodeMessage.NeedSchemas request) {

@@ -78,10 +78,7 @@ public final class SlowNodeDetector {
         logNodes.forEach(node -> node.setWorkDelayMs(node.computeWriteDelayMs(logNodes)));
         Session.sendProbeUnlessPending(logNodes, clock.getNanoTime());
         for (LogSession node : listSlowNodes(logNodes, LOG_NODE)) {
-            // During a backlog, the leaders of an excluded node saturate the nodes that take them.
-            boolean mayBeSaturated =
-                    exclusions.countExcluded(logNodes) > 0 && hadBacklogSince(clock.getTimeMs() - MIN_PERIOD_MS);
-            if (node.isLeader() && mayExcludeNode(logNodes) && !mayBeSaturated) {
+            if (node.isLeader() && mayExcludeNode(logNodes)) {
                 exclusions.recordFault(node.getNodeId(), Exclusions.Fault.BLOCKING, CAUSE);
             }
         }
@@ -135,7 +132,8 @@ public final class SlowNodeDetector {
         long limitMs = Math.max(backlog ? BACKLOG_LIMIT_MS : 0, threshold.limitMs());
         List<T> candidates = nodes.stream()
                 .filter(node -> node.isAlive() && !exclusions.isExcluded(node.getNodeId()))
-                .filter(node -> node.getDelays().isSustained(startMs, (double) limitMs))
+                .filter(node ->
+                        node.getDelays().isSustained(startMs, (double) limitMs) && !node.isSaturatedSince(startMs))
                 .toList();
         double medianMs = candidates.isEmpty() ? Double.NaN : computeMedianMs(nodes, startMs);
         return candidates.stream()

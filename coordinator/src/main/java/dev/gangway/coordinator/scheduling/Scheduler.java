@@ -117,8 +117,10 @@ public final class Scheduler {
                 WorkerPool.allocateSlots(metadata, pool.listUsableWorkers(metadata), triggers.keySet());
         for (Job job : waitingJobs) {
             int parallelism = allocation.getOrDefault(job.id(), 0);
-            if (parallelism == job.spec().parallelism()
-                    || (parallelism > 0 && membership.getTimeSinceWorkerJoinMs() >= SETTLE_MS)) {
+            // A start on the first workers that return would restore all state on them, and then move it again.
+            if (!membership.areWorkersReturning()
+                    && (parallelism == job.spec().parallelism()
+                            || (parallelism > 0 && membership.getTimeSinceWorkerJoinMs() >= SETTLE_MS))) {
                 triggers.put(job.id(), new Trigger(null, "slots became available", false));
             }
         }

@@ -13,6 +13,7 @@ import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.protocol.cluster.ShardReport.State;
+import dev.gangway.protocol.log.LogPosition;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,6 +57,10 @@ public final class ShardLeaderSupervisor {
         long lastWorkingMs;
         long stableSinceMs;
         int stallCount;
+        long lastCommitMs;
+
+        @Nullable
+        LogPosition committed;
 
         ShardTimes(long nowMs) {
             lastWorkingMs = nowMs;
@@ -136,11 +142,10 @@ public final class ShardLeaderSupervisor {
         } else if (hasState(shard, leader, State.RECOVERING)) {
             return idleMs >= STALLED_OPERATION_MS ? listLiveReplicas(shard, healthyFollower) : List.of();
         }
-        if (health.listHealthyReplicas(shard).size() < shard.countMajority()) {
+        if (health.listHealthyReplicas(shard).size() < shard.countMajority()
+                || (serving && idleMs > 0 && isSaturated(leader, times))) {
             times.lastWorkingMs = clock.getTimeMs();
-        } else if (idleMs
-                >= (serving && !isOtherNodeExcluded(shard) ? STALL_TIMEOUT_MS : ELECTION_TIMEOUT_MS)
-                        << times.stallCount) {
+        } else if (idleMs >= (serving ? STALL_TIMEOUT_MS : ELECTION_TIMEOUT_MS) << times.stallCount) {
             // Only an outlier is replaced: its successor has not been slow during the stall.
             boolean electionHangs = !serving && idleMs >= MAX_ELECTION_TIMEOUT_MS;
             long healthySinceMs = clock.getTimeMs() - STALLED_OPERATION_MS - (STALL_TIMEOUT_MS << times.stallCount);
@@ -163,11 +168,10 @@ public final class ShardLeaderSupervisor {
                 >= shard.countMajority();
     }
 
-    /** Then the load is the likelier cause of a stall, and each change of a leader adds to it. */
-    private boolean isOtherNodeExcluded(ShardInfo shard) {
-        return store.getProposed().getLogNodes().stream()
-                .anyMatch(node -> !node.id().equals(shard.leader())
-                        && membership.getExclusions().isExcluded(node.id()));
+    /** Whether the shard still commits, and its entries only queue. A change of the leader would add to the load. */
+    private boolean isSaturated(LogSession leader, ShardTimes times) {
+        return clock.getTimeMs() - times.lastCommitMs < STALLED_OPERATION_MS
+                && leader.isSaturatedSince(clock.getTimeMs() - STALL_TIMEOUT_MS);
     }
 
     /** The leader works, so it stays unless the change is certain to be quick. */
@@ -199,6 +203,11 @@ public final class ShardLeaderSupervisor {
     private ShardTimes trackShard(ShardInfo shard) {
         long nowMs = clock.getTimeMs();
         ShardTimes times = shardTimes.computeIfAbsent(shard.id(), shardId -> new ShardTimes(nowMs));
+        ShardReport report = health.findReport(shard, shard.leader());
+        if (report != null && !report.recovery().committed().equals(times.committed)) {
+            times.committed = report.recovery().committed();
+            times.lastCommitMs = nowMs;
+        }
         if (membership.isAwaited(shard.leader()) || (health.isServing(shard) && !isStalled(shard, shard.leader()))) {
             times.lastWorkingMs = nowMs;
         }

@@ -34,6 +34,11 @@ record RestrictedNetwork(Network delegate, Permissions permissions) implements N
     }
 
     @Override
+    public void probeAddress(Address address, Runnable onHandshake) {
+        delegate.probeAddress(address, onHandshake);
+    }
+
+    @Override
     public ByteBufAllocator getAllocator() {
         return delegate.getAllocator();
     }

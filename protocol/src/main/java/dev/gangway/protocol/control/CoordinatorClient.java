@@ -15,9 +15,11 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a session with the active coordinator.
  *
- * <p>It tries the coordinators in turn, follows {@code NotLeader}, and leaves a coordinator that closes the connection
- * or stays silent. Silence is counted in timer ticks rather than elapsed time, so a pause of this process counts as one
- * tick and does not end the session.
+ * <p>It tries the coordinators in turn, follows {@code NotLeader}, and leaves a coordinator that closes the connection.
+ * A silent coordinator may only be overloaded, and nodes that register again would keep it so. So the node keeps the
+ * connection while the coordinator's host acknowledges it and no other coordinator names another leader.
+ *
+ * <p>Silence is counted in timer ticks rather than elapsed time, so a pause of this process counts as one tick.
  *
  * <p>Thread ownership: the event loop of the environment.
  */
@@ -27,11 +29,20 @@ public final class CoordinatorClient implements CoordinatorSession {
 
     private static final Logger LOG = LoggerFactory.getLogger(CoordinatorClient.class);
     private static final long TICK_MS = 200;
-    private static final int SILENT_TICK_LIMIT = 4;
-    /** An idle node leaves 2 s after the last message, which is within the next leader's wait for it. */
-    private static final int IDLE_SILENT_TICK_LIMIT = 1;
 
-    private static final int MAX_REGISTRATION_TICK_LIMIT = 4 * SILENT_TICK_LIMIT;
+    /** After this many silent ticks, the node probes the connection and starts to ask the other coordinators. */
+    private static final int PROBE_TICK = 3;
+
+    /** The node leaves a connection whose probe is still unacknowledged. It asks at every tick until then. */
+    private static final int UNACKNOWLEDGED_TICK = 5;
+
+    /** The node leaves in any case, since a proxy may have acknowledged the probe. */
+    private static final int LAST_TICK = 25;
+
+    /** An idle node probes this long after the last message, and leaves within the next leader's wait for it. */
+    private static final long IDLE_TICK_MS = IDLE_HEARTBEAT_INTERVAL_MS + PROBE_TICK * TICK_MS;
+
+    private static final long QUERY_TIMEOUT_MS = 1_000;
     private static final long RECONNECT_DELAY_MS = 20;
     private static final long SLOW_RECONNECT_DELAY_MS = 250;
     private static final int FAST_RECONNECT_COUNT = 150;
@@ -45,11 +56,20 @@ public final class CoordinatorClient implements CoordinatorSession {
     private @Nullable Connection connection;
     private EventLoop.@Nullable Timer tickTimer;
     private CoordinatorMessage.@Nullable Refused lastRefusal;
-    private @Nullable Address silentAddress;
-    private int registrationTickLimit = SILENT_TICK_LIMIT;
     private boolean registered;
+    private boolean refused;
     private boolean idle;
     private int silentTickCount;
+    private boolean probeAcknowledged;
+
+    /** A connection allows one probe between two frames. */
+    private boolean probeOpensFrame;
+
+    private int queryCount;
+
+    /** Of the last registration, which precedes any silence. */
+    private String nodeId = "";
+
     private int failedConnectionCount;
 
     public CoordinatorClient(Environment environment, List<Address> coordinators, Listener listener) {
@@ -73,12 +93,16 @@ public final class CoordinatorClient implements CoordinatorSession {
 
     @Override
     public void sendMessage(NodeMessage message) {
+        if (message instanceof NodeMessage.Registration registration) {
+            nodeId = registration.nodeId();
+        }
         if (connection == null) {
             return;
         }
         if (connection.getPendingBytes() > MAX_PENDING_BYTES) {
             reopenConnection(null);
         } else {
+            probeOpensFrame = false;
             connection.sendFrame(NodeMessage.CODEC.encodeMessage(network.getAllocator(), message));
         }
     }
@@ -91,6 +115,8 @@ public final class CoordinatorClient implements CoordinatorSession {
     private void openConnection() {
         setIdle(false);
         silentTickCount = 0;
+        probeOpensFrame = false;
+        refused = false;
         connection = network.connect(address, new Connection.Listener() {
             @Override
             public void onFrame(ByteBuf frame) {
@@ -113,11 +139,11 @@ public final class CoordinatorClient implements CoordinatorSession {
                 LOG.warn("Coordinator {} refuses this node: {}", address, refusal.reason());
             }
             lastRefusal = refusal;
+            refused = true;
             listener.onMessage(refusal);
         } else {
             silentTickCount = 0;
             failedConnectionCount = 0;
-            silentAddress = null;
             registered = true;
             if (message instanceof CoordinatorMessage.Probe probe) {
                 sendMessage(new NodeMessage.ProbeReply(probe.timeNs()));
@@ -140,36 +166,64 @@ public final class CoordinatorClient implements CoordinatorSession {
         if (tickTimer != null) {
             tickTimer.cancel();
         }
-        tickTimer = loop.scheduleTask(
-                TimeUnit.MILLISECONDS.toNanos(idle ? IDLE_HEARTBEAT_INTERVAL_MS : TICK_MS), this::checkSilence);
+        tickTimer = loop.scheduleTask(TimeUnit.MILLISECONDS.toNanos(idle ? IDLE_TICK_MS : TICK_MS), this::checkSilence);
     }
 
     private void checkSilence() {
-        if (connection != null && ++silentTickCount > getSilentTickLimit()) {
-            LOG.info("Coordinator {} is silent", address);
-            recordSilence();
-            sendMessage(new NodeMessage.Reconnecting());
-            reopenConnection(null);
+        if (connection != null) {
+            silentTickCount = idle ? PROBE_TICK : silentTickCount + 1;
+            idle = false;
+            handleSilence(connection);
         }
         scheduleTick();
     }
 
-    private int getSilentTickLimit() {
-        if (idle) {
-            return IDLE_SILENT_TICK_LIMIT;
+    private void handleSilence(Connection silentConnection) {
+        if (silentTickCount == PROBE_TICK && !probeOpensFrame) {
+            probeAcknowledged = false;
+            probeOpensFrame = true;
+            silentConnection.probePeer(() -> probeAcknowledged = true);
         }
-        return address.equals(silentAddress) ? registrationTickLimit : SILENT_TICK_LIMIT;
+        if (silentTickCount >= (probeAcknowledged && !refused ? LAST_TICK : UNACKNOWLEDGED_TICK)) {
+            leaveSilentCoordinator(null);
+        } else if (!refused
+                && silentTickCount >= PROBE_TICK
+                && (silentTickCount <= UNACKNOWLEDGED_TICK || silentTickCount % 2 == 0)) {
+            queryLeader();
+        }
     }
 
-    /**
-     * Doubles the timeout for a coordinator that is silent repeatedly. It may be overloaded, and nodes that register
-     * again at a fixed interval would keep it so. See journal/measurements/latency-on-hosts.md.
-     */
-    private void recordSilence() {
-        registrationTickLimit = address.equals(silentAddress)
-                ? Math.min(2 * registrationTickLimit, MAX_REGISTRATION_TICK_LIMIT)
-                : SILENT_TICK_LIMIT;
-        silentAddress = address;
+    /** Asks the next other coordinator, and follows it if the silence lasts until its answer. */
+    private void queryLeader() {
+        List<Address> others =
+                coordinators.stream().filter(other -> !other.equals(address)).toList();
+        if (others.isEmpty()) {
+            return;
+        }
+        Connection query =
+                network.connect(others.get(Math.floorMod(queryCount++, others.size())), new Connection.Listener() {
+                    @Override
+                    public void onFrame(ByteBuf frame) {
+                        if (CoordinatorMessage.CODEC.decodeMessage(frame) instanceof CoordinatorMessage.NotLeader answer
+                                && answer.leaderAddress() != null
+                                && !answer.leaderAddress().equals(address)
+                                && connection != null
+                                && silentTickCount >= PROBE_TICK) {
+                            leaveSilentCoordinator(answer.leaderAddress());
+                        }
+                    }
+
+                    @Override
+                    public void onClose() {}
+                });
+        query.sendFrame(NodeMessage.CODEC.encodeMessage(network.getAllocator(), new NodeMessage.FindLeader(nodeId)));
+        loop.scheduleTask(TimeUnit.MILLISECONDS.toNanos(QUERY_TIMEOUT_MS), query::close);
+    }
+
+    private void leaveSilentCoordinator(@Nullable Address leaderAddress) {
+        LOG.info("Coordinator {} is silent", address);
+        sendMessage(new NodeMessage.Reconnecting());
+        reopenConnection(leaderAddress);
     }
 
     private void reopenConnection(@Nullable Address leaderAddress) {

@@ -42,7 +42,9 @@ public sealed interface NodeMessage {
                     NeedSchemas.class,
                     TaskCrashed.class,
                     FetchJobSchema.class,
-                    SubscribeLookupRoutes.class));
+                    SubscribeLookupRoutes.class,
+                    FindLeader.class,
+                    Unreachable.class));
 
     /** The first message of a connection. */
     sealed interface Registration extends NodeMessage {
@@ -115,6 +117,9 @@ public sealed interface NodeMessage {
      * @param redirectedNodeIds the nodes that have recently tried that coordinator, and so are running
      */
     record RedirectReport(String nodeId, List<String> redirectedNodeIds) implements Registration {}
+
+    /** Opens no session. Any coordinator, the active one too, answers with {@link CoordinatorMessage.NotLeader}. */
+    record FindLeader(String nodeId) implements Registration {}
 
     /** Sent every {@link CoordinatorSession#HEARTBEAT_INTERVAL_MS}, or less often while the worker holds no attempt. */
     record WorkerHeartbeat(long wallClockMs, List<MemberProgress> members) implements NodeMessage {}
@@ -194,6 +199,9 @@ public sealed interface NodeMessage {
 
     /** One member has read the ids that it lacked from the changelog. Only the restart's timings depend on it. */
     record Restored(long attempt) implements AttemptReport {}
+
+    /** A member waits for the worker or log node {@code nodeId}, and cannot open a connection to it. */
+    record Unreachable(long attempt, String nodeId) implements AttemptReport {}
 
     /** A member of an idle attempt has read a record, and needs the other members' barriers. */
     record InputArrived(long attempt) implements AttemptReport {}

@@ -29,7 +29,7 @@ class CoordinatorClientTest implements CoordinatorSession.Listener {
         client.start();
         simulator.runUntil(client::isRegistered, Duration.ofSeconds(10));
 
-        assertThat(connectionCount).isEqualTo(4);
+        assertThat(connectionCount).isEqualTo(1);
     }
 
     private static Connection.Listener answerAfter(Environment environment, Connection connection, Duration delay) {

@@ -42,6 +42,11 @@ public final class InMemoryNetwork implements Network {
     }
 
     @Override
+    public void probeAddress(Address address, Runnable onHandshake) {
+        loop.executeTask(onHandshake);
+    }
+
+    @Override
     public ByteBufAllocator getAllocator() {
         return allocator;
     }

@@ -83,6 +83,20 @@ final class NettyNetwork implements Network {
     }
 
     @Override
+    public void probeAddress(Address address, Runnable onHandshake) {
+        resolver.resolveAddress(address)
+                .thenAccept(resolved -> createBootstrap(loop.getThread())
+                        .handler(new ChannelInboundHandlerAdapter() {
+                            @Override
+                            public void channelActive(ChannelHandlerContext context) {
+                                context.close();
+                                loop.executeTask(onHandshake);
+                            }
+                        })
+                        .connect(resolved));
+    }
+
+    @Override
     public ByteBufAllocator getAllocator() {
         return allocator;
     }
@@ -94,11 +108,7 @@ final class NettyNetwork implements Network {
             loop.executeTask(connection::onChannelClosed);
             return;
         }
-        new Bootstrap()
-                .group(ioThread)
-                .channelFactory((ChannelFactory<Channel>) transport::createChannel)
-                .disableResolver()
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+        createBootstrap(ioThread)
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
@@ -118,6 +128,14 @@ final class NettyNetwork implements Network {
                                         : connection::onChannelClosed);
                     }
                 });
+    }
+
+    private Bootstrap createBootstrap(IoEventLoop ioThread) {
+        return new Bootstrap()
+                .group(ioThread)
+                .channelFactory((ChannelFactory<Channel>) transport::createChannel)
+                .disableResolver()
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS);
     }
 
     /** Netty also reports a timeout and other errors as a ConnectException, so only the message identifies ECONNREFUSED. */

@@ -1,0 +1,62 @@
+"""Drops packets between the nodes of a local cluster. They share one address, so the rules name their ports."""
+
+import os
+import re
+import subprocess
+import sys
+from collections import defaultdict
+from contextlib import contextmanager
+from typing import Any, Iterable, Iterator
+
+NAMESPACE_VARIABLE = "GANGWAY_BENCHMARK_IN_NAMESPACE"
+
+
+def enter_network_namespace() -> None:
+    """Starts this program again in a network namespace of its own, so that no rule affects another program."""
+    if NAMESPACE_VARIABLE not in os.environ:
+        os.execvpe("unshare", ["unshare", "--net", sys.executable, *sys.argv], {**os.environ, NAMESPACE_VARIABLE: "1"})
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+
+
+def read_ports_by_pid() -> dict[int, set[int]]:
+    """The local ports of each process's listening and connected TCP sockets."""
+    ports_by_pid = defaultdict(set)
+    for line in subprocess.run(["ss", "-Htanp"], capture_output=True, text=True, check=True).stdout.splitlines():
+        for pid in re.findall(r"pid=(\d+)", line):
+            ports_by_pid[int(pid)].add(int(line.split()[3].rpartition(":")[2]))
+    return ports_by_pid
+
+
+def get_port(node: dict[str, Any]) -> int:
+    return int(node["address"].rpartition(":")[2])
+
+
+def format_set(ports: Iterable[int]) -> str:
+    return "{" + ",".join(map(str, sorted(ports))) + "}"
+
+
+def list_cut_rules(targets: list[dict[str, Any]], nodes: list[dict[str, Any]]) -> list[str]:
+    """A new connection has an unknown source port, so the rules also block those of other nodes to the same port."""
+    ports_by_pid = read_ports_by_pid()
+    rules = []
+    for target in targets:
+        if target["role"] == "log":
+            peer_ports = {port for node in nodes if node["role"] == "log" for port in ports_by_pid[node["pid"]]}
+            rules.append(f"tcp dport {get_port(target) + 1} tcp sport != {format_set(peer_ports)}")
+        elif target["role"] == "worker":
+            ports = format_set(ports_by_pid[target["pid"]])
+            control_ports = format_set(get_port(node) + 1 for node in nodes if node["role"] == "coordinator")
+            rules += [f"tcp dport {ports}", f"tcp sport {ports}", f"tcp dport {control_ports} tcp flags == syn"]
+        else:
+            raise ValueError(f"cut needs workers or log nodes, but {target['id']} is a {target['role']}")
+    return rules
+
+
+@contextmanager
+def drop_packets(rules: list[str]) -> Iterator[None]:
+    chain = "type filter hook input priority 0;" + "".join(f" {rule} drop;" for rule in rules)
+    subprocess.run(["nft", "-f", "-"], input=f"table inet faults {{ chain input {{ {chain} }}; }}\n", text=True, check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["nft", "delete table inet faults"], check=True)
