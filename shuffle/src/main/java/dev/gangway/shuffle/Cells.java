@@ -72,15 +72,18 @@ public final class Cells {
     }
 
     /** The relay of the cell that contains {@code member}. Rounds have different relays, which shares the work. */
-    int findRelay(int round, int member) {
+    public int findRelay(int round, int member) {
         int cell = findCell(member);
         return boundaries[cell] + round % getCellSize(cell);
     }
 
-    /** The most channels on which one member sends in a round. */
-    int countMaxChannels() {
-        return countCells()
-                + IntStream.range(0, countCells()).map(this::getCellSize).max().orElseThrow();
+    /** A bound on the channels on which one member sends in {@code roundCount} rounds. */
+    int countMaxChannels(int roundCount) {
+        return IntStream.range(0, countCells())
+                .map(this::getCellSize)
+                .map(size -> roundCount + (roundCount + size - 1) / size * (countCells() + size - 1))
+                .max()
+                .orElseThrow();
     }
 
     int getFirstMember(int cell) {

@@ -21,7 +21,6 @@ public record ShuffleConfig(
         long memoryBytes) {
     /** The window of one channel. Half of the memory is in flight and half is queued. */
     int computeCreditBytes() {
-
-        return (int) Math.max(2, Math.min(1 << 30, memoryBytes / (2L * roundCount * cells.countMaxChannels())));
+        return (int) Math.max(2, Math.min(1 << 30, memoryBytes / (2L * cells.countMaxChannels(roundCount))));
     }
 }

@@ -34,13 +34,16 @@ record ClusterSizing(ClusterSettings settings, HostResources host) {
     private static final List<String> EARLY_COMPILATION_OPTIONS = List.of(
             "-XX:Tier0InvokeNotifyFreqLog=4", "-XX:Tier3InvocationThreshold=15", "-XX:Tier3MinInvocationThreshold=8");
 
-    /** Data loops get half of the cores; the log, the coordinators and the clients need the rest. */
+    /**
+     * Data loops get a quarter of the cores; the log, the coordinators and the clients need the rest. Each further loop adds
+     * messages to every barrier.
+     */
     int countDataLoops() {
         if (settings.dataLoopCount() != null) {
             return settings.dataLoopCount();
         }
         int maximum = Math.min(settings.slotsPerWorker(), ClusterLayout.countPortsPerWorker(settings) - 1);
-        return (int) clampValue(host.coreCount() / 2 / settings.workerCount(), 1, maximum);
+        return (int) clampValue(host.coreCount() / 4 / settings.workerCount(), 1, maximum);
     }
 
     long computeHeapBytes(NodeRole role) {

@@ -69,7 +69,7 @@ public final class AttemptDriver {
         group = requireNonNull(job.findActiveGroup());
         deployment = Deployments.buildDeployment(store.getCommitted(), job, fixedIntervalMs);
         group.members().forEach(member -> incarnations.put(member.workerId(), member.incarnation()));
-        metrics = new AttemptMetrics(clock, deployment);
+        metrics = new AttemptMetrics(clock, deployment, new BarrierInterval(deployment.barrierIntervalMs(), fixedIntervalMs > 0));
         restartTimer = new RestartTimer(clock, job);
         hasCommitted = job.state() == JobState.RUNNING;
         if (!hasCommitted) {

@@ -48,6 +48,7 @@ public final class AttemptMetrics {
 
     private final LeaderClock clock;
     private final Deployment deployment;
+    private final BarrierInterval barrierInterval;
 
     private final StepLatencies steps;
 
@@ -60,8 +61,8 @@ public final class AttemptMetrics {
     private final RecentMaximum recentIdleLagsMs;
     private long emittedWatermark = Watermarks.MIN;
 
-    AttemptMetrics(LeaderClock clock, Deployment deployment) {
-
+    AttemptMetrics(LeaderClock clock, Deployment deployment, BarrierInterval barrierInterval) {
+        this.barrierInterval = barrierInterval;
         this.clock = clock;
         this.deployment = deployment;
         steps = new StepLatencies(clock);
@@ -90,7 +91,7 @@ public final class AttemptMetrics {
                 sumMetric(MemberMetrics::stateBytes),
                 combineRates(Sample::backpressureRatio, Math::max),
                 combineRates(Sample::busyRatio, Math::max),
-                deployment.barrierIntervalMs(),
+                barrierInterval.getIntervalMs(),
                 commitLatenciesUs.summarizeLatency(US_PER_MS),
                 outputLatenciesMs.summarizeLatency(1),
                 steps.summarizeSteps(),
@@ -133,6 +134,10 @@ public final class AttemptMetrics {
                 .orElse(null);
     }
 
+    int getBarrierIntervalMs() {
+        return barrierInterval.getIntervalMs();
+    }
+
     long getRecentMaxProgressGapMs() {
         return recentProgressGapsMs.getMaximum();
     }
@@ -161,6 +166,10 @@ public final class AttemptMetrics {
                         Math.min(1, (double) (metrics.backpressureNs() - old.backpressureNs()) / elapsedNs),
                         Math.min(1, (double) (metrics.busyNs() - old.busyNs()) / elapsedNs),
                         rowsPerSecond));
+        Double recordsPerSecond = memberIndex == 0 ? combineRates(Sample::recordsPerSecond, Double::sum) : null;
+        if (recordsPerSecond != null) {
+            barrierInterval.recordRate(recordsPerSecond);
+        }
     }
 
     /** How far the committed watermark may trail because the job recently had no rows pending, and so committed rarely. */
@@ -194,8 +203,10 @@ public final class AttemptMetrics {
         for (NodeMessage.EpochPrepared report : reports) {
             BarrierTrace trace = report.slowestBarrier();
             if (trace != null) {
-                minShuffleUs = Math.min(minShuffleUs, trace.getFirstShuffleUs());
                 maxProcessingUs = Math.max(maxProcessingUs, trace.sumProcessingUs());
+            }
+            if (trace != null && readsInput(report.memberIndex())) {
+                minShuffleUs = Math.min(minShuffleUs, trace.getFirstShuffleUs());
                 slowest = trace.computeLatencyMs() > maxLatencyMs ? report : slowest;
                 maxLatencyMs = Math.max(maxLatencyMs, trace.computeLatencyMs());
             }
@@ -211,6 +222,12 @@ public final class AttemptMetrics {
         if (followsWallClock(slowest.watermark())) {
             outputLatenciesMs.addSample(Math.max(0, maxLatencyMs));
         }
+    }
+
+    /** The trace of any other member lacks the first shuffle. */
+    private boolean readsInput(int memberIndex) {
+        Sample sample = samples.get(memberIndex);
+        return sample == null || sample.metrics().slowestPartition() >= 0;
     }
 
     /** Compares the time in operators, because the other members wait for a slow one and so finish as late. */

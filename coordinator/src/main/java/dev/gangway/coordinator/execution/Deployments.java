@@ -17,11 +17,6 @@ import java.util.List;
 
 /** Builds what workers are told about an attempt. */
 final class Deployments {
-    /** Each barrier costs every member a round of messages. The interval grows by a step for this many members. */
-    private static final int MEMBERS_PER_STEP = 100;
-    /** Likewise for the members that share the cores of one host. */
-    private static final int HOST_MEMBERS_PER_STEP = 30;
-
     private Deployments() {}
 
     /** A {@code fixedIntervalMs} of 0 lets the size of the group decide. */
@@ -63,7 +58,7 @@ final class Deployments {
                 stages,
                 metadata.getTopologyVersion(),
                 fence.number(),
-                (int) (fixedIntervalMs > 0 ? Watermarks.roundUpToStep(fixedIntervalMs) : chooseIntervalMs(members)),
+                BarrierInterval.chooseGroupIntervalMs(members, fixedIntervalMs),
                 new Deployment.Bounds(
                         definition.findReadFromMs(),
                         definition.startMs(),
@@ -113,12 +108,6 @@ final class Deployments {
 
     private static TaskGroup.Stage findFirstKeyedStage(TaskGroup group) {
         return group.stages().get(1);
-    }
-
-    private static int chooseIntervalMs(List<Deployment.Member> members) {
-        int maxHostMemberCount = Deployment.countMaxHostMembers(members);
-        return Watermarks.STEP_MS
-                * (1 + Math.max(members.size() / MEMBERS_PER_STEP, maxHostMemberCount / HOST_MEMBERS_PER_STEP));
     }
 
     static int[] toArray(List<Integer> values) {

@@ -80,6 +80,7 @@ final class EpochCommitter {
                 committed.epoch(),
                 committed.watermark(),
                 idle,
+                driver.getMetrics().getBarrierIntervalMs(),
                 writer == null ? Watermarks.MIN : metadata.findReadableWatermark(writer));
     }
 

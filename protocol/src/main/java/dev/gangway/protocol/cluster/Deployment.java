@@ -15,13 +15,13 @@ import java.util.Map;
  *
  * @param members ordered by host, so that a host's members share a shuffle cell
  * @param correctionsTopicId or {@link #NO_TOPIC}
- * @param partitionOwners the reader of each input partition
+ * @param partitionOwners the member whose source task has each input partition. Its shuffle cell's relay reads it
  * @param exceptionOwners the writer of each partition of the exceptions topic; with deduplication, its owners
  * @param stages the keyed stages: deduplication first, then the windows in the order of {@code spec}. A window that
  *     a bootstrap computes is absent, and the attempt only writes its exception rows
  * @param topologyVersion a topology of at least this version has the job's topics, fence and retention pins
  * @param fence the number of the job's {@link JobFence}
- * @param barrierIntervalMs a multiple of {@link Watermarks#STEP_MS}
+ * @param barrierIntervalMs without load; a multiple of {@link Watermarks#STEP_MS}
  * @param base the last committed epoch
  */
 public record Deployment(

@@ -51,6 +51,7 @@ final class ControlFormats {
                     .writeLong(request.committedEpoch())
                     .writeLong(request.committedWatermark())
                     .writeBoolean(request.idle())
+                    .writeInt(request.minBarrierIntervalMs())
                     .writeLong(request.inputWatermark()),
             in -> new CoordinatorMessage.PrepareEpoch(
                     in.readLong(),
@@ -59,6 +60,7 @@ final class ControlFormats {
                     in.readLong(),
                     in.readLong(),
                     in.readBoolean(),
+                    in.readInt(),
                     in.readLong()));
 
     static final BinaryFormat<EpochPrepared> EPOCH_PREPARED = new BinaryFormat<>(

@@ -113,6 +113,7 @@ public sealed interface CoordinatorMessage {
      * @param watermark every member has reported that it is durable
      * @param inputWatermark if another job writes the input, its rows up to this watermark are visible
      * @param idle whether every member has reported that it is idle, so that barriers may be rare
+     * @param minBarrierIntervalMs under load, it exceeds {@link Deployment#barrierIntervalMs}
      */
     record PrepareEpoch(
             long attempt,
@@ -121,12 +122,13 @@ public sealed interface CoordinatorMessage {
             long committedEpoch,
             long committedWatermark,
             boolean idle,
+            int minBarrierIntervalMs,
             long inputWatermark)
             implements CoordinatorMessage {
-        /** For a job that reads an input topic. */
+        /** For a job without load that reads an input topic. */
         public PrepareEpoch(
                 long attempt, long epoch, long watermark, long committedEpoch, long committedWatermark, boolean idle) {
-            this(attempt, epoch, watermark, committedEpoch, committedWatermark, idle, Watermarks.MIN);
+            this(attempt, epoch, watermark, committedEpoch, committedWatermark, idle, 0, Watermarks.MIN);
         }
     }
 

@@ -63,7 +63,7 @@ final class MessageCodecTest {
                         new LogResponse.Input(1, List.of(new LogResponse.InputPartition(2, 3, 4, 5, List.of(event))))),
                 arguments(LogResponse.CODEC, new LogResponse.Changelog(1, true)),
                 arguments(LogResponse.CODEC, new LogResponse.Failure(1, LogResponse.Code.FENCED, "x".repeat(1000))),
-                arguments(CoordinatorMessage.CODEC, new CoordinatorMessage.PrepareEpoch(1, 2, 3, 4, 5, true)),
+                arguments(CoordinatorMessage.CODEC, new CoordinatorMessage.PrepareEpoch(1, 2, 3, 4, 5, true, 6, 7)),
                 arguments(CoordinatorMessage.CODEC, new CoordinatorMessage.Prepare(createDeployment())),
                 arguments(
                         NodeMessage.CODEC,

@@ -1,5 +1,6 @@
 package dev.gangway.worker.log;
 
+import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.operators.output.RangeCutter;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.cluster.Deployment;
@@ -32,8 +33,8 @@ public final class OutputAppender {
     private final EventLoop loop;
     private final LogClient log;
     private final long fence;
-    private final long barrierIntervalNs;
-    private final long epochIntervalNs;
+    private final int epochIntervalMs;
+    private final long changelogTimeoutNs;
     private final long maxPendingBytes;
     private final int maxRangeBytes;
     private final MemoryAccount loopMemory;
@@ -47,7 +48,8 @@ public final class OutputAppender {
     private long pendingRowBytes;
 
     private long acceptedPartCount;
-    private long changelogDueNs;
+    /** The watermark, in epoch intervals, at which the changelog was last sent. */
+    private long changelogEpochIndex = Long.MIN_VALUE;
 
     /** Sends the changelog if no further pass does. */
     private EventLoop.@Nullable Timer changelogTimer;
@@ -67,9 +69,8 @@ public final class OutputAppender {
         this.loop = loop;
         this.log = log;
         this.fence = fence;
-        barrierIntervalNs = TimeUnit.MILLISECONDS.toNanos(barrierIntervalMs);
-        epochIntervalNs = TimeUnit.MILLISECONDS.toNanos(epochIntervalMs);
-        changelogDueNs = loop.getNanoTime();
+        this.epochIntervalMs = epochIntervalMs;
+        changelogTimeoutNs = TimeUnit.MILLISECONDS.toNanos(epochIntervalMs + barrierIntervalMs);
         this.maxPendingBytes = maxPendingBytes;
         this.maxRangeBytes = maxRangeBytes;
         this.loopMemory = loopMemory;
@@ -120,8 +121,11 @@ public final class OutputAppender {
         }
     }
 
-    /** Sends the sealed rows now, and the sealed changelog batches soon. */
-    public void flushRanges() {
+    /**
+     * Sends the sealed rows now. The sealed changelog batches follow when {@code watermark} reaches a multiple of the epoch
+     * interval, so that all members send theirs together, and a shard syncs once.
+     */
+    public void flushRanges(long watermark) {
         boolean hasChangelog = false;
         for (ShardAppender shard : shardsById.values()) {
             if (shard.isChangelog) {
@@ -130,11 +134,12 @@ public final class OutputAppender {
                 shard.sendRequests();
             }
         }
-        long remainingNs = changelogDueNs - loop.getNanoTime();
-        if (hasChangelog && remainingNs <= 0) {
+        long epochIndex = Math.floorDiv(watermark, epochIntervalMs);
+        if (hasChangelog && (epochIndex > changelogEpochIndex || watermark == Watermarks.MAX)) {
+            changelogEpochIndex = epochIndex;
             flushChangelogs();
         } else if (hasChangelog && changelogTimer == null) {
-            changelogTimer = loop.scheduleTask(remainingNs + barrierIntervalNs, this::flushChangelogs);
+            changelogTimer = loop.scheduleTask(changelogTimeoutNs, this::flushChangelogs);
         }
     }
 
@@ -143,7 +148,6 @@ public final class OutputAppender {
             changelogTimer.cancel();
             changelogTimer = null;
         }
-        changelogDueNs = loop.getNanoTime() + epochIntervalNs - barrierIntervalNs / 2;
         for (ShardAppender shard : shardsById.values()) {
             if (shard.isChangelog) {
                 shard.sendRequests();

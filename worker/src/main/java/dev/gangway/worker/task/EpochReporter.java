@@ -37,6 +37,7 @@ final class EpochReporter {
 
     NodeMessage.EpochPrepared prepareEpoch(CoordinatorMessage.PrepareEpoch request) {
         applyCommit(request);
+        source.setMinBarrierIntervalMs(request.minBarrierIntervalMs());
         source.setJobIdle(request.idle());
         preparedWatermark = Math.max(preparedWatermark, request.watermark());
         long durableWatermark = findDurableWatermark();

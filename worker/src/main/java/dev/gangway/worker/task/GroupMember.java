@@ -1,5 +1,6 @@
 package dev.gangway.worker.task;
 
+import dev.gangway.shuffle.Cells;
 import dev.gangway.operators.plan.JobPlan;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.StateLimitException;
@@ -83,12 +84,14 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         plan = JobPlan.compileJob(deployment.spec(), deployment.listRunningWindows());
         List<Address> addresses =
                 deployment.members().stream().map(Deployment.Member::address).toList();
-        MemberBudget budget = new MemberBudget(services.memoryLimitBytes(), addresses.size());
+        Cells cells = services.policy().chooseCells(addresses);
+        SourceAssignment input = SourceAssignment.assignPartitions(deployment.partitionOwners(), cells, memberIndex);
+        MemberBudget budget = new MemberBudget(services.memoryLimitBytes(), addresses.size(), Math.max(1, input.ownerCount()));
         ShuffleConfig shuffleConfig = new ShuffleConfig(
                 deployment.attempt(),
                 memberIndex,
                 addresses,
-                services.policy().chooseCells(addresses),
+                cells,
                 plan.getRounds().size(),
                 deployment.base().watermark(),
                 budget.computeShuffleBytes());
@@ -109,7 +112,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
 
             stopwatch = new BarrierStopwatch(services.loop(), deployment.attempt(), memberIndex);
 
-            source = new SourceTask(this, stopwatch, budget);
+            source = new SourceTask(this, stopwatch, input, budget);
             stages = new PlanTasks(this, changelog, stopwatch, replicas, budget);
             epochs = new EpochReporter(this, source, stages, stopwatch);
             meter = new MemberMeter(memberIndex, source, stages);
@@ -136,7 +139,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
             if (deployment.base().epoch() > 0) {
                 appender.queryPositions();
             }
-            appender.flushRanges();
+            appender.flushRanges(stages.getWatermark());
             schedulePoll();
         }
     }
@@ -372,10 +375,10 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     private boolean runOperatorSlice() {
         PlanTasks.Progress progress = stages.runSlice();
         if (state == State.RUNNING && progress == PlanTasks.Progress.ROWS) {
-            appender.flushRanges();
+            appender.flushRanges(stages.getWatermark());
             timeDurableRows();
         } else if (state == State.RUNNING && progress == PlanTasks.Progress.CORRECTIONS) {
-            appender.flushRanges();
+            appender.flushRanges(stages.getWatermark());
             // The loop polls its sockets before the next slice, since they may have a barrier.
             registration.requestQuantum();
             return false;

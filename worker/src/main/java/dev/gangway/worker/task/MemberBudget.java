@@ -1,7 +1,12 @@
 package dev.gangway.worker.task;
 
-/** Derives a member's buffer sizes from its data loop's memory limit, so that operators tune none of them. */
-record MemberBudget(long memoryLimitBytes, int memberCount) {
+/**
+ * Derives a member's buffer sizes from its data loop's memory limit, so that operators tune none of them.
+ *
+ * @param sourceFactor the number of members for which this one reads the input; at least 1. It multiplies the limits
+ *     that bound the receivers' memory
+ */
+record MemberBudget(long memoryLimitBytes, int memberCount, int sourceFactor) {
     /** Neither a fetch of one partition nor an epoch is limited to less. */
     static final int MIN_FETCH_BYTES = 16 << 10;
 
@@ -11,8 +16,17 @@ record MemberBudget(long memoryLimitBytes, int memberCount) {
      * The input that one epoch of a backlog releases. A large group takes less per member, as they all wait for each.
      */
     long computeEpochBytes() {
+        return computeShareBytes(1);
+    }
+
+    /** The part of that input which this member reads. */
+    long computeBarrierBytes() {
+        return computeShareBytes(sourceFactor);
+    }
+
+    private long computeShareBytes(int shareCount) {
         long groupBytes = Math.max(MIB, Math.min(4 * MIB, 128 * MIB / memberCount));
-        return Math.max(MIN_FETCH_BYTES, Math.min(memoryLimitBytes / 64, groupBytes));
+        return Math.max(MIN_FETCH_BYTES, Math.min(memoryLimitBytes / 64, shareCount * groupBytes));
     }
 
     /** The buffered records that one {@link BarrierPass} processes. They are larger than the input that they came from. */
@@ -37,12 +51,12 @@ record MemberBudget(long memoryLimitBytes, int memberCount) {
 
     /** The input that the source pushes beyond the job's watermark before it leaves records in the log. */
     long computePushedInputBytes() {
-        return memoryLimitBytes / 16;
+        return sourceFactor * (memoryLimitBytes / 16);
     }
 
     /** The input that may be released beyond the committed epoch. */
     long computeLeadBytes() {
-        return Math.max(4 * computeEpochBytes(), Math.min(memoryLimitBytes / 16, 32 * MIB));
+        return sourceFactor * Math.max(4 * computeEpochBytes(), Math.min(memoryLimitBytes / 16, 32 * MIB));
     }
 
     long computeShuffleBytes() {

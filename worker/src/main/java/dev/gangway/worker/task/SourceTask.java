@@ -30,8 +30,8 @@ import java.util.function.LongFunction;
 /**
  * Reads a member's input partitions and pushes their records into shuffle round 0.
  *
- * <p>It keeps one request at each shard. Without a backlog, the log answers it when the shard's watermark is expected
- * to reach the next barrier. So input arrives as it commits, and a barrier waits for no request and no coordinator.
+ * <p>It keeps one request at each shard. Without a backlog, the log answers it at the time that the {@link BarrierPacer}
+ * chooses. So input arrives as it commits, and a barrier waits for no request and no coordinator.
  * In an idle job, the log also answers at the first record, and the coordinator then ends all members' long requests.
  */
 final class SourceTask {
@@ -51,6 +51,7 @@ final class SourceTask {
     private final TaskContext context;
     private final BarrierStopwatch stopwatch;
     private final Deployment deployment;
+    private final SourceAssignment assignment;
     private final LogClient log;
     private final EventRouter router;
     private final SourceOperator operator;
@@ -72,6 +73,7 @@ final class SourceTask {
     /** If another job writes the input, its rows up to this watermark are visible. */
     private long inputWatermark = Watermarks.MIN;
 
+    private long jobWatermark = Watermarks.MIN;
     private boolean started;
     private boolean startCommitted;
     private long idleSinceNs;
@@ -83,7 +85,8 @@ final class SourceTask {
 
     private record PendingInput(ShardFetcher fetcher, FetchedInput input) {}
 
-    SourceTask(TaskContext context, BarrierStopwatch stopwatch, MemberBudget budget) {
+    SourceTask(TaskContext context, BarrierStopwatch stopwatch, SourceAssignment assignment, MemberBudget budget) {
+        this.assignment = assignment;
         this.stopwatch = stopwatch;
         this.context = context;
         deployment = context.getDeployment();
@@ -93,8 +96,8 @@ final class SourceTask {
         operator.getCounts().setStartMs(deployment.bounds().startMs());
         operator.getStartCheck().setUntilMs(deployment.bounds().checkUntilMs());
         barriers = new BarrierPacer(
-                deployment, operator.getHistogram(), budget.computeEpochBytes(), budget.computeLeadBytes());
-        pacer = new SourcePacer(partitions, operator.getHistogram(), budget.computeEpochBytes());
+                deployment, operator.getHistogram(), budget.computeBarrierBytes(), budget.computeLeadBytes());
+        pacer = new SourcePacer(partitions, operator.getHistogram(), budget.computeBarrierBytes());
         decodeSliceBytes = budget.computeDecodeSliceBytes();
         startCommitted = deployment.base().epoch() > 0;
     }
@@ -103,12 +106,10 @@ final class SourceTask {
     void openPartitions() {
         TopicInfo topic = log.getTopic(deployment.inputTopicId());
         Map<Integer, List<Integer>> indexesByShardId = new TreeMap<>();
-        for (int index = 0; index < deployment.partitionOwners().length; index++) {
-            if (deployment.partitionOwners()[index] == context.getMemberIndex()) {
-                indexesByShardId
-                        .computeIfAbsent(topic.findShardId(index), shardId -> new ArrayList<>())
-                        .add(index);
-            }
+        for (int index : assignment.partitions()) {
+            indexesByShardId
+                    .computeIfAbsent(topic.findShardId(index), shardId -> new ArrayList<>())
+                    .add(index);
         }
         indexesByShardId.forEach((shardId, indexes) -> {
             ShardFetcher fetcher = new ShardFetcher(shardId);
@@ -125,6 +126,11 @@ final class SourceTask {
     }
 
     void advanceJobPosition(CanonicalPosition position) {
+        if (fetchers.isEmpty() && position.getWatermark() > jobWatermark) {
+            // This member sends no barriers, so their steps begin when they arrive.
+            stopwatch.startBarrier(jobWatermark, position.getWatermark());
+            jobWatermark = position.getWatermark();
+        }
         barriers.advanceJobPosition(position);
         fetchers.forEach(fetcher -> fetcher.paused = false);
     }
@@ -153,6 +159,10 @@ final class SourceTask {
 
     boolean isJobIdleSince(long timeNs) {
         return barriers.isJobIdle() && idleSinceNs <= timeNs;
+    }
+
+    void setMinBarrierIntervalMs(int intervalMs) {
+        barriers.setMinIntervalMs(intervalMs);
     }
 
     void setJobIdle(boolean idle) {
@@ -308,7 +318,7 @@ final class SourceTask {
         long previousWatermark = getSentWatermark();
         if (started && unopenedShardCount == 0 && !closed && barriers.takeBarrier(findPushedPosition(partitions))) {
             router.flushRecords();
-            if (getSentWatermark() > previousWatermark) {
+            if (getSentWatermark() > previousWatermark && !fetchers.isEmpty()) {
                 stopwatch.startBarrier(previousWatermark, getSentWatermark());
             }
             context.getShuffle().sendBarrier(ROUND, barriers.getSentBarrier());
@@ -428,7 +438,6 @@ final class SourceTask {
                     && plan.positions().stream().allMatch(position -> position.clockMs() >= inputWatermark);
         }
 
-        /** Assumes that the watermark keeps its distance to the log's read clock. */
         private long chooseMinClockMs(SourcePacer.FetchPlan plan) {
             long watermark = findPushedPosition(partitionsByIndex.values()).time();
             minWaitMs = watermark > requestWatermark ? 1 : Math.min(2 * minWaitMs, barriers.getIntervalMs());
@@ -437,7 +446,7 @@ final class SourceTask {
             for (PartitionCursor cursor : plan.cursors()) {
                 clockMs = Math.min(clockMs, cursor.getReadClockMs());
             }
-            return clockMs + Math.max(minWaitMs, barriers.computeRemainingMs(watermark));
+            return barriers.chooseFetchClockMs(clockMs, watermark, minWaitMs);
         }
 
         private void addPartition(PartitionReader reader) {

@@ -43,7 +43,7 @@ class ChangelogPacingTest {
         for (int pass = 0; pass < 8; pass++) {
             writer.addBatch(new byte[100]);
             writer.sealRange((pass + 1L) * BARRIER_INTERVAL_MS);
-            appender.flushRanges();
+            appender.flushRanges((pass + 1L) * BARRIER_INTERVAL_MS);
             boolean pending = writer.canSendRange();
             if (!pending) {
                 sendingPasses.add(pass);
