@@ -109,6 +109,8 @@ final class RecoveryFixture {
 
     /** Returns the message with which the active coordinator refuses {@code call}. */
     String readRefusal(BiFunction<AdminService, String, CompletableFuture<?>> call) {
+        // A deposed coordinator leads until it learns of the election.
+        simulator.runUntil(() -> cluster.getConsensus().listLeadingHosts().size() == 1, TIMEOUT);
         CompletableFuture<?> result = call.apply(cluster.chooseAdminEndpoint().service(), "refused");
         simulator.runUntil(result::isDone, TIMEOUT);
         Throwable failure = result.handle((value, error) -> error).join();
