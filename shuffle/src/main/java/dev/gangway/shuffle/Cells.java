@@ -14,9 +14,6 @@ public final class Cells {
     /** Up to this size the messages of a mesh cost less than the time of two more hops. */
     private static final int MAX_MESH_MEMBERS = 16;
 
-    /** A record names its destination's index in its cell in one byte. */
-    private static final int MAX_CELL_SIZE = 256;
-
     /** The first member of each cell, and then the member count. */
     private final int[] boundaries;
 
@@ -38,9 +35,8 @@ public final class Cells {
      * @param addresses of each member, ordered by host
      */
     public static Cells divideIntoCells(List<Address> addresses, int maxCellSize) {
-        if (maxCellSize < 1 || maxCellSize > MAX_CELL_SIZE) {
-            throw new IllegalArgumentException(
-                    "maxCellSize=" + maxCellSize + " must be between 1 and " + MAX_CELL_SIZE);
+        if (maxCellSize < 1) {
+            throw new IllegalArgumentException("maxCellSize=" + maxCellSize + " must be positive");
         }
         IntStream.Builder boundaries = IntStream.builder().add(0);
         int cellStart = 0;
@@ -86,19 +82,15 @@ public final class Cells {
                 .orElseThrow();
     }
 
-    int getFirstMember(int cell) {
-        return boundaries[cell];
-    }
-
-    int countCells() {
+    private int countCells() {
         return boundaries.length - 1;
     }
 
-    int getCellSize(int cell) {
+    private int getCellSize(int cell) {
         return boundaries[cell + 1] - boundaries[cell];
     }
 
-    int findCell(int member) {
+    private int findCell(int member) {
         int position = Arrays.binarySearch(boundaries, member);
         return position >= 0 ? position : -position - 2;
     }

@@ -10,15 +10,14 @@ import io.netty.buffer.ByteBuf;
  * <p>Layout: version (1 byte), type (1), attempt (8), sender's member index (2), round (1), hop (1), then:
  *
  * <ul>
- *   <li>{@code DATA}: the barrier's time (8; the smallest long for none) and sequence (8), and sections of destination cell (2), length
- *       (4) and records. The barrier follows the frame's records.
+ *   <li>{@code DATA}: the barrier's time (8; the smallest long for none) and sequence (8), and {@link SectionReader sections}. The barrier follows the frame's records.
  *   <li>{@code CREDIT}: the number of bytes that the receiver of the channel has consumed (4).
  * </ul>
  *
  * A {@code HELLO} frame has only version, type and the sender's address as UTF-8.
  */
 final class FrameHeader {
-    static final int VERSION = 6;
+    static final int VERSION = 7;
 
     static final int HELLO = 0;
     static final int DATA = 1;
@@ -32,7 +31,6 @@ final class FrameHeader {
     static final int BODY_OFFSET = 14;
 
     static final int SECTIONS_OFFSET = 30;
-    static final int SECTION_HEADER_BYTES = 6;
 
     static final CanonicalPosition NO_BARRIER = CanonicalPosition.atTime(Long.MIN_VALUE);
 

@@ -41,20 +41,15 @@ final class OutboundHop {
         this.hop = hop;
     }
 
-    /** Returns the section of the frames to {@code peer} that holds the records for {@code cell}. */
-    Section getOrCreateSection(int peer, int cell) {
+    /** Returns a new buffer whose records are sent to {@code peer}. */
+    Buffer createBuffer(int peer) {
         Channel channel = Arrays.stream(channels)
                 .filter(candidate -> candidate.peer == peer)
                 .findFirst()
                 .orElseGet(() -> addChannel(peer));
-        for (Section section : channel.sections) {
-            if (section.cell == cell) {
-                return section;
-            }
-        }
-        Section section = new Section(channel, cell);
-        channel.sections.add(section);
-        return section;
+        Buffer buffer = new Buffer(channel);
+        channel.writers.add(buffer.writer);
+        return buffer;
     }
 
     /** Sends the barrier on every channel, behind all earlier records. */
@@ -132,15 +127,18 @@ final class OutboundHop {
     }
 
     private void sealFrame(Channel channel, CanonicalPosition barrier) {
-        int capacity = FrameHeader.SECTIONS_OFFSET
-                + channel.sections.size() * FrameHeader.SECTION_HEADER_BYTES
-                + channel.bufferedBytes;
-        ByteBuf frame = links.startFrame(FrameHeader.DATA, round, hop, capacity)
+        ByteBuf frame = links.startFrame(
+                        FrameHeader.DATA, round, hop, FrameHeader.SECTIONS_OFFSET + channel.bufferedBytes)
                 .writeLong(barrier.time())
                 .writeLong(barrier.sequence());
-
-        for (Section section : channel.sections) {
-            section.records.drainToFrame(frame, section.cell);
+        int writerCount = channel.writers.size();
+        for (int index = 0; index < writerCount; index++) {
+            SectionWriter writer = channel.writers.get(index);
+            if (writerCount > 1) {
+                // Each destination in turn may have filled a frame.
+                writer.trimCapacity();
+            }
+            writer.drainToFrame(frame);
         }
         channel.bufferedBytes = 0;
         channel.queuedFrames.add(frame);
@@ -158,35 +156,31 @@ final class OutboundHop {
         }
     }
 
-    /** The records of one channel whose destinations are in one cell. A relay forwards them without decoding. */
-    final class Section {
+    /** Records that wait for the next frame of one channel. */
+    final class Buffer {
         private final Channel channel;
-        private final int cell;
-        private final RecordBuffer records = new RecordBuffer();
+        private final SectionWriter writer = new SectionWriter();
 
-        private Section(Channel channel, int cell) {
+        private Buffer(Channel channel) {
             this.channel = channel;
-            this.cell = cell;
         }
 
         int getHop() {
             return hop;
         }
 
-        void addRecord(int indexInCell, int stageId, int keyGroup, byte[] record, int offset, int length) {
-            countBufferedBytes(channel, records.addRecord(indexInCell, stageId, keyGroup, record, offset, length));
+        void addRecord(int destination, int stageId, int keyGroup, byte[] record, int offset, int length) {
+            countBufferedBytes(channel, writer.addRecord(destination, stageId, keyGroup, record, offset, length));
         }
 
-        /** Moves {@code length} bytes of encoded records out of {@code frame}. */
-        void addEncodedRecords(ByteBuf frame, int length) {
-            records.addSection(frame, length);
-            countBufferedBytes(channel, length);
+        void addSection(SectionReader reader) {
+            countBufferedBytes(channel, writer.addSection(reader));
         }
     }
 
     private static final class Channel {
         final int peer;
-        final List<Section> sections = new ArrayList<>();
+        final List<SectionWriter> writers = new ArrayList<>();
         final ArrayDeque<ByteBuf> queuedFrames = new ArrayDeque<>();
         long creditBytes;
         int bufferedBytes;

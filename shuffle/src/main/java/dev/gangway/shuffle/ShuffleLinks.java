@@ -16,6 +16,7 @@ final class ShuffleLinks {
 
     private final @Nullable Connection[] connections;
     private final int creditBytes;
+    private final SectionReader reader = new SectionReader();
 
     ShuffleLinks(ShuffleTransport transport, ShuffleConfig config) {
         this.transport = transport;
@@ -27,6 +28,11 @@ final class ShuffleLinks {
 
     EventLoop getLoop() {
         return transport.getEnvironment().loop();
+    }
+
+    /** All rounds share it, since each frame is read at once. */
+    SectionReader getReader() {
+        return reader;
     }
 
     int getMemberCount() {

@@ -26,23 +26,17 @@ final class ShuffleRound {
     private final Shuffle.Receiver receiver;
     private final InboundHop[] inbound = new InboundHop[HOP_COUNT];
     private final OutboundHop[] outbound = new OutboundHop[HOP_COUNT];
-    private final Cells cells;
-    private final int ownCell;
-    private final int[] indexesInCell;
+    private final SectionReader reader;
 
-    /** The element of this member is null. */
-    private final OutboundHop.@Nullable Section[] sectionsByDestination;
-
-    private final RecordBuffer.RecordSink localSink = this::deliverRecord;
-    private final RecordBuffer.RecordSink scatterSink = this::scatterRecord;
-    private final RecordBuffer deliveryBuffer = new RecordBuffer();
+    /** A relay has one buffer for each destination, and any other member one for all. The element of this member is null. */
+    private final OutboundHop.@Nullable Buffer[] buffersByDestination;
 
     ShuffleRound(ShuffleLinks links, ShuffleConfig config, int round, Shuffle.Receiver receiver) {
         this.round = round;
         this.receiver = receiver;
         self = config.memberIndex();
-        cells = config.cells();
-        ownCell = cells.findCell(self);
+        reader = links.getReader();
+        Cells cells = config.cells();
         // The acknowledgement round uses the connections of the first.
         int relayRound = round % config.roundCount();
         int relay = cells.findRelay(relayRound, self);
@@ -54,17 +48,18 @@ final class ShuffleRound {
             inbound[hop] = new InboundHop(links, round, hop, sendersByHop[hop], config.baseWatermark());
             outbound[hop] = new OutboundHop(links, round, hop);
         }
-        indexesInCell = new int[links.getMemberCount()];
-        sectionsByDestination = new OutboundHop.Section[links.getMemberCount()];
-        for (int destination = 0; destination < indexesInCell.length; destination++) {
-            int cell = cells.findCell(destination);
-            indexesInCell[destination] = destination - cells.getFirstMember(cell);
-            if (destination != self) {
-                int hop = relay != self ? GATHER_HOP : cell != ownCell ? EXCHANGE_HOP : SCATTER_HOP;
-                int peer = hop == SCATTER_HOP
-                        ? destination
-                        : cells.findRelay(relayRound, hop == GATHER_HOP ? self : destination);
-                sectionsByDestination[destination] = outbound[hop].getOrCreateSection(peer, cell);
+        buffersByDestination = new OutboundHop.Buffer[links.getMemberCount()];
+        if (relay != self) {
+            Arrays.fill(buffersByDestination, outbound[GATHER_HOP].createBuffer(relay));
+        }
+        for (int destination = 0; destination < buffersByDestination.length; destination++) {
+            int destinationRelay = cells.findRelay(relayRound, destination);
+            if (destination == self) {
+                buffersByDestination[destination] = null;
+            } else if (relay == self) {
+                buffersByDestination[destination] = destinationRelay == self
+                        ? outbound[SCATTER_HOP].createBuffer(destination)
+                        : outbound[EXCHANGE_HOP].createBuffer(destinationRelay);
             }
         }
     }
@@ -75,11 +70,11 @@ final class ShuffleRound {
     }
 
     void sendRecord(int destination, int stageId, int keyGroup, byte[] record, int offset, int length) {
-        OutboundHop.Section section = sectionsByDestination[destination];
-        if (section == null) {
+        OutboundHop.Buffer buffer = buffersByDestination[destination];
+        if (buffer == null) {
             receiver.onRecord(stageId, keyGroup, record, offset, length);
         } else {
-            section.addRecord(indexesInCell[destination], stageId, keyGroup, record, offset, length);
+            buffer.addRecord(destination, stageId, keyGroup, record, offset, length);
         }
     }
 
@@ -132,10 +127,11 @@ final class ShuffleRound {
         inbound[hop].countConsumedBytes(senderPosition, frame.readableBytes());
         frame.readerIndex(FrameHeader.BODY_OFFSET);
         CanonicalPosition barrier = new CanonicalPosition(frame.readLong(), frame.readLong());
-        while (frame.isReadable()) {
-            receiveSection(hop, frame);
+        reader.readFrame(frame);
+        while (reader.moveToNextSection()) {
+            receiveSection(hop);
         }
-        if (!barrier.equals(FrameHeader.NO_BARRIER)) {
+        if (barrier.isAfter(FrameHeader.NO_BARRIER)) {
             receiveBarrier(hop, senderPosition, barrier);
         }
         if (isWritableFrom(hop + 1)) {
@@ -147,36 +143,19 @@ final class ShuffleRound {
         Arrays.stream(outbound).forEach(OutboundHop::close);
     }
 
-    private void receiveSection(int hop, ByteBuf frame) {
-        FrameHeader.requireBytes(frame, FrameHeader.SECTION_HEADER_BYTES);
-        int cell = frame.readUnsignedShort();
-        int length = frame.readInt();
-        FrameHeader.requireBytes(frame, length);
-        if (cell == ownCell) {
-            deliveryBuffer.addSection(frame, length);
-            deliveryBuffer.drainToSink(hop == SCATTER_HOP || cells.getCellSize(cell) == 1 ? localSink : scatterSink);
+    private void receiveSection(int hop) {
+        int destination = reader.getDestination();
+        if (destination == self) {
+            reader.deliverRecords(receiver);
             return;
         }
-        OutboundHop.Section section =
-                cell < cells.countCells() ? sectionsByDestination[cells.getFirstMember(cell)] : null;
-        if (section == null || section.getHop() <= hop) {
-            throw new MalformedFrameException("this member does not relay hop=" + hop + " to cell=" + cell);
+        OutboundHop.Buffer buffer =
+                destination < buffersByDestination.length ? buffersByDestination[destination] : null;
+        if (buffer == null || buffer.getHop() <= hop) {
+            throw new MalformedFrameException(
+                    "member=" + self + " does not relay hop=" + hop + " to member=" + destination);
         }
-        section.addEncodedRecords(frame, length);
-    }
-
-    private void deliverRecord(int indexInCell, int stageId, int keyGroup, byte[] record, int offset, int length) {
-        if (indexInCell != indexesInCell[self]) {
-            throw new MalformedFrameException("a record for indexInCell=" + indexInCell + " reached member=" + self);
-        }
-        receiver.onRecord(stageId, keyGroup, record, offset, length);
-    }
-
-    private void scatterRecord(int indexInCell, int stageId, int keyGroup, byte[] record, int offset, int length) {
-        if (indexInCell >= cells.getCellSize(ownCell)) {
-            throw new MalformedFrameException("cell=" + ownCell + " has no member with indexInCell=" + indexInCell);
-        }
-        sendRecord(cells.getFirstMember(ownCell) + indexInCell, stageId, keyGroup, record, offset, length);
+        buffer.addSection(reader);
     }
 
     private void forwardBarrier(int hop, CanonicalPosition barrier) {

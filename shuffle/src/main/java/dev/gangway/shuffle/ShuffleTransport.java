@@ -130,7 +130,7 @@ public final class ShuffleTransport {
 
         @Override
         public void onFrame(ByteBuf received) {
-            ByteBuf frame = received.slice();
+            ByteBuf frame = received.readerIndex() == 0 ? received : received.slice();
             lastReceiveNs = environment.loop().getNanoTime();
             FrameHeader.requireBytes(frame, FrameHeader.ATTEMPT_OFFSET);
             int version = frame.getUnsignedByte(0);

@@ -122,7 +122,9 @@ final class DataLoop {
     /** Does the periodic checks, and returns the progress of each running member. */
     List<NodeMessage.MemberProgress> checkMembers(boolean withMetrics) {
         services.log().replaceSilentConnections();
-        memoryGrowth.recordUsage(readOwnedBytes());
+        if (withMetrics || hostsByJobId.size() > 1) {
+            memoryGrowth.recordUsage(readOwnedBytes());
+        }
         List<NodeMessage.MemberProgress> progress = new ArrayList<>();
         for (JobHost host : hostsByJobId.values()) {
             host.runOnMember(member -> {

@@ -69,7 +69,8 @@ public final class AttemptDriver {
         group = requireNonNull(job.findActiveGroup());
         deployment = Deployments.buildDeployment(store.getCommitted(), job, fixedIntervalMs);
         group.members().forEach(member -> incarnations.put(member.workerId(), member.incarnation()));
-        metrics = new AttemptMetrics(clock, deployment, new BarrierInterval(deployment.barrierIntervalMs(), fixedIntervalMs > 0));
+        metrics = new AttemptMetrics(
+                clock, deployment, new BarrierInterval(deployment.barrierIntervalMs(), fixedIntervalMs > 0));
         restartTimer = new RestartTimer(clock, job);
         hasCommitted = job.state() == JobState.RUNNING;
         if (!hasCommitted) {

@@ -29,7 +29,7 @@ public record OutputPosition(long time, int rowCount) implements Comparable<Outp
     }
 
     public boolean isBefore(OutputPosition other) {
-        return compareTo(other) < 0;
+        return time < other.time || (time == other.time && rowCount < other.rowCount);
     }
 
     /** The first barrier that is not before this position. */

@@ -13,6 +13,7 @@ import dev.gangway.runtime.EventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -110,7 +111,11 @@ public final class LogClient {
      */
     public void submitRequest(
             Object owner, int shardId, LongFunction<LogRequest> factory, ByteBuf payload, Callback callback) {
-        ShardQueue queue = queuesByShardId.computeIfAbsent(shardId, ShardQueue::new);
+        ShardQueue queue = queuesByShardId.get(shardId);
+        if (queue == null) {
+            queue = new ShardQueue(shardId);
+            queuesByShardId.put(shardId, queue);
+        }
         Request request = new Request(owner, queue, factory, payload, callback);
         queue.requests.add(request);
         if (queue.retryTimer == null) {
@@ -140,9 +145,9 @@ public final class LogClient {
 
     /** Called periodically. */
     public void replaceSilentConnections() {
-        for (NodeConnection node : List.copyOf(connectionsByRoute.values())) {
-            if (!node.requestsById.isEmpty()
-                    && environment.loop().getNanoTime() - node.lastActivityNs > SILENCE_TIMEOUT_NS) {
+        long nowNs = environment.loop().getNanoTime();
+        for (NodeConnection node : new ArrayList<>(connectionsByRoute.values())) {
+            if (nowNs - node.lastActivityNs > SILENCE_TIMEOUT_NS && !node.requestsById.isEmpty()) {
                 node.connection.close();
                 node.onClose();
             }
@@ -190,6 +195,10 @@ public final class LogClient {
         EventLoop.@Nullable Timer retryTimer;
         long backoffNs = MIN_BACKOFF_NS;
 
+        /** The connection of the last request, which saves the lookup of its route. */
+        @Nullable
+        NodeConnection lastNode;
+
         ShardQueue(int shardId) {
             this.shardId = shardId;
         }
@@ -201,11 +210,19 @@ public final class LogClient {
             } else {
                 request.requestId = nextRequestId++;
                 LogRequest message = request.factory.apply(request.requestId);
-                Route route = new Route(leader.address(), message instanceof LogRequest.FetchChangelog);
-                connectionsByRoute
-                        .computeIfAbsent(route, key -> new NodeConnection(route, leader.id()))
+                getOrConnect(leader, message instanceof LogRequest.FetchChangelog)
                         .sendRequest(request, message);
             }
+        }
+
+        private NodeConnection getOrConnect(LogNodeInfo leader, boolean readsChangelogs) {
+            NodeConnection node = lastNode;
+            if (node == null || node.closed || node.route.readsChangelogs != readsChangelogs) {
+                node = connectionsByRoute.computeIfAbsent(
+                        new Route(leader.address(), readsChangelogs), route -> new NodeConnection(route, leader.id()));
+                lastNode = node;
+            }
+            return node;
         }
 
         void scheduleRetry() {
@@ -216,6 +233,7 @@ public final class LogClient {
         }
 
         void followLeader() {
+            lastNode = null;
             LogNodeInfo leader = leadersByShardId.get(shardId);
             for (Request request : requests) {
                 if (request.node != null && (leader == null || !request.node.route.address.equals(leader.address()))) {
@@ -244,6 +262,7 @@ public final class LogClient {
         final Map<Long, Request> requestsById = new LinkedHashMap<>();
         final Connection connection;
         long lastActivityNs;
+        boolean closed;
 
         NodeConnection(Route route, String nodeId) {
             this.route = route;
@@ -282,6 +301,7 @@ public final class LogClient {
 
         @Override
         public void onClose() {
+            closed = true;
             connectionsByRoute.remove(route);
             for (Request request : List.copyOf(requestsById.values())) {
                 request.detachFromNode();

@@ -1,25 +1,24 @@
 package dev.gangway.worker.log;
 
-import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.operators.output.RangeCutter;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.protocol.log.OutputPosition;
 import dev.gangway.runtime.EventLoop;
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +45,7 @@ public final class OutputAppender {
     private long pendingBytes;
 
     private long pendingRowBytes;
+    private long totalUnsentBytes;
 
     private long acceptedPartCount;
     /** The watermark, in epoch intervals, at which the changelog was last sent. */
@@ -157,6 +157,9 @@ public final class OutputAppender {
 
     /** Sends the ranges that fill a request, or all of them if the operators would otherwise wait for ever. */
     public void flushFullRequests() {
+        if (totalUnsentBytes < MAX_REQUEST_BYTES && isWritable()) {
+            return;
+        }
         for (ShardAppender shard : shardsById.values()) {
             if (shard.unsentBytes >= MAX_REQUEST_BYTES || !isWritable()) {
                 shard.sendRequests();
@@ -172,6 +175,11 @@ public final class OutputAppender {
     /** Lagging rows do not wait for a changelog: on a full disk, only they make space for it. */
     public boolean canWriteRows() {
         return pendingRowBytes < maxPendingBytes;
+    }
+
+    /** Whether sealed rows are not yet durable. */
+    public boolean hasPendingRows() {
+        return pendingRowBytes > 0;
     }
 
     /** The accepted ranges of rows and changelogs that end within a time. */
@@ -197,7 +205,7 @@ public final class OutputAppender {
     final class ShardAppender {
         private final int shardId;
         final boolean isChangelog;
-        private final Set<PartitionWriter> writersWithRanges = new LinkedHashSet<>();
+        private final ArrayDeque<PartitionWriter> writersWithRanges = new ArrayDeque<>();
         private final List<PartitionWriter> writers = new ArrayList<>();
         private final AppendWindow window = new AppendWindow();
         private long unsentBytes;
@@ -211,9 +219,17 @@ public final class OutputAppender {
         }
 
         void addUnsentRange(PartitionWriter writer, long byteCount) {
-            writersWithRanges.add(writer);
+            queueWriter(writer);
             unsentBytes += byteCount;
+            totalUnsentBytes += byteCount;
             addPendingBytes(byteCount);
+        }
+
+        private void queueWriter(PartitionWriter writer) {
+            if (!writer.queued) {
+                writer.queued = true;
+                writersWithRanges.add(writer);
+            }
         }
 
         MemoryAccount getLoopMemory() {
@@ -227,16 +243,16 @@ public final class OutputAppender {
 
         /** A request has at most one range of each writer, and the writers take turns. */
         private void sendRequests() {
+            totalUnsentBytes -= unsentBytes;
             unsentBytes = 0;
             while (!writersWithRanges.isEmpty() && window.isOpen()) {
                 List<SentRange> sent = new ArrayList<>(writersWithRanges.size());
                 List<byte[]> batches = new ArrayList<>(writersWithRanges.size());
                 long maxBytes = Math.min(MAX_REQUEST_BYTES, window.getSizeBytes() / 2);
                 int byteCount = 0;
-                for (Iterator<PartitionWriter> candidates = writersWithRanges.iterator();
-                        candidates.hasNext() && byteCount < maxBytes; ) {
-                    PartitionWriter writer = candidates.next();
-                    candidates.remove();
+                while (!writersWithRanges.isEmpty() && byteCount < maxBytes) {
+                    PartitionWriter writer = writersWithRanges.remove();
+                    writer.queued = false;
                     LogRequest.Range range = writer.sendNextRange(batches);
                     if (range != null) {
                         sent.add(new SentRange(writer, range, writer.getLogPosition()));
@@ -245,7 +261,7 @@ public final class OutputAppender {
                 }
                 for (SentRange range : sent) {
                     if (range.writer.canSendRange()) {
-                        writersWithRanges.add(range.writer);
+                        queueWriter(range.writer);
                     }
                 }
                 if (!sent.isEmpty()) {
@@ -257,33 +273,60 @@ public final class OutputAppender {
 
         private void sendRequest(List<SentRange> sent, List<byte[]> batches, int byteCount) {
             ByteBuf payload = log.getAllocator().buffer(byteCount);
-            batches.forEach(payload::writeBytes);
-            List<LogRequest.Range> ranges = new ArrayList<>(sent.size());
-            sent.forEach(range -> ranges.add(range.range));
-            long sendTimeNs = loop.getNanoTime();
+            for (int index = 0; index < batches.size(); index++) {
+                payload.writeBytes(batches.get(index));
+            }
             window.recordRequest(byteCount);
-            log.submitRequest(
-                    OutputAppender.this,
-                    shardId,
-                    requestId -> new LogRequest.Append(requestId, shardId, fence, ranges),
-                    payload,
-                    (response, unusedPayload) -> loop.runInline(() -> {
-                        window.recordAnswer(byteCount, loop.getNanoTime() - sendTimeNs);
-                        // Fenced ranges never become durable; the coordinator ends the attempt.
-                        if (response instanceof LogResponse.Appended appended) {
-                            seenPositions.recordResponse(shardId, response);
-                            handleAnswer(sent, appended.refusals());
-                        } else if (response instanceof LogResponse.Failure failure
-                                && failure.code() == LogResponse.Code.OUT_OF_RANGE) {
-                            reportDataLoss(failure.detail());
-                        }
-                    }));
+            AppendRequest request = new AppendRequest(sent, byteCount);
+            log.submitRequest(OutputAppender.this, shardId, request, payload, request);
+        }
+
+        /** One object instead of three lambdas, each of which code compiled by C1 allocates through a native call. */
+        private final class AppendRequest implements LongFunction<LogRequest>, LogClient.Callback, Runnable {
+            private final List<SentRange> sent;
+            private final int byteCount;
+            private final long sendTimeNs = loop.getNanoTime();
+            private @Nullable LogResponse answer;
+
+            AppendRequest(List<SentRange> sent, int byteCount) {
+                this.sent = sent;
+                this.byteCount = byteCount;
+            }
+
+            @Override
+            public LogRequest apply(long requestId) {
+                List<LogRequest.Range> ranges = new ArrayList<>(sent.size());
+                for (int index = 0; index < sent.size(); index++) {
+                    ranges.add(sent.get(index).range);
+                }
+                return new LogRequest.Append(requestId, shardId, fence, ranges);
+            }
+
+            @Override
+            public void onResponse(LogResponse response, ByteBuf payload) {
+                answer = response;
+                loop.runInline(this);
+            }
+
+            @Override
+            public void run() {
+                window.recordAnswer(byteCount, loop.getNanoTime() - sendTimeNs);
+                // Fenced ranges never become durable; the coordinator ends the attempt.
+                if (answer instanceof LogResponse.Appended appended) {
+                    seenPositions.recordResponse(shardId, appended);
+                    handleAnswer(sent, appended.refusals());
+                } else if (answer instanceof LogResponse.Failure failure
+                        && failure.code() == LogResponse.Code.OUT_OF_RANGE) {
+                    reportDataLoss(failure.detail());
+                }
+            }
         }
 
         private void handleAnswer(List<SentRange> sent, List<LogResponse.Refusal> refusals) {
             OutputPosition[] positions = new OutputPosition[sent.size()];
-
-            refusals.forEach(refusal -> positions[refusal.rangeIndex()] = refusal.position());
+            for (LogResponse.Refusal refusal : refusals) {
+                positions[refusal.rangeIndex()] = refusal.position();
+            }
             boolean resends = false;
             for (int index = 0; index < positions.length; index++) {
                 SentRange range = sent.get(index);

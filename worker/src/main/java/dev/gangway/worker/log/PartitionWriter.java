@@ -61,6 +61,9 @@ public final class PartitionWriter implements BatchSink {
     private int unansweredCount;
     private boolean refused;
 
+    /** Whether the shard has this writer in its queue. */
+    boolean queued;
+
     PartitionWriter(
             OutputAppender.ShardAppender shard,
             int topicId,

@@ -26,7 +26,8 @@ public final class SeenPositions {
     public List<ShardPosition> takeUnchanged() {
         List<ShardPosition> unchanged = new ArrayList<>();
         positionsByShardId.forEach((shardId, position) -> {
-            if (position.equals(previousPositionsByShardId.put(shardId, position))) {
+            LogPosition previous = previousPositionsByShardId.put(shardId, position);
+            if (previous != null && previous.compareTo(position) == 0) {
                 unchanged.add(new ShardPosition(shardId, position));
             }
         });

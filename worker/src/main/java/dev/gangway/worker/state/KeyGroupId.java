@@ -12,10 +12,11 @@ public record KeyGroupId(int stageId, int keyGroup) {
     /** Maps each key group in {@code positions} to the {@code emittedThrough} of its rows, or of its {@code corrections}. */
     public static Map<KeyGroupId, Long> indexPositions(List<EmitPosition> positions, boolean corrections) {
         Map<KeyGroupId, Long> index = new HashMap<>();
-        positions.stream()
-                .filter(position -> position.corrections() == corrections)
-                .forEach(position ->
-                        index.put(new KeyGroupId(position.stageId(), position.keyGroup()), position.emittedThrough()));
+        for (EmitPosition position : positions) {
+            if (position.corrections() == corrections) {
+                index.put(new KeyGroupId(position.stageId(), position.keyGroup()), position.emittedThrough());
+            }
+        }
         return index;
     }
 

@@ -181,6 +181,9 @@ final class CorrectionScheduler {
 
     /** Returns the key groups whose durable corrections are behind {@code watermark}. */
     List<EmitPosition> listEmitPositions(long watermark) {
+        if (waitingTasks.isEmpty() && runningTasks.isEmpty() && writingTasks.isEmpty()) {
+            return List.of();
+        }
         Set<CorrectionTask> tasks = new LinkedHashSet<>(waitingTasks);
         tasks.addAll(runningTasks);
         tasks.addAll(writingTasks);

@@ -1,6 +1,5 @@
 package dev.gangway.worker.task;
 
-import dev.gangway.shuffle.Cells;
 import dev.gangway.operators.plan.JobPlan;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.StateLimitException;
@@ -13,6 +12,7 @@ import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.registry.WriterSchema;
 import dev.gangway.runtime.Address;
+import dev.gangway.shuffle.Cells;
 import dev.gangway.shuffle.Shuffle;
 import dev.gangway.shuffle.ShuffleConfig;
 import dev.gangway.worker.log.OutputAppender;
@@ -66,8 +66,17 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     private final PlanTasks stages;
     private final MemberMeter meter;
     private final MemberScheduler.Registration registration;
+    private final long epochIntervalNs;
+    private final Runnable quantumTask = () -> hasWork = runSlices();
     private State state = State.PREPARED;
     private long lastProgressNs;
+
+    /** The durable watermark of the last progress report, and the time of the first report that had it. */
+    private long reportedWatermark = Long.MIN_VALUE;
+
+    private long advanceTimeNs;
+    private long quantumNs;
+    private boolean hasWork;
 
     /** {@code reports} receives the messages for the coordinator. */
     public GroupMember(
@@ -81,12 +90,14 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         this.deployment = deployment;
         this.memberIndex = memberIndex;
         this.reports = reports;
+        epochIntervalNs = TimeUnit.MILLISECONDS.toNanos(deployment.computeEpochIntervalMs());
         plan = JobPlan.compileJob(deployment.spec(), deployment.listRunningWindows());
         List<Address> addresses =
                 deployment.members().stream().map(Deployment.Member::address).toList();
         Cells cells = services.policy().chooseCells(addresses);
         SourceAssignment input = SourceAssignment.assignPartitions(deployment.partitionOwners(), cells, memberIndex);
-        MemberBudget budget = new MemberBudget(services.memoryLimitBytes(), addresses.size(), Math.max(1, input.ownerCount()));
+        MemberBudget budget =
+                new MemberBudget(services.memoryLimitBytes(), addresses.size(), Math.max(1, input.ownerCount()));
         ShuffleConfig shuffleConfig = new ShuffleConfig(
                 deployment.attempt(),
                 memberIndex,
@@ -216,22 +227,30 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     public NodeMessage.MemberProgress readProgress(@Nullable MemberMetrics metrics) {
         long watermark = epochs.findDurableWatermark();
         long nowNs = services.loop().getNanoTime();
+        List<NodeMessage.ShardPosition> unchangedPositions =
+                source.getSeenPositions().takeUnchanged();
+        unchangedPositions.addAll(appender.getSeenPositions().takeUnchanged());
         if (!stages.isRestoring() && source.awaitsInput(watermark) && !isWritingFinalRows(watermark)) {
             lastProgressNs = nowNs;
         }
+        if (watermark > reportedWatermark) {
+            reportedWatermark = watermark;
+            advanceTimeNs = nowNs;
+        }
+        // The durable watermark normally advances in each epoch, and the waits of a member that advances are of no
+        // interest.
+        boolean stalled = nowNs - advanceTimeNs >= epochIntervalNs;
         return new NodeMessage.MemberProgress(
                 deployment.attempt(),
                 memberIndex,
                 watermark,
                 TimeUnit.NANOSECONDS.toMillis(nowNs - lastProgressNs),
-                listAwaitedNodes(watermark),
-                shuffle.countCompleteHops(watermark),
+                stalled ? listAwaitedNodes(watermark) : List.of(),
+                stalled ? shuffle.countCompleteHops(watermark) : 0,
                 stages.isRestoring(),
                 TimeUnit.NANOSECONDS.toMillis(stages.takeLongestPassNs()),
                 metrics,
-                Stream.of(source.getSeenPositions(), appender.getSeenPositions())
-                        .flatMap(positions -> positions.takeUnchanged().stream())
-                        .toList());
+                unchangedPositions);
     }
 
     @Override
@@ -241,16 +260,24 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         } catch (StateLimitException error) {
             failPermanently(error.getReason());
         } catch (RuntimeException error) {
-            // Only a failure allocates a task.
-            services.loop().runInline(() -> {
-                throw error;
-            });
+            rethrowInTask(error);
         }
     }
 
     @Override
     public void onBarrier(int round, CanonicalPosition barrier) {
-        services.loop().runInline(() -> acceptBarrier(round, barrier));
+        try {
+            acceptBarrier(round, barrier);
+        } catch (RuntimeException error) {
+            rethrowInTask(error);
+        }
+    }
+
+    /** Only a failure allocates a task. */
+    private void rethrowInTask(RuntimeException error) {
+        services.loop().runInline(() -> {
+            throw error;
+        });
     }
 
     private void acceptBarrier(int round, CanonicalPosition barrier) {
@@ -342,13 +369,14 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     }
 
     @Override
-    public boolean runQuantum(long quantumNs) {
-        boolean[] hasWork = {false};
-        services.loop().runInline(() -> hasWork[0] = runSlices(quantumNs));
-        return hasWork[0];
+    public boolean runQuantum(long maxDurationNs) {
+        quantumNs = maxDurationNs;
+        hasWork = false;
+        services.loop().runInline(quantumTask);
+        return hasWork;
     }
 
-    private boolean runSlices(long quantumNs) {
+    private boolean runSlices() {
         if (state == State.RUNNING) {
             source.resumeInput();
         }
@@ -376,7 +404,9 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         PlanTasks.Progress progress = stages.runSlice();
         if (state == State.RUNNING && progress == PlanTasks.Progress.ROWS) {
             appender.flushRanges(stages.getWatermark());
-            timeDurableRows();
+            if (!appender.hasPendingRows()) {
+                timeDurableRows();
+            }
         } else if (state == State.RUNNING && progress == PlanTasks.Progress.CORRECTIONS) {
             appender.flushRanges(stages.getWatermark());
             // The loop polls its sockets before the next slice, since they may have a barrier.
@@ -394,7 +424,8 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     }
 
     private void timeDurableRows() {
-        stopwatch.finishStep(EpochStep.APPEND, stages.findVisibleTime());
+        stopwatch.finishStep(
+                EpochStep.APPEND, appender.hasPendingRows() ? stages.findVisibleTime() : stages.getWatermark());
     }
 
     /** Whether a backfill's last barrier is durable, but not all rows below it. */

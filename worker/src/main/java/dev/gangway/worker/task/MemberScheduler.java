@@ -70,23 +70,24 @@ public final class MemberScheduler {
         return registrations.size() > 1;
     }
 
+    /** The first quantum after an idle period is a plain task, which costs less than a timer. */
     private void scheduleQuantum() {
         if (!quantumScheduled) {
             quantumScheduled = true;
-            loop.scheduleTask(0, quantumTask);
+            loop.executeTask(quantumTask);
         }
     }
 
     private void runNextQuantum() {
-        quantumScheduled = false;
         Registration next = findNextMember();
         if (next != null) {
             virtualClockNs = Math.max(virtualClockNs, next.virtualTimeNs);
             next.runQuantum();
             quantumListener.run();
         }
-        if (findNextMember() != null) {
-            scheduleQuantum();
+        quantumScheduled = findNextMember() != null;
+        if (quantumScheduled) {
+            loop.scheduleTask(0, quantumTask);
         }
     }
 
