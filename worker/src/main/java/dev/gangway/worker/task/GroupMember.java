@@ -72,7 +72,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     private long lastProgressNs;
 
     /** The durable watermark of the last progress report, and the time of the first report that had it. */
-    private long reportedWatermark = Long.MIN_VALUE;
+    private long reportedWatermark;
 
     private long advanceTimeNs;
     private long quantumNs;
@@ -90,6 +90,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         this.deployment = deployment;
         this.memberIndex = memberIndex;
         this.reports = reports;
+        reportedWatermark = deployment.base().watermark();
         epochIntervalNs = TimeUnit.MILLISECONDS.toNanos(deployment.computeEpochIntervalMs());
         plan = JobPlan.compileJob(deployment.spec(), deployment.listRunningWindows());
         List<Address> addresses =
@@ -145,6 +146,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     public void start() {
         if (state == State.PREPARED) {
             state = State.RUNNING;
+            advanceTimeNs = services.loop().getNanoTime();
             stages.start();
             source.start();
             if (deployment.base().epoch() > 0) {

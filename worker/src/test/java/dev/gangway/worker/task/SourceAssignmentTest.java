@@ -1,0 +1,41 @@
+package dev.gangway.worker.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.runtime.Address;
+import dev.gangway.shuffle.Cells;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class SourceAssignmentTest {
+    private static final List<Address> ADDRESSES = IntStream.range(0, 6)
+            .mapToObj(port -> new Address("host", port + 1))
+            .toList();
+
+    /** Member 3 has no partition. */
+    private static final int[] OWNERS = {0, 1, 1, 2, 4, 5, 0};
+
+    @Test
+    void relayReadsThePartitionsOfItsCell() {
+        List<SourceAssignment> assignments = assignPartitions(3);
+
+        assertThat(assignments)
+                .extracting(assignment ->
+                        IntStream.of(assignment.partitions()).boxed().toList())
+                .containsExactly(List.of(0, 1, 2, 3, 6), List.of(), List.of(), List.of(4, 5), List.of(), List.of());
+        assertThat(assignments).extracting(SourceAssignment::ownerCount).containsExactly(3, 0, 0, 2, 0, 0);
+    }
+
+    @Test
+    void memberOfAMeshReadsItsOwnPartitions() {
+        assertThat(assignPartitions(1).get(1).partitions()).containsExactly(1, 2);
+    }
+
+    private static List<SourceAssignment> assignPartitions(int maxCellSize) {
+        Cells cells = Cells.divideIntoCells(ADDRESSES, maxCellSize);
+        return IntStream.range(0, ADDRESSES.size())
+                .mapToObj(member -> SourceAssignment.assignPartitions(OWNERS, cells, member))
+                .toList();
+    }
+}
