@@ -67,7 +67,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     private final MemberMeter meter;
     private final MemberScheduler.Registration registration;
     private final long epochIntervalNs;
-    private final Runnable quantumTask = () -> hasWork = runSlices();
+    private final Runnable quantumTask = this::runSlices;
     private State state = State.PREPARED;
     private long lastProgressNs;
 
@@ -378,7 +378,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         return hasWork;
     }
 
-    private boolean runSlices() {
+    private void runSlices() {
         if (state == State.RUNNING) {
             source.resumeInput();
         }
@@ -398,7 +398,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
             failPermanently(error.getReason());
         }
         meter.addBusyTime(nowNs - startNs);
-        return nowNs - startNs >= quantumNs;
+        hasWork = nowNs - startNs >= quantumNs;
     }
 
     /** Returns false if the quantum ends. */
