@@ -23,8 +23,8 @@ CLIENT_DIRECTORY = REPOSITORY / "benchmarks/lookup-clients"
 # No collection happens within a phase.
 CLIENT_JAVA_OPTIONS = ["-XX:+UseParallelGC", "-Xms2g", "-Xmx2g", "-Xmn1g", "-XX:+AlwaysPreTouch"]
 FIRST_VALKEY_PORT_OFFSET = 1000
-# For compiling the client, and for loading Valkey.
-SETUP_S = 12
+# The load ends earlier, after the last phase.
+MAX_LOAD_S = 3600
 
 
 class LookupBenchmark(Benchmark):
@@ -32,6 +32,8 @@ class LookupBenchmark(Benchmark):
         super().__init__(options, directory, cleanup)
         self.answers_file = directory / "answers.txt"
         self.answers_file.touch()
+        self.stop_file = directory / "stop-load"
+        options.load_options += ["--stop-file", self.stop_file]
         options.verify_options += ["--lookups-file", self.answers_file]
         if options.produce_then_read:
             text = remove_field(remove_field(self.job_file.read_text(), "event_time"), "max_out_of_orderness")
@@ -44,7 +46,7 @@ class LookupBenchmark(Benchmark):
         if options.produce_then_read:
             arguments = ["ProduceThenRead.java", status["bootstrap_servers"], status["lookup_servers"], options.client_warm_up, options.phase]
         else:
-            arguments = ["LookupLoad.java", status["lookup_servers"], self.start_valkey(roles_by_pid), options.lookup_rate]
+            arguments = ["LookupLoad.java", status["lookup_servers"], self.start_valkey(roles_by_pid) if options.valkey_server else "", options.lookup_rate]
             arguments += [options.client_warm_up, options.phase, options.client_threads, self.answers_file]
         tools.wait_until(lambda: time.time() >= load_start_s + options.warm_up)
         start_s, snapshot = time.time(), take_snapshot(roles_by_pid)
@@ -62,8 +64,10 @@ class LookupBenchmark(Benchmark):
         client = self.start_process(options.tool_cores, command, cwd=CLIENT_DIRECTORY, stdout=subprocess.PIPE)
         for line in client.stdout:
             add_phase(json.loads(line))
-        if client.wait() != 0 or time.time() > load_start_s + options.seconds:
-            raise RuntimeError(f"the lookup client exited with {client.returncode} at second {time.time() - load_start_s:.0f} of {options.seconds}")
+        if client.wait() != 0:
+            raise RuntimeError(f"the lookup client exited with {client.returncode}")
+        self.stop_file.touch()
+        options.seconds = time.time() - load_start_s
         return None
 
     def start_valkey(self, roles_by_pid: dict[int, str]) -> str:
@@ -114,17 +118,17 @@ def main() -> int:
     parser.add_argument("--phase", type=int, default=10, help="seconds of each phase")
     parser.add_argument("--client-warm-up", type=int, default=10, help="seconds of lookups before the measured ones")
     parser.add_argument("--client-threads", type=int, default=4, help="each spins on a core, and has 16 connections")
-    parser.add_argument("--valkey-server", default="valkey-server", help="the program")
+    parser.add_argument("--valkey-server", default="valkey-server", help="the program; empty to end before Valkey and the flood")
     parser.add_argument("--produce-then-read", action="store_true", help="removes event_time from the job, and times scorers instead")
     own_options, remaining = parser.parse_known_args()
     sys.argv[1:] = ["--recount", "deferred", *remaining]
     options = parse_options()
     vars(options).update(vars(own_options))
-    if not options.produce_then_read and not shutil.which(options.valkey_server):
+    if not options.produce_then_read and options.valkey_server and not shutil.which(options.valkey_server):
         parser.error(f"--valkey-server={options.valkey_server} is not installed")
     if options.recount == "live":
         parser.error("--recount=live would start before the answers are recorded")
-    options.seconds = options.warm_up + options.client_warm_up + (2 if options.produce_then_read else 4) * options.phase + SETUP_S
+    options.seconds = MAX_LOAD_S
     summary = run_in_temporary_directory(
         options.data_parent, lambda directory, cleanup: LookupBenchmark(options, directory, cleanup).run_benchmark()
     )

@@ -48,9 +48,11 @@ public final class LookupLoad {
         try (PrintWriter answers = new PrintWriter(arguments[6], US_ASCII)) {
             schedules.forEach(schedule -> schedule.writeAnswers(answers));
         }
-        runPhase("valkey-load", threads, threadCount, index -> () -> new Client(valkeyServers, index).storeAnswers(schedules.get(index)));
-        runPhase("valkey", threads, threadCount, index -> () -> new Client(valkeyServers, index).runSchedule(schedules.get(index)));
-        runPhase("flood", threads, threadCount, index -> () -> new Client(gangwayServers, index).runFlood(schedules.get(index), phaseSeconds));
+        if (!arguments[1].isEmpty()) {
+            runPhase("valkey-load", threads, threadCount, index -> () -> new Client(valkeyServers, index).storeAnswers(schedules.get(index)));
+            runPhase("valkey", threads, threadCount, index -> () -> new Client(valkeyServers, index).runSchedule(schedules.get(index)));
+            runPhase("flood", threads, threadCount, index -> () -> new Client(gangwayServers, index).runFlood(schedules.get(index), phaseSeconds));
+        }
         threads.shutdown();
     }
 

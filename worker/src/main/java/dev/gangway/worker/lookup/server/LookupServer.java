@@ -19,6 +19,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -29,6 +30,7 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -69,8 +71,11 @@ public final class LookupServer {
      * @throws UncheckedIOException if the address is unusable
      */
     public void start() {
+        IoEventLoop thread = NettyRuntime.getThread(router.getLoop());
+        // Without any timer, a Netty thread wakes every second.
+        thread.scheduleAtFixedRate(() -> {}, 1, 1, TimeUnit.DAYS);
         ChannelFuture bound = new ServerBootstrap()
-                .group(NettyRuntime.getThread(router.getLoop()))
+                .group(thread)
                 .channelFactory(transport::createServerChannel)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .childOption(
