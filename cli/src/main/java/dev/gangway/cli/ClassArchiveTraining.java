@@ -1,5 +1,7 @@
 package dev.gangway.cli;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import dev.gangway.cli.cluster.ClusterLayout;
 import dev.gangway.cli.cluster.ClusterSettings;
 import dev.gangway.cli.command.ErrorReporter;
@@ -11,7 +13,9 @@ import dev.gangway.cli.node.NodeConfigFile;
 import dev.gangway.cli.node.WarmUpThread;
 import dev.gangway.protocol.admin.AdminClient;
 import dev.gangway.protocol.admin.NodeStatus;
+import dev.gangway.runtime.Address;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -70,6 +74,13 @@ public final class ClassArchiveTraining {
                 "job", "submit", target, ExampleJob.writeJobFile(directory, 1).toString());
         runCommand("job", "status", target, ExampleJob.NAME, "--json");
         runCommand("cluster", "status", target, "--json");
+        runCommand("job", "query", target, ExampleJob.NAME, "card-counts", "1", "--json");
+        Address lookupServer = Address.parseAddress(client.getClusterStatus().lookupServers());
+        try (Socket socket = new Socket(lookupServer.host(), lookupServer.port())) {
+            socket.getOutputStream()
+                    .write("*2\r\n$7\r\nHGETALL\r\n$13\r\ncard-counts:1\r\nQUIT\r\n".getBytes(US_ASCII));
+            socket.getInputStream().readAllBytes();
+        }
     }
 
     private static void runCommand(String... arguments) {

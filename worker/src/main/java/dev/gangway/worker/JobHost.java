@@ -57,7 +57,7 @@ final class JobHost {
     /** For lookups, which also read the state of an attempt that has ended. */
     @Nullable
     VersionedKeyGroup findKeyGroup(KeyGroupId id) {
-        return stateDamaged ? null : state.findKeyGroup(id);
+        return stateDamaged || (member != null && member.hasFailedPermanently()) ? null : state.findKeyGroup(id);
     }
 
     /** Runs {@code action} if the job has a member here. */

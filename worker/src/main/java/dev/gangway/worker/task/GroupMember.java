@@ -69,6 +69,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     private final long epochIntervalNs;
     private final Runnable quantumTask = this::runSlices;
     private State state = State.PREPARED;
+    private boolean failedPermanently;
     private long lastProgressNs;
 
     /** The durable watermark of the last progress report, and the time of the first report that had it. */
@@ -197,6 +198,11 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         }
     }
 
+    /** If so, a limit may have interrupted an update of its state. */
+    public boolean hasFailedPermanently() {
+        return failedPermanently;
+    }
+
     public boolean isRunning() {
         return state == State.RUNNING;
     }
@@ -322,6 +328,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
 
     @Override
     public void failPermanently(String reason) {
+        failedPermanently = true;
         failAttempt(new NodeMessage.AttemptFailed(deployment.attempt(), reason, null, true));
     }
 
