@@ -102,6 +102,7 @@ final class ClusterSimulation {
             long restartCount,
             long recordCount,
             long recordHash,
+            long lookupCount,
             List<LateCause> lateCauses) {}
 
     ClusterSimulation(Simulator simulator) {
@@ -427,6 +428,7 @@ final class ClusterSimulation {
                 status.jobs().stream().mapToLong(JobStatus::restartCount).sum(),
                 records.size(),
                 recordHash,
+                history.getLookupAnswers().size(),
                 lateCauses);
     }
 }

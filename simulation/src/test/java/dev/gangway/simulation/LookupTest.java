@@ -8,6 +8,7 @@ import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.runtime.Permissions;
+import dev.gangway.runtime.Role;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulation.check.OutputCheck;
 import dev.gangway.simulation.client.History;
@@ -23,6 +24,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -222,6 +224,19 @@ class LookupTest {
 
         base.callAdmin((service, id) -> service.cancelJob(new AdminRequest.ChangeJob(id, "job")));
         assertThat(lookUp(1, LookupRequest.ANY_WINDOW_END, 0).error.kind()).isEqualTo(LookupError.Kind.NOT_FOUND);
+    }
+
+    @Test
+    void permissionIsThatForReadingTheOutputTopic() {
+        startJob(JOB, 0);
+        for (String pattern : List.of("card-*", "job-unique")) {
+            var permissions = new Permissions(Set.of(Role.CONSUME), List.of("*"), List.of(pattern), List.of());
+            server.loop().executeTask(() -> session = server.service().openSession(permissions));
+            lookUp(1, LookupRequest.ANY_WINDOW_END, 0);
+        }
+        assertThat(outcomes)
+                .map(outcome -> outcome.error == null ? null : outcome.error.kind())
+                .containsExactly(null, LookupError.Kind.FORBIDDEN);
     }
 
     @Test

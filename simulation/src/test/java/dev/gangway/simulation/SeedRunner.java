@@ -81,7 +81,7 @@ public final class SeedRunner {
 
     private synchronized void printTotals() {
         System.out.printf(
-                "passed=%d failed=%d simulatedSeconds=%d faults=%d restarts=%d records=%d lateRecords=%s%n",
+                "passed=%d failed=%d simulatedSeconds=%d faults=%d restarts=%d records=%d lookups=%d lateRecords=%s%n",
                 summaries.size(),
                 failureCount,
                 summaries.stream()
@@ -96,6 +96,9 @@ public final class SeedRunner {
                         .sum(),
                 summaries.stream()
                         .mapToLong(ClusterSimulation.Summary::recordCount)
+                        .sum(),
+                summaries.stream()
+                        .mapToLong(ClusterSimulation.Summary::lookupCount)
                         .sum(),
                 LateCause.countCauses(summaries.stream()
                         .flatMap(summary -> summary.lateCauses().stream())

@@ -97,6 +97,8 @@ class StoredDataTest {
         assertThat(job.readCountRows(CARD_COUNTS))
                 .map(CountRow::largeWindowCount)
                 .containsExactly(1L, 2L, 3L);
+        assertThat(cluster.runSuccessfully("job query", job.getName(), job.getTopic(CARD_COUNTS), 7))
+                .endsWith("=3\n");
         assertThat(job.readJsonRows(EXCEPTIONS))
                 .filteredOn(row -> row.path("event_id").asText().equals(secondEvent.formatId()))
                 .hasSize(expectedLateCount);

@@ -93,7 +93,7 @@ public final class LookupSampler implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
-        threads.shutdownNow();
+        threads.shutdown();
     }
 
     private void readKeys(Consumers consumers, Job job) {

@@ -1,0 +1,3 @@
+# Lookups from the window state
+
+Status: implemented. [The manual](../../docs/lookups.md) has the interface.
