@@ -29,7 +29,7 @@ public final class ChangelogReplay {
             KeyGroupState state = createState(stage);
             listBatches(member, stage, state).forEach(batch -> state.storeChangelog(batch, 0, batch.length));
             CpuTimer.measureSection(
-                    member.describeStage(stage), () -> state.followAsCopy(member.getWatermark(), Integer.MAX_VALUE));
+                    member.describeStage(stage), () -> finishRestore(state, member));
         }
     }
 
@@ -44,6 +44,11 @@ public final class ChangelogReplay {
                 fetchedBytes = 0;
             }
         }
+        finishRestore(state, member);
+    }
+
+    private static void finishRestore(KeyGroupState state, BenchmarkMember member) {
+        state.completeIndex();
         state.followAsCopy(member.getWatermark(), Integer.MAX_VALUE);
     }
 

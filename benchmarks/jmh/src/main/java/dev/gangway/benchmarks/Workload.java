@@ -129,7 +129,7 @@ public record Workload(int eventsPerMs, int keyGroupCount, Set<Option> options) 
                 1,
                 keyGroupCount,
                 new SourceBuilder("input", format)
-                        .setSchema(schemas.buildJobSchema())
+                        .setSchema(hasOption(Option.JSON) ? null : schemas.buildJobSchema())
                         .setEventTimeField(findPath("event_time"))
                         .setMaxOutOfOrdernessMs(50)
                         .setFailoverTimeoutMs(45_000)

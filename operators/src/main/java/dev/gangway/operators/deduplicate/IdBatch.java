@@ -30,7 +30,7 @@ final class IdBatch {
             hash = mixBits(hash ^ Bytes.getLong(array, offset));
         }
         hash = mixBits(hash ^ Bytes.getPartialWord(array, offset, end - offset));
-        return IdTable.truncateHash(hash * HASH_MULTIPLIER >>> Integer.SIZE);
+        return IdTable.truncateHash((hash * HASH_MULTIPLIER) >>> Integer.SIZE);
     }
 
     private static long mixBits(long value) {

@@ -8,16 +8,17 @@ import java.util.function.LongPredicate;
  * A hash table of fixed capacity from hashes to log positions. A slot is dead once the head of the log has passed its
  * position, and is then overwritten. So expiry costs nothing, and a table of constant size is never rebuilt.
  *
- * <p>A hash selects a page, and a <b>bucket</b> of 64 bytes in it: seven slots and an overflow word. A slot has 29 bits
- * of the hash, and 35 of the position minus {@link #basePosition}. A slot that finds its bucket full takes a later one,
- * which may extend the page. The overflow word of each bucket that it passes has the highest such position, and a Bloom
- * filter of the hashes.
+ * <p>A hash selects a page, and a <b>bucket</b> of 64 bytes in it: seven slots and a control word. A slot has 29 bits of
+ * the hash, and 35 of the position minus {@link #basePosition}. Slots die in the order of their insertion, so the control
+ * word has a cursor that rotates over them. A slot that finds its bucket full takes a later one, which may extend the
+ * page. The control word of each bucket that it passes has the highest such position, and a Bloom filter of the hashes.
  */
 final class IdTable {
     static final int POSITION_BITS = 35;
 
     private static final long POSITION_MASK = (1L << POSITION_BITS) - 1;
     private static final int HASH_MASK = -1 << (POSITION_BITS - Integer.SIZE);
+    private static final int CURSOR_SHIFT = Long.SIZE - 3;
     private static final int BUCKET_WORDS = 8;
     private static final int SLOT_COUNT = BUCKET_WORDS - 1;
     /** Just under 256 KiB: few array headers to cache, and no humongous object for the garbage collector. */
@@ -25,14 +26,6 @@ final class IdTable {
 
     private static final int PAGE_OVERHEAD_BYTES = 24;
     private static final long[] NO_PAGE = new long[0];
-    /** The index of the lowest set bit of each mask of slots. */
-    private static final byte[] LOWEST_BITS = new byte[1 << SLOT_COUNT];
-
-    static {
-        for (int mask = 1; mask < LOWEST_BITS.length; mask++) {
-            LOWEST_BITS[mask] = (byte) Integer.numberOfTrailingZeros(mask);
-        }
-    }
 
     private final MemoryAccount memory;
     private final long[][] pages;
@@ -75,7 +68,7 @@ final class IdTable {
 
     /** Allocates the missing pages of the hashes below {@code endHash}. */
     void allocatePages(long endHash) {
-        for (int index = (int) ((endHash - 1) * pages.length >>> Integer.SIZE);
+        for (int index = (int) (((endHash - 1) * pages.length) >>> Integer.SIZE);
                 index >= 0 && pages[index].length == 0;
                 index--) {
             replacePage(index, new long[BUCKET_WORDS * (pageBucketCount + 1)]);
@@ -104,7 +97,7 @@ final class IdTable {
     }
 
     private int findBucket(long scaledHash) {
-        return (int) ((scaledHash & 0xFFFFFFFFL) * pageBucketCount >>> Integer.SIZE) * BUCKET_WORDS;
+        return (int) (((scaledHash & 0xFFFFFFFFL) * pageBucketCount) >>> Integer.SIZE) * BUCKET_WORDS;
     }
 
     /** Loads the cache lines of the hash's bucket. The caller must store the result, or the compiler drops the loads. */
@@ -120,7 +113,7 @@ final class IdTable {
         long scaledHash = scaleHash(hash);
         long[] page = pages[(int) (scaledHash >>> Integer.SIZE)];
         int bucket = findBucket(scaledHash);
-        long overflow = page[bucket + SLOT_COUNT];
+        long control = page[bucket + SLOT_COUNT];
         return hasHash(page[bucket], hash)
                 || hasHash(page[bucket + 1], hash)
                 || hasHash(page[bucket + 2], hash)
@@ -129,7 +122,7 @@ final class IdTable {
                 || hasHash(page[bucket + 5], hash)
                 || hasHash(page[bucket + 6], hash)
                 // Both operands are unpredictable, but their conjunction is not.
-                || (-(overflow & selectFilterBit(hash)) & ~((overflow & POSITION_MASK) - minRelativePosition)) < 0;
+                || (-(control & selectFilterBit(hash)) & ~((control & POSITION_MASK) - minRelativePosition)) < 0;
     }
 
     private static boolean hasHash(long slot, int hash) {
@@ -176,39 +169,56 @@ final class IdTable {
         if ((index & SLOT_COUNT) < SLOT_COUNT - 1) {
             return index + 1;
         }
-        long overflow = page[index + 1];
-        return isLive(overflow) && (overflow & selectFilterBit(hash)) != 0 ? index + 2 : -1;
+        long control = page[index + 1];
+        return isLive(control) && (control & selectFilterBit(hash)) != 0 ? index + 2 : -1;
     }
 
     void addPosition(int hash, long position) {
         long scaledHash = scaleHash(hash);
         int pageIndex = (int) (scaledHash >>> Integer.SIZE);
         long[] page = pages[pageIndex];
-        long relativePosition = position - basePosition;
-        long min = minRelativePosition;
-        for (int bucket = findBucket(scaledHash); ; bucket += BUCKET_WORDS) {
-            int deadMask = (int) (((page[bucket] & POSITION_MASK) - min) >>> 63
-                    | ((page[bucket + 1] & POSITION_MASK) - min) >> 63 & 2
-                    | ((page[bucket + 2] & POSITION_MASK) - min) >> 63 & 4
-                    | ((page[bucket + 3] & POSITION_MASK) - min) >> 63 & 8
-                    | ((page[bucket + 4] & POSITION_MASK) - min) >> 63 & 16
-                    | ((page[bucket + 5] & POSITION_MASK) - min) >> 63 & 32
-                    | ((page[bucket + 6] & POSITION_MASK) - min) >> 63 & 64);
-            if (deadMask != 0) {
-                page[bucket + LOWEST_BITS[deadMask]] = (long) hash << Integer.SIZE | relativePosition;
+        int bucket = findBucket(scaledHash);
+        long slot = (long) hash << Integer.SIZE | (position - basePosition);
+        if (!replaceNextSlot(page, bucket, slot)) {
+            searchDeadSlot(pageIndex, bucket, slot);
+        }
+    }
+
+    /** Advances the bucket's cursor, and returns whether the slot that it passed was dead and is now {@code slot}. */
+    private boolean replaceNextSlot(long[] page, int bucket, long slot) {
+        long control = page[bucket + SLOT_COUNT];
+        int cursor = (int) (control >>> CURSOR_SHIFT);
+        // The cursor skips 7, and then overflows to 0.
+        page[bucket + SLOT_COUNT] = control + ((1L + ((cursor + 2) >> 3)) << CURSOR_SHIFT);
+        if (isLive(page[bucket + cursor])) {
+            return false;
+        }
+        page[bucket + cursor] = slot;
+        return true;
+    }
+
+    /** Follows a failed {@link #replaceNextSlot}. Seven failures return a cursor to where it was. */
+    private void searchDeadSlot(int pageIndex, int homeBucket, long slot) {
+        long[] page = pages[pageIndex];
+        for (int bucket = homeBucket, failureCount = 1; ; failureCount++) {
+            if (failureCount == SLOT_COUNT) {
+                page = markOverflow(pageIndex, bucket, truncateHash(slot >>> Integer.SIZE), slot & POSITION_MASK);
+                bucket += BUCKET_WORDS;
+                failureCount = 0;
+            }
+            if (replaceNextSlot(page, bucket, slot)) {
                 return;
             }
-            page = markOverflow(pageIndex, bucket, hash, relativePosition);
         }
     }
 
     /** Returns the page, which then has a bucket after {@code bucket}. */
     private long[] markOverflow(int pageIndex, int bucket, int hash, long relativePosition) {
         long[] page = pages[pageIndex];
-        long overflow = isLive(page[bucket + SLOT_COUNT]) ? page[bucket + SLOT_COUNT] : 0;
-        page[bucket + SLOT_COUNT] = (overflow & ~POSITION_MASK)
-                | selectFilterBit(hash)
-                | Math.max(overflow & POSITION_MASK, relativePosition);
+        long control = page[bucket + SLOT_COUNT];
+        long keptBits = control & (isLive(control) ? ~POSITION_MASK : -1L << CURSOR_SHIFT);
+        page[bucket + SLOT_COUNT] =
+                keptBits | selectFilterBit(hash) | Math.max(control & POSITION_MASK, relativePosition);
         return bucket + BUCKET_WORDS < page.length
                 ? page
                 : replacePage(pageIndex, Arrays.copyOf(page, 2 * page.length - BUCKET_WORDS * pageBucketCount));

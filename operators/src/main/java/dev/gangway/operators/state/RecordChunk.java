@@ -19,6 +19,8 @@ final class RecordChunk {
     /** A chunk whose times are spread over more barriers than this is sorted, and then searched only at its end. */
     private static final int MAX_FULL_SCAN_COUNT = 6;
 
+    private static final int CACHE_LINE_BYTES = 64;
+
     final byte[] array;
 
     private int bodyEnd;
@@ -150,12 +152,22 @@ final class RecordChunk {
         int byteCount = 0;
         for (int index = firstIndex; index < due.getCount(); index++) {
             long location = due.getLocation(index);
-            int offset = RecordLocations.getOffset(location);
-            sum += array[offset] + array[offset + RecordLocations.getLength(location)];
+            sum += touchBody(location);
             byteCount += ENTRY_BYTES + RecordLocations.getLength(location);
         }
         pendingBytes -= byteCount;
         prefetchSum = sum;
+    }
+
+    /** Loads each cache line of a body. The caller must store the result, or the compiler drops the loads. */
+    int touchBody(long location) {
+        int offset = RecordLocations.getOffset(location);
+        int end = offset + RecordLocations.getLength(location);
+        int sum = array[offset] + array[end];
+        while ((offset += CACHE_LINE_BYTES) < end) {
+            sum += array[offset];
+        }
+        return sum;
     }
 
     private void sortEntries() {

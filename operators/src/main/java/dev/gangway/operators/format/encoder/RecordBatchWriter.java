@@ -147,8 +147,8 @@ public final class RecordBatchWriter {
                 array,
                 fieldStart,
                 (encodeShortZigzag((int) timeDelta)
-                                | encodeShortZigzag(recordCount++) << Byte.SIZE * timeBytes
-                                | keyAndLength << Byte.SIZE * deltaBytes)
+                                | encodeShortZigzag(recordCount++) << (Byte.SIZE * timeBytes)
+                                | keyAndLength << (Byte.SIZE * deltaBytes))
                         << Byte.SIZE);
         Bytes.copyPadded(value, offset, array, fieldStart + fieldBytes, length);
         array[fieldStart + recordBytes - 1] = NO_HEADERS;
