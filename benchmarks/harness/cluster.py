@@ -3,19 +3,35 @@
 import argparse
 import json
 import subprocess
+import urllib.error
+import urllib.request
 from dataclasses import dataclass
+from http import HTTPStatus
 from pathlib import Path
 from typing import Any, Optional
 
 from .job_file import find_fields
 
 COMMAND_TIMEOUT_S = 600
+STATUS_TIMEOUT_S = 10
 # The part of a log node's disk that the input retains, and that all outputs together retain.
 DISK_SHARE = 0.3
 
 
 def pin_command(cores: Optional[str], command: list[Any]) -> list[str]:
     return (["taskset", "--cpu-list", cores] if cores else []) + [str(argument) for argument in command]
+
+
+def request_job_status(api_addresses: list[str], name: str) -> dict[str, Any]:
+    """The command would start a JVM for each poll. Only the active coordinator answers."""
+    for address in api_addresses:
+        try:
+            with urllib.request.urlopen(f"http://{address}/api/v1/jobs/{name}", timeout=STATUS_TIMEOUT_S) as response:
+                return json.load(response)
+        except urllib.error.HTTPError as error:
+            if error.code != HTTPStatus.SERVICE_UNAVAILABLE:
+                raise
+    raise RuntimeError(f"no coordinator of addresses={api_addresses} is active")
 
 
 @dataclass(frozen=True)

@@ -1,7 +1,6 @@
 """Two jobs on the same data loops: a live one, and one that drains a backlog."""
 
 import argparse
-import json
 import math
 import re
 import shlex
@@ -9,16 +8,13 @@ import shutil
 import statistics
 import sys
 import time
-import urllib.error
-import urllib.request
 from contextlib import ExitStack
 from dataclasses import dataclass
-from http import HTTPStatus
 from pathlib import Path
 from typing import Any
 
 from .benchmark import LATENCY_JAVA_OPTIONS, RECOUNT_JAVA_OPTIONS, run_in_temporary_directory
-from .cluster import Cluster
+from .cluster import Cluster, request_job_status
 from .job_file import replace_field
 from .options import REPOSITORY, STAGE_COUNT
 from .summary import format_mismatches, format_steps
@@ -27,7 +23,6 @@ from .tools import Tools
 LIVE_JOB = "live"
 LIVE_TOPIC = "live-input"
 BACKLOG_TOPIC = "backlog-input"
-STATUS_TIMEOUT_S = 10
 DRAIN_TIMEOUT_S = 600
 LIVE_WARM_UP_S = 4
 
@@ -156,15 +151,7 @@ class IsolationBenchmark:
         self.tools.start_tool(name, common + arguments, java_options)
 
     def fetch_job_status(self, name: str) -> dict[str, Any]:
-        """The command would start a JVM for each poll. Only the active coordinator answers."""
-        for address in self.api_addresses:
-            try:
-                with urllib.request.urlopen(f"http://{address}/api/v1/jobs/{name}", timeout=STATUS_TIMEOUT_S) as response:
-                    return json.load(response)
-            except urllib.error.HTTPError as error:
-                if error.code != HTTPStatus.SERVICE_UNAVAILABLE:
-                    raise
-        raise RuntimeError(f"no coordinator of addresses={self.api_addresses} is active")
+        return request_job_status(self.api_addresses, name)
 
     def measure_drain(self, name: str, backlog_end_s: float) -> Drain:
         """The backlog has a constant rate, so the committed watermark measures the progress."""

@@ -46,7 +46,7 @@ final class JobHost {
         this.reports = reports;
         services = loopServices;
         this.keepsStandbyCopies = keepsStandbyCopies;
-        state = new KeyGroupStore(loopServices.memory());
+        state = new KeyGroupStore(loopServices.memory(), loopServices.policy().getSpillPolicy());
     }
 
     @Nullable

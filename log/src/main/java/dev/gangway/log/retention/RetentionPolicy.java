@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 public record RetentionPolicy(ShardInfo shard, List<TopicInfo> topics, List<RetentionPin> pins) {
     private static final int MIN_SEGMENTS_PER_LIMIT = 8;
     private static final int MIN_SEGMENTS_PER_DISK = 64;
+    private static final int MIN_SEGMENTS_PER_HISTORY = 64;
     private static final long MIN_SEGMENT_BYTES = 64 << 10;
     private static final long MIN_SEGMENT_MS = 1_000;
     private static final long MAX_SEGMENT_MS = TimeUnit.HOURS.toMillis(1);
@@ -118,8 +119,17 @@ public record RetentionPolicy(ShardInfo shard, List<TopicInfo> topics, List<Rete
     /** How long after its first batch a segment is sealed. */
     long getSegmentMs() {
         return shard.kind() == TopicKind.CHANGELOG
-                ? CHANGELOG_SEGMENT_MS
+                ? computeChangelogSegmentMs()
                 : Math.min(MAX_SEGMENT_MS, Math.max(MIN_SEGMENT_MS, getLongestRetentionMs() / MIN_SEGMENTS_PER_LIMIT));
+    }
+
+    /** Each segment's summary stays in memory, so a long history gets longer segments. */
+    private long computeChangelogSegmentMs() {
+        long historyMs = pins.stream()
+                .filter(pin -> pin.processedThroughMs() != Long.MAX_VALUE)
+                .mapToLong(pin -> pin.processedThroughMs() - pin.afterTimestampMs())
+                .reduce(0, Math::max);
+        return Math.max(CHANGELOG_SEGMENT_MS, Math.min(MAX_SEGMENT_MS, historyMs / MIN_SEGMENTS_PER_HISTORY));
     }
 
     long getLongestRetentionMs() {

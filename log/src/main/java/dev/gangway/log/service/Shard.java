@@ -221,8 +221,7 @@ final class Shard implements BudgetedShard {
     boolean hasPartition(int topicId, int partition) {
         for (TopicInfo topic : topics) {
             if (topic.id() == topicId) {
-                return topic.hasPartition(partition)
-                        && topic.findShardId(partition) == getInfo().id();
+                return topic.isInShard(partition, getInfo().id());
             }
         }
         return false;

@@ -1,9 +1,12 @@
 package dev.gangway.operators.deduplicate;
 
+import dev.gangway.operators.cold.ColdIds;
+import dev.gangway.operators.cold.IdLookup;
 import dev.gangway.operators.stage.KeyGroupState;
 import dev.gangway.operators.state.ChangelogReader;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.job.JobSpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of one key group of the deduplicate stage: the retained ids. {@link DeduplicateOperator} adds to it.
@@ -21,6 +24,7 @@ public final class DeduplicateKeyGroup implements KeyGroupState {
 
     private final MemoryAccount memory;
 
+    private @Nullable ColdIds coldIds;
     private long releasedWatermark = Long.MIN_VALUE;
 
     DeduplicateKeyGroup(long retentionMs, MemoryAccount parentMemory) {
@@ -32,7 +36,7 @@ public final class DeduplicateKeyGroup implements KeyGroupState {
     /** Expired ids are freed in pages of up to about 900. */
     @Override
     public long getIdCount() {
-        return ids.getIdCount();
+        return ids.getIdCount() + (coldIds == null ? 0 : coldIds.countIds());
     }
 
     /** Only stores the ids. {@link #completeIndex} or the first barrier indexes those that {@link #followAsCopy} has not. */
@@ -94,6 +98,43 @@ public final class DeduplicateKeyGroup implements KeyGroupState {
     public void releaseUndoHistory(long watermark) {
         releasedWatermark = Math.max(releasedWatermark, watermark);
         ids.releaseBefore(watermark);
+        if (coldIds != null) {
+            coldIds.markCommitted(watermark);
+        }
+    }
+
+    @Override
+    public ColdIds createColdTier() {
+        coldIds = new ColdIds(new HotIds(), memory);
+        return coldIds;
+    }
+
+    /** Sets {@link IdBatch#canonicalTimes} for the ids that repeat one in the cold tier. */
+    void markColdDuplicates(IdBatch batch) {
+        IdLookup lookup = coldIds == null ? null : coldIds.getLookup();
+        for (int index = 0; lookup != null && lookup.hasStoredIds() && index < batch.idCount; index++) {
+            long time = lookup.findTime(batch.array, batch.offsets[index]);
+            if (time >= ids.findMinCanonicalTime(batch.times[index])) {
+                batch.canonicalTimes[index] = time;
+            }
+        }
+    }
+
+    private final class HotIds implements ColdIds.HotSet {
+        @Override
+        public long getIdCount() {
+            return ids.getIdCount();
+        }
+
+        @Override
+        public long findHistoryStart(long watermark) {
+            return DeduplicateKeyGroup.this.findHistoryStart(watermark);
+        }
+
+        @Override
+        public void evictBefore(long time) {
+            ids.evictBefore(time);
+        }
     }
 
     @Override

@@ -38,12 +38,13 @@ final class DeduplicateOperator implements StageOperator {
     @Override
     public void processRecords(
             int keyGroup, StageInput input, @Nullable KeyGroupState state, BatchSink changelog, BatchSink rows) {
-        IdSet ids = ((DeduplicateKeyGroup) Objects.requireNonNull(state, "state")).ids;
+        DeduplicateKeyGroup group = (DeduplicateKeyGroup) Objects.requireNonNull(state, "state");
         rowWriter.start(rows, keyGroup, 0);
         changelogWriter.start(changelog, keyGroup);
         while (input.releaseNext(released)) {
             readIds();
-            ids.addIds(idBatch);
+            group.markColdDuplicates(idBatch);
+            group.ids.addIds(idBatch);
             writeCopies();
         }
         rowWriter.finishBatch();

@@ -48,7 +48,7 @@ final class IdSet {
     }
 
     /** The earliest time of an entry that a copy at {@code time} duplicates. */
-    private long findMinCanonicalTime(long time) {
+    long findMinCanonicalTime(long time) {
         long retainedTime = retention.subtractFrom(time);
         return suspendedRetention != null && time < suspensionEndMs && time > suspendedRetention.untilMs()
                 ? Math.max(retainedTime, time - suspendedRetention.durationMs())
@@ -209,7 +209,12 @@ final class IdSet {
 
     /** Frees entries that no copy at or after {@code watermark} can duplicate. */
     void releaseBefore(long watermark) {
-        log.releaseBefore(retention.subtractFrom(watermark));
+        evictBefore(retention.subtractFrom(watermark));
+    }
+
+    /** Frees entries below {@code time}, which no undo reaches. */
+    void evictBefore(long time) {
+        log.releaseBefore(time);
         if (unindexedPosition <= log.getHeadPosition() || log.getEntryCount() == 0) {
             index.clearSlots();
         } else {

@@ -3,6 +3,7 @@ package dev.gangway.operators.stage;
 import dev.gangway.operators.BatchSink;
 import dev.gangway.operators.state.PendingRecords;
 import dev.gangway.protocol.job.CanonicalPosition;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One key group of a stage during one attempt. It buffers records until the watermark passes their effective time. */
@@ -39,5 +40,10 @@ public final class KeyGroupProcessor {
     /** Like {@link #advanceToBarrier}, for the records below {@code watermark}. */
     public void advanceWatermark(long watermark, BatchSink changelog, BatchSink rows) {
         advanceToBarrier(CanonicalPosition.atTime(watermark), changelog, rows);
+    }
+
+    /** See {@link PendingRecords#visitBodies}. */
+    public void visitBodies(CanonicalPosition barrier, ObjIntConsumer<byte[]> visitor) {
+        pending.visitBodies(groupIndex, barrier, visitor);
     }
 }

@@ -1,7 +1,9 @@
 package dev.gangway.operators.stage;
 
+import dev.gangway.operators.cold.ColdTier;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.job.JobSpec;
+import org.jspecify.annotations.Nullable;
 
 /** The state of one key group of one stage. It is a function of the key group's changelog, and outlives attempts. */
 public interface KeyGroupState {
@@ -47,6 +49,11 @@ public interface KeyGroupState {
 
     /** Declares that no undo will go below {@code watermark}. Call it regularly: each call frees some memory. */
     void releaseUndoHistory(long watermark);
+
+    /** Lets a part of the state leave memory from now on. Returns null if the state does not support that. Called at most once otherwise. */
+    default @Nullable ColdTier createColdTier() {
+        return null;
+    }
 
     /** The account of this key group alone. Close it when the state is dropped. */
     MemoryAccount getMemory();

@@ -6,6 +6,7 @@ import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -156,6 +157,18 @@ public final class PendingRecords {
         }
         due.sortRange(start, groupEnds[groupIndex]);
         return barrier.isAfter(due.getTime(start), due.getSequence(start));
+    }
+
+    /** Passes the array and offset of what follows the time and sequence of each record that {@link #startRelease} would release. */
+    public void visitBodies(int groupIndex, CanonicalPosition barrier, ObjIntConsumer<byte[]> visitor) {
+        if (barrier.isAfter(collectedBarrier)) {
+            collectDueRecords(barrier);
+        }
+        for (int index = groupStarts[groupIndex]; index < groupEnds[groupIndex]; index++) {
+            long location = due.getLocation(index);
+            visitor.accept(
+                    chunks.get(RecordLocations.getChunkIndex(location)).array, RecordLocations.getOffset(location));
+        }
     }
 
     private void collectDueRecords(CanonicalPosition barrier) {

@@ -22,6 +22,12 @@ public record TopicInfo(
         long partitionRetentionBytes,
         List<String> rowTopics) {
     public static final long UNLIMITED = -1;
+
+    /** Each partition of a changelog has two further ones in its shard, for state that exceeds memory. */
+    public static final int CHUNK_LANE = 1;
+
+    public static final int MANIFEST_LANE = 2;
+
     public static final long DEFAULT_RETENTION_MS = 24 * 60 * 60 * 1000L;
 
     /** Has no limit for a single partition, and no corrections. */
@@ -65,5 +71,17 @@ public record TopicInfo(
     /** Each shard holds one contiguous range of partitions. */
     public int findShardId(int partition) {
         return shardIds.get((int) ((long) partition * shardIds.size() / partitionCount));
+    }
+
+    public int findLanePartition(int partition, int lane) {
+        return lane * partitionCount + partition;
+    }
+
+    /** Whether the shard holds {@code partition}, which in a changelog may be a {@link #findLanePartition lane}. */
+    public boolean isInShard(int partition, int shardId) {
+        int laneCount = kind == TopicKind.CHANGELOG ? MANIFEST_LANE + 1 : 1;
+        return partition >= 0
+                && partition < laneCount * partitionCount
+                && findShardId(partition % partitionCount) == shardId;
     }
 }

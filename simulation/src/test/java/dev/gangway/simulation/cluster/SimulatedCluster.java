@@ -241,7 +241,11 @@ public final class SimulatedCluster {
     /** Restarts the running workers with that slow key group, or none. */
     public void setSlowKeyGroup(Experiments.@Nullable SlowKeyGroup slowKeyGroup) {
         experiments = new Experiments(
-                experiments.combineCounts(), experiments.maxCellSize(), slowKeyGroup, experiments.maxRangeBytes());
+                experiments.combineCounts(),
+                experiments.maxCellSize(),
+                slowKeyGroup,
+                experiments.maxRangeBytes(),
+                experiments.spillPolicy());
         restartWorkers();
     }
 

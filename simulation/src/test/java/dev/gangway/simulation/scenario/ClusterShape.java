@@ -56,7 +56,8 @@ public record ClusterShape(
                         choosePercent(random, 85),
                         chooseInt(random, 0, 2, 3, 4, 8),
                         slowKeyGroup,
-                        Experiments.NONE.maxRangeBytes()));
+                        Experiments.NONE.maxRangeBytes(),
+                        Experiments.NONE.spillPolicy()));
     }
 
     ClusterShape replaceWorkers(int newWorkerCount, Experiments newExperiments) {

@@ -3,6 +3,7 @@ package dev.gangway.simulation.scenario;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.EventLoop;
 import dev.gangway.shuffle.Cells;
+import dev.gangway.worker.state.SpillPolicy;
 import dev.gangway.worker.task.TaskPolicy;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -14,15 +15,31 @@ import org.jspecify.annotations.Nullable;
  * @param maxCellSize 0 lets the engine choose, and 1 is a mesh
  */
 public record Experiments(
-        boolean combineCounts, int maxCellSize, @Nullable SlowKeyGroup slowKeyGroup, int maxRangeBytes)
+        boolean combineCounts,
+        int maxCellSize,
+        @Nullable SlowKeyGroup slowKeyGroup,
+        int maxRangeBytes,
+        SpillPolicy spillPolicy)
         implements TaskPolicy {
-    public static final Experiments NONE = new Experiments(true, 0, null, DEFAULT.getMaxRangeBytes());
+    public static final Experiments NONE =
+            new Experiments(true, 0, null, DEFAULT.getMaxRangeBytes(), SpillPolicy.DEFAULT);
 
     /** Limits one window key group to {@code workPerSecond} entries or rows. */
     public record SlowKeyGroup(int stageId, int keyGroup, long workPerSecond) {}
 
     public Experiments replaceMaxRangeBytes(int newMaxRangeBytes) {
-        return new Experiments(combineCounts, maxCellSize, slowKeyGroup, newMaxRangeBytes);
+        return new Experiments(combineCounts, maxCellSize, slowKeyGroup, newMaxRangeBytes, spillPolicy);
+    }
+
+    /** All state beyond {@code maxHotBytes} on a loop leaves memory, however short its history is. */
+    public Experiments spillBeyond(long maxHotBytes) {
+        return new Experiments(
+                combineCounts, maxCellSize, slowKeyGroup, maxRangeBytes, new SpillPolicy(0, 0, maxHotBytes));
+    }
+
+    @Override
+    public SpillPolicy getSpillPolicy() {
+        return spillPolicy;
     }
 
     @Override

@@ -41,6 +41,11 @@ public record Scenario(
     /** Of this many consecutive seeds, one has rules in all window stages. */
     private static final int RULES_SEED_PERIOD = 3;
 
+    /** Of this many consecutive seeds, one keeps only its newest ids and window entries in memory. */
+    private static final int SPILL_SEED_PERIOD = 4;
+
+    private static final long MIN_HOT_BYTES = 128;
+
     public static Scenario generateScenario(long seed, RandomGenerator random) {
         JobSpec.Format format = random.nextBoolean() ? JobSpec.Format.AVRO : JobSpec.Format.JSON;
         List<JobSpec> jobs =
@@ -65,12 +70,14 @@ public record Scenario(
         ClusterShape shape = ClusterShape.generateShape(random, jobs, failoverOnly);
         int replicas = Math.floorMod(seed, TWO_COPIES_SEED_PERIOD) == 0 ? 2 : 1;
         jobs.set(0, jobs.get(0).replaceReplicas(replicas));
+        Experiments experiments = Math.floorMod(seed, SMALL_RANGES_SEED_PERIOD) < 2
+                ? shape.experiments().replaceMaxRangeBytes(SMALL_RANGE_BYTES)
+                : shape.experiments();
+        if (Math.floorMod(seed, SPILL_SEED_PERIOD) == 1) {
+            experiments = experiments.spillBeyond(MIN_HOT_BYTES << Math.floorMod(seed / SPILL_SEED_PERIOD, 8));
+        }
         return new Scenario(
-                shape.replaceWorkers(
-                        replicas * shape.workerCount(),
-                        Math.floorMod(seed, SMALL_RANGES_SEED_PERIOD) < 2
-                                ? shape.experiments().replaceMaxRangeBytes(SMALL_RANGE_BYTES)
-                                : shape.experiments()),
+                shape.replaceWorkers(replicas * shape.workerCount(), experiments),
                 jobs,
                 chooseInt(random, 1, 2, 3, 3, 4, 4, 6),
                 inputRetentionMs,

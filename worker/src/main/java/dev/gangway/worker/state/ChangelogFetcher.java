@@ -17,10 +17,10 @@ public final class ChangelogFetcher {
     /** The responses of running tasks wait behind a copy's on their loop's connection. */
     private static final int SHARED_LOOP_FETCH_BYTES = 256 << 10;
 
-    private final EventLoop loop;
-    private final LogClient log;
-    private final Deployment deployment;
-    private boolean closed;
+    final EventLoop loop;
+    final LogClient log;
+    final Deployment deployment;
+    boolean closed;
 
     public enum Result {
         /** More batches follow. */
@@ -51,7 +51,7 @@ public final class ChangelogFetcher {
      * is applied. {@code callback} runs after each response.
      */
     public void restoreReplica(VersionedKeyGroup replica, Consumer<Result> callback) {
-        restoreAfter(replica, replica.getAppliedThrough(), callback);
+        replica.runWhenReady(() -> restoreAfter(replica, replica.getAppliedThrough(), callback));
     }
 
     /** Reads the next entries below the committed {@code watermark} for a copy. */
@@ -69,7 +69,7 @@ public final class ChangelogFetcher {
         Deployment.CommittedEpoch base = deployment.base();
         requestBatches(replica.getId(), afterTimestamp, base.watermark(), FETCH_BYTES, batches -> {
             if (batches.result() == Result.PARTIAL) {
-                restoreAfter(replica, batches.getLastTimestamp(), callback);
+                replica.runWhenReady(() -> restoreAfter(replica, batches.getLastTimestamp(), callback));
             }
             // Tasks run in order, so the request is flushed first, and the responses are applied in order.
             loop.executeTask(() -> {
@@ -80,7 +80,7 @@ public final class ChangelogFetcher {
         });
     }
 
-    private void requestBatches(
+    void requestBatches(
             KeyGroupId id, long afterTimestamp, long maxTimestamp, int maxBytes, Consumer<Batches> callback) {
         requestBatches(id, afterTimestamp, maxBytes, new StepCollector(maxTimestamp), callback);
     }

@@ -92,7 +92,8 @@ public final class ChangelogFollower {
         if (replica == null) {
             moveToNextKeyGroup();
         } else {
-            fetchBatches(replica, replica.getAppliedThrough());
+            replica.attachFetcher(changelog, false, () -> {}, () -> store.dropCopy(replica.getId()));
+            replica.runWhenReady(() -> fetchBatches(replica, replica.getAppliedThrough()));
         }
     }
 

@@ -20,9 +20,16 @@ import org.jspecify.annotations.Nullable;
 public final class KeyGroupStore {
     private final Map<KeyGroupId, VersionedKeyGroup> replicas = new LinkedHashMap<>();
     private final MemoryAccount memory;
+    private final SpillBudget spillBudget;
+    private List<VersionedKeyGroup> ownedReplicas = List.of();
     private Set<KeyGroupId> ownedIds = new HashSet<>();
 
     public KeyGroupStore(MemoryAccount loopMemory) {
+        this(loopMemory, SpillPolicy.DEFAULT);
+    }
+
+    public KeyGroupStore(MemoryAccount loopMemory, SpillPolicy spillPolicy) {
+        spillBudget = new SpillBudget(spillPolicy, loopMemory, () -> ownedReplicas);
         memory = loopMemory.createChild();
     }
 
@@ -48,6 +55,7 @@ public final class KeyGroupStore {
             }
         }
         ownedIds = new HashSet<>(owned.stream().map(VersionedKeyGroup::getId).toList());
+        ownedReplicas = owned;
         retainCopies(copyIds);
         // An attempt that has ended may have left uncommitted entries in a former owner. After a loss, a copy may hold
         // commits that no longer exist.
@@ -69,6 +77,7 @@ public final class KeyGroupStore {
     /** Keeps the replicas in memory for a later attempt or preload. */
     public void releaseReplicas() {
         ownedIds = new HashSet<>();
+        ownedReplicas = List.of();
     }
 
     public long getMemoryBytes() {
@@ -118,7 +127,9 @@ public final class KeyGroupStore {
     public VersionedKeyGroup openCopy(Deployment deployment, KeyGroupId id, long watermark) {
 
         VersionedKeyGroup replica = replicas.get(id);
-        return replica != null && replica.isCommitted() ? replica : createReplica(deployment, id, watermark);
+        return replica != null && replica.isCommitted() && replica.belongsTo(deployment)
+                ? replica
+                : createReplica(deployment, id, watermark);
     }
 
     public void dropCopy(KeyGroupId id) {
@@ -136,7 +147,7 @@ public final class KeyGroupStore {
 
     private VersionedKeyGroup resetReplica(Deployment deployment, KeyGroupId id, long position) {
         VersionedKeyGroup replica = replicas.get(id);
-        return replica != null && replica.undoTo(deployment.base(), position)
+        return replica != null && replica.belongsTo(deployment) && replica.undoTo(deployment.base(), position)
                 ? replica
                 : createReplica(deployment, id, position);
     }
@@ -145,7 +156,11 @@ public final class KeyGroupStore {
         KeyGroupState state = JobPlan.compileJob(deployment.spec())
                 .findStage(id.stageId())
                 .createState(id.keyGroup(), deployment.findStage(id.stageId()).historyStart(), memory);
-        VersionedKeyGroup replica = new VersionedKeyGroup(id, Objects.requireNonNull(state, "state"));
+        VersionedKeyGroup replica = new VersionedKeyGroup(
+                id,
+                Objects.requireNonNull(state, "state"),
+                deployment.findStage(id.stageId()).changelogTopicId(),
+                spillBudget);
         replica.getState().adoptSpec(deployment.spec());
         replica.startAt(position);
         closeReplica(replicas.put(id, replica));
@@ -154,7 +169,7 @@ public final class KeyGroupStore {
 
     private static void closeReplica(@Nullable VersionedKeyGroup replica) {
         if (replica != null) {
-            replica.getState().getMemory().close();
+            replica.close();
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.gangway.worker.state;
 
+import dev.gangway.operators.cold.ColdTier;
 import dev.gangway.operators.stage.DeferredState;
 import dev.gangway.operators.stage.KeyGroupState;
 import dev.gangway.operators.state.ChangelogBatches;
@@ -7,6 +8,7 @@ import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.LookupRoute;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The in-memory state of one key group with its version. It outlives attempts.
@@ -25,6 +27,8 @@ public final class VersionedKeyGroup {
 
     private final KeyGroupId id;
     private final KeyGroupState state;
+    private final int changelogTopicId;
+    private final TierConnection tier;
     private long appliedThrough = Watermarks.MIN;
     private long committedThrough = Watermarks.MIN;
     private long releasedThrough = Watermarks.MIN;
@@ -40,9 +44,54 @@ public final class VersionedKeyGroup {
     /** Whether the state may also have a part of the step at {@link #appliedThrough}, which an undo removes. */
     private boolean hasIncompleteStep;
 
-    VersionedKeyGroup(KeyGroupId id, KeyGroupState state) {
+    VersionedKeyGroup(KeyGroupId id, KeyGroupState state, int changelogTopicId, SpillBudget budget) {
         this.id = id;
         this.state = state;
+        this.changelogTopicId = changelogTopicId;
+        tier = new TierConnection(this, budget);
+    }
+
+    /**
+     * Lets the cold tier use the log until {@code fetcher} is closed. It precedes the first changelog read.
+     *
+     * @param progressListener runs when the state may have work again
+     * @param deletionListener runs if retention has deleted what the state needs
+     */
+    public void attachFetcher(
+            ChangelogFetcher fetcher, boolean isOwner, Runnable progressListener, Runnable deletionListener) {
+        if (fetcher.log.hasTopic(changelogTopicId)) {
+            tier.attachFetcher(fetcher, isOwner, progressListener, deletionListener);
+        }
+    }
+
+    /** Null if the history is too short to leave memory. */
+    public @Nullable ColdTier findColdTier() {
+        return tier.getTier();
+    }
+
+    /** False while the cold tier is loaded, which raises {@link #getAppliedThrough}, or must first free memory. */
+    public boolean acceptsEntries() {
+        return tier.isReady();
+    }
+
+    /** Runs {@code task} once the replica {@link #acceptsEntries}. */
+    public void runWhenReady(Runnable task) {
+        tier.runWhenReady(task);
+    }
+
+    long getStartPosition() {
+        return startPosition;
+    }
+
+    /** Cold state is valid only with the topic that stores it. */
+    boolean belongsTo(Deployment deployment) {
+        return tier.getTier() == null
+                || deployment.stages().stream().anyMatch(stage -> stage.changelogTopicId() == changelogTopicId);
+    }
+
+    void close() {
+        tier.close();
+        state.getMemory().close();
     }
 
     public KeyGroupState getState() {
@@ -122,6 +171,7 @@ public final class VersionedKeyGroup {
         jobWatermark = Math.max(jobWatermark, watermark);
         releasedThrough = Math.max(releasedThrough, Math.min(appliedThrough, position));
         state.releaseUndoHistory(releasedThrough);
+        tier.handleCommit();
     }
 
     /** Makes a new replica skip the part of the changelog that no output after {@code position} depends on. */

@@ -22,15 +22,23 @@ final class BarrierPass {
     private final List<PendingRecords> inputs;
     private final int keyGroupCount;
     private final LongUnaryOperator watermarkLimiter;
+    private final ColdIdGate coldIds;
     private final long maxKeyGroupBytes;
     private long keyGroupBytes;
     private CanonicalPosition position;
     private CanonicalPosition target;
     private CanonicalPosition newestBarrier;
+    private boolean isStarted;
     private int nextIndex;
     private long runningNs;
 
-    BarrierPass(List<PendingRecords> inputs, long watermark, long maxBytes, LongUnaryOperator watermarkLimiter) {
+    BarrierPass(
+            List<PendingRecords> inputs,
+            long watermark,
+            long maxBytes,
+            LongUnaryOperator watermarkLimiter,
+            ColdIdGate coldIds) {
+        this.coldIds = coldIds;
         this.watermarkLimiter = watermarkLimiter;
         this.inputs = inputs;
         keyGroupCount =
@@ -46,20 +54,27 @@ final class BarrierPass {
         newestBarrier = barrier;
     }
 
-    boolean hasWork() {
-        return newestBarrier.isAfter(position);
+    /** Starts a pass if one is due. Returns whether {@link #takeNextIndex} may be called. */
+    boolean prepareSlice() {
+        if (!isStarted && newestBarrier.isAfter(position) && coldIds.mayStartPass()) {
+            startPass();
+        }
+        return isStarted && coldIds.areLookupsFinished();
+    }
+
+    boolean awaitsColdIds() {
+        return isStarted ? !coldIds.areLookupsFinished() : !coldIds.mayStartPass();
     }
 
     /** Returns the index of the next key group to advance to the target, or {@link #FINISHED} once after the last. */
     int takeNextIndex() {
-        if (nextIndex == 0) {
-            startPass();
-        }
         if (nextIndex < keyGroupCount) {
             return nextIndex++;
         }
         nextIndex = 0;
+        isStarted = false;
         position = target;
+        coldIds.finishPass();
         return FINISHED;
     }
 
@@ -87,5 +102,7 @@ final class BarrierPass {
         target = limit < newestBarrier.getWatermark() ? CanonicalPosition.atTime(limit) : newestBarrier;
         keyGroupBytes = Math.min(maxKeyGroupBytes, 2 * keyGroupBytes);
         runningNs = 0;
+        isStarted = true;
+        coldIds.startPass(position.getWatermark(), target);
     }
 }

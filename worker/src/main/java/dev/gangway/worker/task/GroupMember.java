@@ -457,7 +457,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         if (source.getSentWatermark() <= watermark && shuffle.isWritable(SourceTask.ROUND)) {
             return services.log().listAwaitedNodes(source);
         }
-        if (stages.isRestoring()) {
+        if (stages.isRestoring() || stages.awaitsColdIds()) {
             return services.log().listAwaitedNodes(changelog);
         }
         return Arrays.stream(shuffle.listAwaitedMembers(watermark))

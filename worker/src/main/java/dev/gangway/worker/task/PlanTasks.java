@@ -73,7 +73,11 @@ final class PlanTasks {
         counts.setStartMs(context.getDeployment().bounds().startMs());
         startCheck.setUntilMs(context.getDeployment().bounds().checkUntilMs());
         Map<KeyGroupId, VersionedKeyGroup> replicas = new HashMap<>();
-        ownedReplicas.forEach(replica -> replicas.put(replica.getId(), replica));
+        for (VersionedKeyGroup replica : ownedReplicas) {
+            replicas.put(replica.getId(), replica);
+            replica.attachFetcher(
+                    changelog, true, context::schedulePoll, () -> context.failForDeletedChangelog(replica.getId()));
+        }
         for (List<Stage> stages : context.getPlan().getRounds()) {
             rounds.add(createRound(stages, replicas));
         }
@@ -85,6 +89,7 @@ final class PlanTasks {
         List<StageOperator> operators = new ArrayList<>();
         List<KeyGroupTask> tasks = new ArrayList<>();
         List<PendingRecords> inputs = new ArrayList<>();
+        ColdIdGate coldIds = new ColdIdGate();
         int earlierReplicaCount = directReplicas.size();
         for (Stage stage : stages) {
             StageOperator operator = stage.createOperator(operatorContext);
@@ -98,6 +103,9 @@ final class PlanTasks {
                 if (owners[keyGroup] == context.getMemberIndex()) {
                     VersionedKeyGroup replica = replicas.get(new KeyGroupId(stage.getStageId(), keyGroup));
                     tasks.add(createTask(stage, operator, input, keyGroup, replica));
+                    if (replica != null) {
+                        coldIds.addKeyGroup(replica, processorsByStageId[stage.getStageId()][keyGroup]);
+                    }
                 }
             }
         }
@@ -108,7 +116,8 @@ final class PlanTasks {
                         inputs,
                         context.getDeployment().base().watermark(),
                         budget.computePassBytes(),
-                        watermark -> limitWatermark(tasks, watermark)),
+                        watermark -> limitWatermark(tasks, watermark),
+                        coldIds),
                 directReplicas.size() > earlierReplicaCount || hasNextRound(rounds.size())
                         ? EpochStep.DEDUPLICATE
                         : EpochStep.WINDOWS);
@@ -182,6 +191,10 @@ final class PlanTasks {
         return restoringCount > 0;
     }
 
+    boolean awaitsColdIds() {
+        return rounds.stream().anyMatch(round -> round.pass.awaitsColdIds());
+    }
+
     void acceptRecord(int stageId, int keyGroup, byte[] record, int offset, int length) {
         processorsByStageId[stageId][keyGroup].acceptRecord(record, offset, length);
     }
@@ -219,8 +232,8 @@ final class PlanTasks {
         for (int round = rounds.size() - 1;
                 round >= 0 && !isRestoring() && context.getAppender().isWritable();
                 round--) {
-            if (rounds.get(round).pass.hasWork()
-                    && (!hasNextRound(round) || context.getShuffle().isWritable(round + 1))) {
+            if ((!hasNextRound(round) || context.getShuffle().isWritable(round + 1))
+                    && rounds.get(round).pass.prepareSlice()) {
                 return advanceRound(round);
             }
         }

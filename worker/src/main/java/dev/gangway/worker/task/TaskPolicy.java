@@ -4,6 +4,7 @@ import dev.gangway.runtime.Address;
 import dev.gangway.runtime.EventLoop;
 import dev.gangway.shuffle.Cells;
 import dev.gangway.worker.log.PartitionWriter;
+import dev.gangway.worker.state.SpillPolicy;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 
@@ -24,6 +25,10 @@ public interface TaskPolicy {
 
     default int getMaxRangeBytes() {
         return PartitionWriter.MAX_RANGE_BYTES;
+    }
+
+    default SpillPolicy getSpillPolicy() {
+        return SpillPolicy.DEFAULT;
     }
 
     /** The returned function maps the work that a deferred key group requests to the work that it may do now. After it has returned 0, it runs {@code retryTask} later. */

@@ -36,7 +36,9 @@ class VersionedKeyGroupTest {
     static VersionedKeyGroup createReplica(MemoryAccount memory) {
         return new VersionedKeyGroup(
                 new KeyGroupId(1, 0),
-                new WindowStage(JOB, JOB.windows().get(0)).createState(0, Watermarks.MIN, memory));
+                new WindowStage(JOB, JOB.windows().get(0)).createState(0, Watermarks.MIN, memory),
+                1,
+                new SpillBudget(SpillPolicy.DEFAULT, memory, List::of));
     }
 
     /** 10,000 distinct keys in the history take about 70 KB as batches, and 500 KB with their counts. */
