@@ -176,6 +176,8 @@ final class ClusterSimulation {
         awaitWatermark(simulator.getCurrentTimeMs()
                 + JobShapes.MAX_CLOCK_SKEW_MS
                 + (scenario.hasFeature(Feature.SIZES_UPDATE) ? JobShapes.RESIZED_WINDOW_MS : JobShapes.MAX_WINDOW_MS));
+        // Its scheduled removal would otherwise restart the workers during the check of their lookups.
+        cluster.removeSlowKeyGroup();
         awaitWatermark(simulator.getCurrentTimeMs() + JobShapes.CORRECTION_INTERVAL_MS);
         consumers.finishReading();
         waitUntil("every topic is read", consumers::isFinished, RECOVERY_TIMEOUT);
