@@ -11,6 +11,7 @@ import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.EventLoop;
 import dev.gangway.runtime.Permissions;
 import dev.gangway.worker.state.VersionedKeyGroup;
+import io.netty.util.collection.LongObjectHashMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -41,6 +42,9 @@ public final class LookupRouter {
     /** Replaces it when the watermark has jumped, as at the end of a hold. An idle job reports a commit within three of its intervals. */
     private static final long COMMIT_TIMEOUT_MS = 2_000;
 
+    /** Consecutive ids would form one run in the table of pending lookups, which each removal scans. */
+    private static final long ID_INCREMENT = 0x9E3779B97F4A7C15L;
+
     private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final long MAX_RETRY_INTERVAL_NS = LookupResponder.WAIT_NS * 4 / 5;
 
@@ -56,7 +60,7 @@ public final class LookupRouter {
     private final Map<Integer, Long> formerWindowEndsByTopicId = new HashMap<>();
 
     private final Map<Address, OwnerLink> linksByAddress = new LinkedHashMap<>();
-    private final Map<Long, Lookup> pendingById = new LinkedHashMap<>();
+    private final LongObjectHashMap<Lookup> pendingById = new LongObjectHashMap<>();
     private @Nullable Consumer<LookupRouter> routeSubscriber;
 
     /** Null until the coordinator has sent them. */
@@ -126,7 +130,7 @@ public final class LookupRouter {
     void startLookup(Lookup lookup) {
         lookup.results = null;
         lookup.sendCount = 0;
-        lookup.id = nextId++;
+        lookup.id = nextId += ID_INCREMENT;
         pendingById.put(lookup.id, lookup);
         sendLookup(lookup);
         scheduleTick();
@@ -134,7 +138,7 @@ public final class LookupRouter {
 
     /** Has no effect unless {@code lookup} is pending. */
     void cancelLookup(Lookup lookup) {
-        pendingById.remove(lookup.id, lookup);
+        pendingById.remove(lookup.id);
         if (lookup.link != null) {
             lookup.link.removeLookup(lookup);
             lookup.link = null;
@@ -181,9 +185,7 @@ public final class LookupRouter {
     }
 
     private void sendLookup(Lookup lookup) {
-        if (!lookup.equals(pendingById.get(lookup.id))
-                || routesByTopic == null
-                || !resolveStage(lookup, routesByTopic)) {
+        if (!pendingById.containsKey(lookup.id) || routesByTopic == null || !resolveStage(lookup, routesByTopic)) {
             return;
         }
         long nowNs = getLoop().getNanoTime();
@@ -280,7 +282,7 @@ public final class LookupRouter {
         for (Lookup lookup : dueLookups) {
             if (!hasTimedOut(lookup, nowNs)) {
                 sendLookup(lookup);
-            } else if (lookup.equals(pendingById.get(lookup.id))) {
+            } else if (pendingById.containsKey(lookup.id)) {
                 failLookup(lookup, LookupError.Kind.UNAVAILABLE, describeWait(lookup));
             }
         }

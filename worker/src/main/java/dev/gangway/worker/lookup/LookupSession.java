@@ -19,13 +19,15 @@ public final class LookupSession {
     private static final class Entry {
         final Consumer<List<byte[]>> onAnswers;
         final Consumer<LookupError> onError;
-        final List<Lookup> lookups = new ArrayList<>();
-        final List<byte[]> answers = new ArrayList<>();
+        final Lookup[] lookups;
+        final List<byte[]> answers;
 
         @Nullable
         LookupError error;
 
-        Entry(Consumer<List<byte[]>> onAnswers, Consumer<LookupError> onError) {
+        Entry(int keyCount, Consumer<List<byte[]>> onAnswers, Consumer<LookupError> onError) {
+            lookups = new Lookup[keyCount];
+            answers = new ArrayList<>(keyCount);
             this.onAnswers = onAnswers;
             this.onError = onError;
         }
@@ -51,19 +53,18 @@ public final class LookupSession {
 
     /** {@code onAnswers} gets a JSON object in UTF-8 for each key. */
     public void submitRequest(LookupRequest request, Consumer<List<byte[]>> onAnswers, Consumer<LookupError> onError) {
-        Entry entry = new Entry(onAnswers, onError);
+        LookupError error = admitRequest(request);
+        Entry entry = new Entry(error == null ? request.keys().size() : 0, onAnswers, onError);
+        entry.error = error;
         entries.add(entry);
-        entry.error = admitRequest(request);
-        if (entry.error != null || request.keys().isEmpty()) {
-            scheduleDelivery();
-            return;
+        keyCount += entry.lookups.length;
+        for (int index = 0; index < entry.lookups.length; index++) {
+            entry.lookups[index] = new Lookup(
+                    this, request, request.keys().get(index), router.getLoop().getNanoTime());
+            router.startLookup(entry.lookups[index]);
         }
-        keyCount += request.keys().size();
-
-        for (LookupRequest.StageKey name : request.keys()) {
-            Lookup lookup = new Lookup(this, request, name, router.getLoop().getNanoTime());
-            entry.lookups.add(lookup);
-            router.startLookup(lookup);
+        if (entry.lookups.length == 0) {
+            scheduleDelivery();
         }
     }
 
@@ -87,8 +88,8 @@ public final class LookupSession {
     }
 
     private @Nullable LookupError admitRequest(LookupRequest request) {
-        for (LookupRequest.StageKey name : request.keys()) {
-            if (!permissions.canConsume(name.outputTopic())) {
+        for (int index = 0; index < request.keys().size(); index++) {
+            if (!permissions.canConsume(request.keys().get(index).outputTopic())) {
                 return new LookupError(
                         LookupError.Kind.FORBIDDEN, "the client certificate does not permit reading that output topic");
             }
@@ -116,8 +117,8 @@ public final class LookupSession {
 
     /** Returns whether {@code entry} has all answers or an error. Only here are the answers in the order in which the client sees them. */
     private boolean collectAnswers(Entry entry) {
-        while (entry.error == null && entry.answers.size() < entry.lookups.size()) {
-            Lookup lookup = entry.lookups.get(entry.answers.size());
+        while (entry.error == null && entry.answers.size() < entry.lookups.length) {
+            Lookup lookup = entry.lookups[entry.answers.size()];
             if (!lookup.isComplete()) {
                 return false;
             } else if (lookup.error != null) {
@@ -142,8 +143,8 @@ public final class LookupSession {
                 router.cancelLookup(lookup);
             }
         }
-        keyCount -= entry.lookups.size();
-        router.releaseKeys(entry.lookups.size());
+        keyCount -= entry.lookups.length;
+        router.releaseKeys(entry.lookups.length);
         return entry;
     }
 }

@@ -32,7 +32,7 @@ final class RedisCommandReader extends SimpleChannelInboundHandler<RedisMessage>
 
     private final ClientConnection client;
     private final RedisCommands commands;
-    private List<byte[]> arguments = new ArrayList<>();
+    private List<byte[]> arguments = List.of();
     private long remainingCount;
     private int commandBytes;
     private int argumentOffset;
@@ -75,6 +75,7 @@ final class RedisCommandReader extends SimpleChannelInboundHandler<RedisMessage>
     private void beginCommand(RedisMessage message) {
         if (message instanceof ArrayHeaderRedisMessage header && header.length() <= MAX_ARGUMENT_COUNT) {
             remainingCount = Math.max(0, header.length());
+            arguments = new ArrayList<>(2);
         } else if (message instanceof InlineCommandRedisMessage line) {
             List<byte[]> words = WHITESPACE
                     .splitAsStream(line.content())
@@ -109,7 +110,7 @@ final class RedisCommandReader extends SimpleChannelInboundHandler<RedisMessage>
         argumentOffset += content.readableBytes();
         if (part instanceof LastBulkStringRedisContent && --remainingCount == 0) {
             commands.executeCommand(arguments);
-            arguments = new ArrayList<>();
+            arguments = List.of();
             commandBytes = 0;
         }
     }

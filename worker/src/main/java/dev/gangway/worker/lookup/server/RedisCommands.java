@@ -79,7 +79,8 @@ final class RedisCommands {
         switch (name) {
             case "GET" ->
                 submitLookup(
-                        createRequest(requireCount(name, arguments, 1, 1)),
+                        new LookupRequest(List.of(
+                                parseKey(requireCount(name, arguments, 1, 1).get(0)))),
                         answers -> writer.writeBytes(answers.get(0)));
             case "MGET" ->
                 submitLookup(createRequest(requireCount(name, arguments, 1, Integer.MAX_VALUE)), answers -> {
@@ -226,7 +227,9 @@ final class RedisCommands {
 
     /** The first argument is the key. */
     private void submitHashLookup(List<byte[]> arguments, Consumer<Map<String, String>> onFields) {
-        submitLookup(createRequest(arguments.subList(0, 1)), answers -> onFields.accept(parseFields(answers.get(0))));
+        submitLookup(
+                new LookupRequest(List.of(parseKey(arguments.get(0)))),
+                answers -> onFields.accept(parseFields(answers.get(0))));
     }
 
     private void writeFields(Map<String, String> fields, List<byte[]> arguments) {
