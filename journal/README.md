@@ -33,6 +33,7 @@ The [manual](../README.md) describes the present.
 - [window-rules](decisions/window-rules.md): `JobPlan` alone connects stages, and window stages have rules and aggregates.
 - [corrections](decisions/corrections.md): Rows stay final, and a corrections topic makes them exact after late records.
 - [corrections-checks](decisions/corrections-checks.md): The life of the corrections topic, and the checks that share no code with the engine.
+- [lookups](decisions/lookups.md): Lookups read the owner's window state, and stay exact and in order through restarts and updates.
 
 ### Recovery and placement
 

@@ -1,3 +1,76 @@
 # Lookups from the window state
 
-Status: implemented. [The manual](../../docs/lookups.md) has the interface.
+Status: implemented. [The manual](../../docs/lookups.md) has the interface, and [architecture](../../docs/architecture.md#lookups) the steps.
+
+## Problem
+
+A fraud scorer has 10 to 50 ms, and needs one card's current counts. The rows cannot give them: `on_event` writes nothing when a count falls, `having` drops rows, and a
+retried event has no row. Copying the rows into Redis adds a store that is neither exact nor exactly-once.
+
+The window state has the exact counts of every key at one window end, one hash probe away. They are a function of synced input, so no commit is needed before an answer.
+
+## Where a request runs
+
+| option | why not, or why |
+|---|---|
+| clients connect to a data loop | parsing, TLS and a flood would take the loop's time, and could not be bounded before they cost it |
+| a lookup thread reads the state under a lock | saves the data loop's wake-up, but every state class would need a concurrency contract, and the simulation could not run it |
+| **a lookup thread forwards to the owner's data loop** | four wake-ups for a lookup. The loop sees only binary batches, and returns raw numbers; the lookup thread writes the JSON |
+
+Forwarded lookups share the shuffle port, so no node file, firewall rule or port range changes. The Redis protocol and HTTP share one client port for the same reason.
+
+A worker gets routes only after its first client, since they would otherwise lengthen every restart. The unused thread had one wake-up a second, because Netty wakes a thread that has no timer. With one distant
+timer it has none (0 context switches in 5 s).
+
+Netty decodes the Redis protocol, but its aggregators buffer 512 MiB for an argument, and its encoder lacks RESP3, which Lettuce asks for by default. So those two parts are ours.
+`MULTI` exists because redis-py wraps every pipeline in it by default.
+
+## A window end must not decrease
+
+A restart undoes the state by 100 ms or more, and the other copy of a job may be behind.
+
+| option | result |
+|---|---|
+| each connection remembers a minimum for each key group | a busy connection then waits for the whole restart, on every key. Surviving state would not answer |
+| undo only when the replay has reached the old window end | moves the undo onto the restart's critical path, and does not cover a change of copy |
+| **the server keeps each key's last answer** in a direct-mapped table | an older answer is replaced by the kept one, which is still exact. Only a key that a collision has evicted within the undone interval waits |
+
+The check runs when an answer is delivered, not when it arrives: a pipelined request that waits can be overtaken by a later one for the same key.
+
+## State that looks ready
+
+`getEmittedThrough` is no version of the state, since a restore sets it first. An answer needs a window end that has reached it.
+
+That was not enough. A restore read only the history that later rows need: `position - size`. With a slide of an hour, the last ended window begins up to an hour earlier, so a restored key group would have
+answered with partial counts, or not at all for an hour. Restores and pins now start at that window. For a tumbling window this doubles the changelog that a restore reads, in the worst case. The changelogs
+of 0.5.0 lack that part, so an upgraded job answers from its first window end after the upgrade.
+
+## An update must not contradict an answer
+
+A switch happens at the highest committed or written position. The state can be further, with no row that shows it: a restamped copy that the old `retention` drops writes nothing. If its worker dies and
+`retention` is then shortened, the copy counts after all.
+
+| option | result |
+|---|---|
+| members report their highest answer at the fence | a dead worker reports nothing |
+| answer only for committed window ends | the state is never at one; it would need a second set of counts, and add a commit to every wait |
+| switch 5 s of watermark after the last commit | never ends while the watermark stands, as after an increase of `max_out_of_orderness` that the update is meant to undo |
+| **answer at most 5 s beyond a commit, and keep the former `retention` that far** | the switch does not wait. The end is also capped by the log's clock, so a healthy job's setting changes within 250 ms as before |
+
+The first version did that in every cluster. `UpdatedSettingsTest` showed the cost: a failed job's longer retention began 5 s later, and an event expired that 0.5.0 counts. So the coordinators now commit that
+lookups are in use before they send the first routes, and other clusters behave as before.
+
+The price is that lookups stop once the watermark is 5 s past the last commit, as in a long outage of the coordinators. After a long hold the watermark jumps by more than that, so such a lookup waits up to 2 s for the commit.
+
+Two cases remain, both found by reasoning and not reproduced. A record with a new field, sent while the command that extends the schema still runs, can be `malformed` for an answer and valid afterwards. And a whole group that is cut off
+from the coordinators, replaced, and still running over 5 s later under a held watermark can answer by the former `max_out_of_orderness`.
+
+## Floods
+
+A data loop gives queries a quarter of its time, by a cost model, since a timer around the work would miss the system calls. A router has four frames in flight for each loop, so a loop that defers them stops the router,
+whose next frames are larger and cheaper. A connection is not read above 512 pending keys, and the server refuses above 32,768. It does not stop reading when a client reads no replies: Jedis and redis-py write a whole pipeline first.
+
+## Checks
+
+Every simulation seed looks up keys at all workers, also at those that are cut off, and the recount compares each answer. `LookupTest` has a test for each trap above. Each failed with its mechanism disabled: the
+history of the last window, the former retention, the kept answers, and the wait for a commit. The first test of a restart passed without the kept answers, because commits had caught up with the stalled state before the undo.
