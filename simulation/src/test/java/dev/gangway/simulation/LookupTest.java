@@ -210,6 +210,22 @@ class LookupTest {
         assertThat(outcomes.get(outcomes.size() - 1).answer.readWindowEnd()).isGreaterThan(fixture.getTimeMs() - 1_000);
     }
 
+    /** The new leader's epoch numbers begin far below those that its predecessor has requested. */
+    @Test
+    void membersLearnOfCommitsAfterAnElectionDuringAHold() {
+        startJob(JOB, 0);
+        fixture.stopSending("job");
+        fixture.updateJob(JOB.replaceSource(JOB.source().replaceTiming(15_000, JobSpec.Mode.LIVE)));
+        fixture.sendEvent(1, fixture.getTimeMs());
+        base.simulator.runFor(Duration.ofMillis(14_800));
+        base.cluster.getConsensus().forceElection();
+
+        pollCards(12_000, 50);
+        assertThat(outcomes).allMatch(outcome -> outcome.error == null);
+        assertThat(outcomes.get(outcomes.size() - 1).answer.readWindowEnd())
+                .isGreaterThan(fixture.getTimeMs() - 16_000);
+    }
+
     @Test
     void suspendedAndCanceledJobsGiveErrorsAndNoZeros() {
         startJob(JOB, 0);

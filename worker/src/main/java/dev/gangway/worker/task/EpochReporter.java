@@ -60,6 +60,11 @@ final class EpochReporter {
                 source.getOperator().getStartCheck().isAmbiguous()
                         || stages.getStartCheck().isAmbiguous(),
                 stopwatch.takeSlowestTrace());
+        // A new leader continues from the last commit. Its predecessor's later epochs would hide the commits that
+        // follow.
+        while (!reports.isEmpty() && reports.getLast().epoch() > report.epoch()) {
+            reports.removeLast();
+        }
         if (reports.size() == MAX_REPORT_COUNT) {
             reports.remove();
         }
