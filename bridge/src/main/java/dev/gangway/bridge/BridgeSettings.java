@@ -5,9 +5,10 @@ package dev.gangway.bridge;
  *
  * @param startPosition where the first run starts
  * @param acceptDataLoss whether to continue although source records, or the stored position, were deleted
+ * @param threadCount the threads that copy the partitions of one task
  */
-public record BridgeSettings(StartPosition startPosition, boolean acceptDataLoss) {
-    public static final BridgeSettings DEFAULT = new BridgeSettings(StartPosition.EARLIEST, false);
+public record BridgeSettings(StartPosition startPosition, boolean acceptDataLoss, int threadCount) {
+    public static final BridgeSettings DEFAULT = new BridgeSettings(StartPosition.EARLIEST, false, 1);
 
     public enum StartPosition {
         EARLIEST,

@@ -8,6 +8,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -41,10 +43,22 @@ final class ConditionalAppender implements AutoCloseable {
 
     /** Returns once all batches are committed. After an exception, any of them may be. */
     void appendBatches(Map<Integer, List<SimpleRecord>> batches) {
+        sendBatches(batches, this::encodeBatch);
+    }
+
+    /** Appends {@code fence} unconditionally, so that the next append of each partition's writer is refused. */
+    void fenceWriters(List<TopicPartition> partitions, SimpleRecord fence) {
+        sendBatches(
+                partitions.stream().collect(Collectors.toMap(TopicPartition::partition, partition -> List.of(fence))),
+                (partition, records) -> MemoryRecords.withRecords(Compression.NONE, fence));
+    }
+
+    private void sendBatches(
+            Map<Integer, List<SimpleRecord>> batches, BiFunction<Integer, List<SimpleRecord>, MemoryRecords> encoder) {
         Map<Node, List<PartitionProduceData>> batchesByLeader = new HashMap<>();
         batches.forEach((partition, records) -> batchesByLeader
                 .computeIfAbsent(BrokerClient.findLeader(topic, partition), leader -> new ArrayList<>())
-                .add(new PartitionProduceData().setIndex(partition).setRecords(encodeBatch(partition, records))));
+                .add(new PartitionProduceData().setIndex(partition).setRecords(encoder.apply(partition, records))));
         Map<Node, AbstractRequest.Builder<?>> requests = new HashMap<>();
         batchesByLeader.forEach((leader, leaderBatches) -> requests.put(leader, createRequest(leaderBatches)));
         client.sendRequests(requests, ProduceResponse.class).forEach(response -> applyResponse(response, batches));

@@ -41,12 +41,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One side of a bridge: a topic, and the clients of its cluster. */
 public final class Endpoint implements AutoCloseable {
-    private static final int MAX_POLL_RECORDS = 20_000;
+    static final int MAX_POLL_RECORDS = 20_000;
+    private static final int SEARCH_FETCH_WAIT_MS = 10;
 
     private final String clusterName;
     private final String topic;
     private final Map<String, Object> config;
-    private Admin admin;
+    private volatile Admin admin;
 
     /** Null for {@code default.api.timeout.ms}. */
     private @Nullable Integer callTimeoutMs;
@@ -68,7 +69,7 @@ public final class Endpoint implements AutoCloseable {
     }
 
     /** Applies to the admin client and to later clients. */
-    public void replaceBootstrapServers(Object servers) {
+    public synchronized void replaceBootstrapServers(Object servers) {
         Map<String, Object> newConfig = copyConfig();
         if (!servers.equals(newConfig.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, servers))) {
             Admin newAdmin = Admin.create(newConfig);
@@ -89,12 +90,25 @@ public final class Endpoint implements AutoCloseable {
         return copy;
     }
 
-    Map<String, Object> copyConfig() {
+    synchronized Map<String, Object> copyConfig() {
         return new HashMap<>(config);
     }
 
     /** The consumer belongs to no group, reads committed records, and never resets its offsets. */
     KafkaConsumer<byte[], byte[]> createConsumer() {
+        return createConsumer(Map.of());
+    }
+
+    /** For a search, whose reads at a partition's end must not delay its next request on that connection. */
+    KafkaConsumer<byte[], byte[]> createSearchConsumer(IsolationLevel isolationLevel) {
+        return createConsumer(Map.of(
+                ConsumerConfig.ISOLATION_LEVEL_CONFIG,
+                isolationLevel.toString(),
+                ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG,
+                SEARCH_FETCH_WAIT_MS));
+    }
+
+    private KafkaConsumer<byte[], byte[]> createConsumer(Map<String, Object> overrides) {
         Map<String, Object> consumerConfig = copyConfig();
         consumerConfig.remove(ConsumerConfig.GROUP_ID_CONFIG);
         consumerConfig.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, MAX_POLL_RECORDS);
@@ -102,6 +116,7 @@ public final class Endpoint implements AutoCloseable {
         consumerConfig.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
         consumerConfig.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
         consumerConfig.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
+        consumerConfig.putAll(overrides);
         return new KafkaConsumer<>(consumerConfig, new ByteArrayDeserializer(), new ByteArrayDeserializer());
     }
 
@@ -169,6 +184,11 @@ public final class Endpoint implements AutoCloseable {
             throw new KafkaException("ListOffsets has returned no offset for a partition of " + this);
         }
         return offsets;
+    }
+
+    /** Aborts their open transactions. */
+    void fenceProducers(Collection<String> transactionalIds) {
+        waitForResult(admin.fenceProducers(transactionalIds).all());
     }
 
     /** Includes fenced brokers, whose addresses a topic's description lacks. Empty if the request fails, as before Kafka 4.0. */

@@ -3,7 +3,8 @@ package dev.gangway.bridge;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
@@ -11,13 +12,13 @@ import org.apache.kafka.common.header.internals.RecordHeader;
 /**
  * Numbers the copied records of each source partition. Unlike an offset, a sequence number does not decrease after a
  * restore of the source. The header {@code gangway.sequence.SOURCE} has {@code PARTITION:SEQUENCE}, separated by spaces. On
- * a position it has all partitions, and on a copied record that record's own number.
+ * a position it has all partitions of its task, and on a copied record that record's own number.
  */
 final class ExportSequences {
     static final String HEADER_PREFIX = "gangway.sequence.";
 
     private final String headerName;
-    private final Map<Integer, Long> lastSequences = new TreeMap<>();
+    private final Map<Integer, Long> lastSequences = new ConcurrentHashMap<>();
 
     ExportSequences(String sourceTopic) {
         headerName = HEADER_PREFIX + sourceTopic;
@@ -44,17 +45,20 @@ final class ExportSequences {
         return !lastSequences.equals(previous);
     }
 
-    long nextSequence(int partition) {
-        return lastSequences.merge(partition, 1L, Long::sum);
+    /** Numbers {@code count} further records, and returns the last number before them. One thread calls it for a partition. */
+    long addRecords(int partition, int count) {
+        return lastSequences.merge(partition, (long) count, Long::sum) - count;
     }
 
     Header formatHeader(int partition, long sequence) {
         return new RecordHeader(headerName, (partition + ":" + sequence).getBytes(US_ASCII));
     }
 
-    Header formatHeader() {
+    Header formatHeader(Set<Integer> partitions) {
         StringBuilder text = new StringBuilder();
-        lastSequences.forEach((partition, sequence) -> text.append(partition + ":" + sequence + " "));
+        partitions.stream()
+                .filter(lastSequences::containsKey)
+                .forEach(partition -> text.append(partition + ":" + lastSequences.get(partition) + " "));
         return new RecordHeader(headerName, text.toString().strip().getBytes(US_ASCII));
     }
 }

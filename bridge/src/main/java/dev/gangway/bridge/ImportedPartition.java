@@ -26,11 +26,13 @@ final class ImportedPartition {
     private static final int MAX_FRAMING_BYTES = 4_096;
 
     private final ArrayDeque<ConsumerRecord<byte[], byte[]>> pendingRecords = new ArrayDeque<>();
+    private final BridgeTask task;
     private final SourcePosition position;
     private long progressMs;
 
     /** {@code position} has the source partitions of this partition, and is updated in place. */
-    ImportedPartition(SourcePosition position, long progressMs) {
+    ImportedPartition(BridgeTask task, SourcePosition position, long progressMs) {
+        this.task = task;
         this.position = position;
         this.progressMs = progressMs;
     }
@@ -72,9 +74,24 @@ final class ImportedPartition {
                 : batch.remove(batch.size() - 1);
         List<Header> headers = new ArrayList<>(List.of(last.headers()));
         headers.add(position.formatHeader());
+        headers.addAll(formatProgressHeaders(task, progressMs));
+        batch.add(new SimpleRecord(last.timestamp(), last.key(), last.value(), headers.toArray(Header[]::new)));
+    }
+
+    private static List<Header> formatProgressHeaders(BridgeTask task, long progressMs) {
+        List<Header> headers = new ArrayList<>(task.formatHeaders());
         headers.add(
                 new RecordHeader(ProgressHeader.NAME, Long.toString(progressMs).getBytes(US_ASCII)));
-        batch.add(new SimpleRecord(last.timestamp(), last.key(), last.value(), headers.toArray(Header[]::new)));
+        return headers;
+    }
+
+    /** A record that jobs skip, and that changes neither the position nor a watermark. */
+    static SimpleRecord createFence(BridgeTask task) {
+        return new SimpleRecord(
+                System.currentTimeMillis(),
+                (byte[]) null,
+                null,
+                formatProgressHeaders(task, 0).toArray(Header[]::new));
     }
 
     /** A record that the log cannot store loses its content, and a job reports it as malformed. */

@@ -60,33 +60,46 @@ final class LastRecords {
         var records = findRecords(consumer, endOffsets, SourcePosition.HEADER, Long.MAX_VALUE);
         consumer.beginningOffsets(endOffsets.keySet()).forEach((partition, startOffset) -> {
             if (startOffset > 0 && !records.containsKey(partition.partition())) {
-                Sessions.reportLoss(
-                        settings,
-                        "retention may have deleted the bridge's position in " + partition
-                                + ", so starting again at --from could repeat or skip records");
+                reportDeletedPosition(partition, settings);
             }
         });
         return records;
     }
 
-    /** Reads each partition up to its offset in {@code stepEnds}. */
+    static void reportDeletedPosition(TopicPartition partition, BridgeSettings settings) {
+        Sessions.reportLoss(
+                settings,
+                "retention may have deleted the bridge's position in " + partition
+                        + ", so starting again at --from could repeat or skip records");
+    }
+
     private void searchUntil(Map<TopicPartition, Long> stepEnds) {
+        readUntil(consumer, stepEnds, record -> {
+            TopicPartition partition = new TopicPartition(record.topic(), record.partition());
+            if (record.offset() >= stepEnds.getOrDefault(partition, 0L)) {
+                return;
+            }
+            if (record.headers().lastHeader(headerName) == null) {
+                skippedCounts.merge(partition, 1L, Long::sum);
+            } else {
+                records.put(record.partition(), record);
+            }
+        });
+    }
+
+    /** Reads each partition at least up to its offset in {@code endOffsets}. */
+    static void readUntil(
+            Consumer<byte[], byte[]> consumer,
+            Map<TopicPartition, Long> endOffsets,
+            java.util.function.Consumer<ConsumerRecord<byte[], byte[]>> visitor) {
         long lastRecordNs = System.nanoTime();
-        while (stepEnds.entrySet().stream().anyMatch(end -> consumer.position(end.getKey()) < end.getValue())) {
+        while (endOffsets.entrySet().stream().anyMatch(end -> consumer.position(end.getKey()) < end.getValue())) {
             if (System.nanoTime() - lastRecordNs > READ_TIMEOUT_NS) {
-                throw new TimeoutException("cannot read the position from " + stepEnds.keySet());
+                throw new TimeoutException("cannot read the position from " + endOffsets.keySet());
             }
             for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL_TIMEOUT)) {
                 lastRecordNs = System.nanoTime();
-                TopicPartition partition = new TopicPartition(record.topic(), record.partition());
-                if (record.offset() >= stepEnds.getOrDefault(partition, 0L)) {
-                    continue;
-                }
-                if (record.headers().lastHeader(headerName) == null) {
-                    skippedCounts.merge(partition, 1L, Long::sum);
-                } else {
-                    records.put(record.partition(), record);
-                }
+                visitor.accept(record);
             }
         }
     }

@@ -4,14 +4,16 @@ import dev.gangway.commandsupport.CommandException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidTimestampException;
@@ -24,9 +26,6 @@ import org.apache.kafka.common.errors.RecordTooLargeException;
  */
 public final class Sessions {
     private static final long RETRY_DELAY_MS = 250;
-
-    /** Above the longest interval between the writes of an import. */
-    private static final long MIN_QUIET_PERIOD_MS = 1_500;
 
     private static final List<Class<? extends KafkaException>> PERMANENT_ERRORS = List.of(
             // Includes failures of authentication and authorization.
@@ -48,7 +47,9 @@ public final class Sessions {
             try {
                 session.runSession();
             } catch (KafkaException error) {
-                if (isPermanent(error)) {
+                if (hasCause(error, InterruptedException.class)) {
+                    throw new InterruptedException();
+                } else if (isPermanent(error)) {
                     throw CommandException.createFailure(describeError(error));
                 }
                 printStatus("retrying: " + describeError(error));
@@ -57,27 +58,31 @@ public final class Sessions {
         }
     }
 
-    /**
-     * Waits until no other process writes to {@code partitions}. Safety does not depend on this: it only keeps two
-     * processes from ending each other's sessions. The period is random so that they do not start together.
-     */
-    static void waitUntilNoAppends(KafkaConsumer<?, ?> consumer, List<TopicPartition> partitions)
-            throws InterruptedException {
-        Map<TopicPartition, Long> endOffsets = consumer.endOffsets(partitions);
-        boolean reported = false;
-        while (endOffsets.values().stream().anyMatch(offset -> offset > 0)) {
-            Thread.sleep(ThreadLocalRandom.current().nextLong(MIN_QUIET_PERIOD_MS, MIN_QUIET_PERIOD_MS * 3 / 2));
-            Map<TopicPartition, Long> previous = endOffsets;
-            endOffsets = consumer.endOffsets(partitions);
-            if (endOffsets.equals(previous)) {
-                return;
+    /** Runs each of {@code threads} until one fails. Throws that error once the others have ended at an interrupt. */
+    public static void runThreads(List<Session> threads) throws InterruptedException {
+        ExecutorService executor = Executors.newFixedThreadPool(threads.size());
+        CompletionService<Boolean> completions = new ExecutorCompletionService<>(executor);
+        try {
+            for (Session thread : threads) {
+                var unused = completions.submit(() -> {
+                    thread.runSession();
+                    return true;
+                });
             }
-            if (!reported) {
-                reported = true;
-                printStatus("on standby: another process writes to topic="
-                        + partitions.get(0).topic());
-            }
+            completions.take().get();
+        } catch (ExecutionException error) {
+            throw rethrowUnchecked(Objects.requireNonNull(error.getCause()));
+        } finally {
+            executor.shutdownNow();
+            executor.awaitTermination(Long.MAX_VALUE, TimeUnit.DAYS);
         }
+    }
+
+    static RuntimeException rethrowUnchecked(Throwable error) {
+        if (error instanceof Error fatal) {
+            throw fatal;
+        }
+        throw error instanceof RuntimeException unchecked ? unchecked : new IllegalStateException(error);
     }
 
     /** Ends the command, unless the operator has accepted the loss. */

@@ -21,10 +21,12 @@ import org.jspecify.annotations.Nullable;
 public final class SourceMonitor implements AutoCloseable {
     /** Every record that reached Kafka before the monotonic time {@code progressMs} is below {@code endOffsets}. */
     record Probe(Uuid topicId, Map<Integer, Long> endOffsets, long progressMs) {
-        boolean isReached(SourcePosition position) {
+        /** {@code position} covers some of the {@code partitionCount} partitions that its reader knows. */
+        boolean isReached(SourcePosition position, int partitionCount) {
             return topicId.equals(position.topicId())
-                    && endOffsets.entrySet().stream()
-                            .allMatch(end -> position.getOffset(end.getKey()) >= end.getValue());
+                    && endOffsets.size() == partitionCount
+                    && position.nextOffsets().keySet().stream()
+                            .allMatch(index -> position.getOffset(index) >= endOffsets.getOrDefault(index, 0L));
         }
     }
 

@@ -114,6 +114,7 @@ record SourcePosition(
         for (Header header : record.headers()) {
             if (!header.key().equals(HEADER)
                     && !header.key().equals(FINGERPRINT_HEADER)
+                    && !header.key().equals(BridgeTask.HEADER)
                     && !header.key().startsWith(ExportSequences.HEADER_PREFIX)
                     && !header.key().equals(ProgressHeader.NAME)) {
                 headers.add(header);

@@ -3,7 +3,6 @@ package dev.gangway.bridge;
 import static dev.gangway.bridge.RecordFingerprint.computeFingerprint;
 
 import java.time.Duration;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -28,9 +28,10 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
-/** Reads all partitions of a source topic from their stored positions, and never skips a record unreported. */
+/** Reads some partitions of a source topic from their stored positions, and never skips a record unreported. */
 final class SourceReader implements AutoCloseable {
     private static final long TOPIC_CHECK_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
     private static final long FINGERPRINT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(15);
@@ -38,6 +39,7 @@ final class SourceReader implements AutoCloseable {
 
     private final Endpoint source;
     private final TopicDescription topic;
+    private final List<TopicPartition> partitions;
     private final BridgeSettings settings;
     private final KafkaConsumer<byte[], byte[]> consumer;
     private final Metric connectionCountMetric;
@@ -52,10 +54,18 @@ final class SourceReader implements AutoCloseable {
     private long lastCheckNs = System.nanoTime();
 
     SourceReader(Endpoint source, TopicDescription topic, BridgeSettings settings) {
-        this(source, topic, settings, false);
+        this(source, topic, partition -> true, settings, false);
     }
 
-    SourceReader(Endpoint source, TopicDescription topic, BridgeSettings settings, boolean usesFingerprints) {
+    SourceReader(
+            Endpoint source,
+            TopicDescription topic,
+            IntPredicate hasPartition,
+            BridgeSettings settings,
+            boolean usesFingerprints) {
+        partitions = Endpoint.listPartitions(topic).stream()
+                .filter(partition -> hasPartition.test(partition.partition()))
+                .toList();
         this.usesFingerprints = usesFingerprints;
         this.source = source;
         this.topic = topic;
@@ -73,7 +83,6 @@ final class SourceReader implements AutoCloseable {
      * @param findPosition returns the stored position that covers a source partition, or null before the first write
      */
     void seekPositions(IntFunction<@Nullable SourcePosition> findPosition) {
-        List<TopicPartition> partitions = Endpoint.listPartitions(topic);
         Map<TopicPartition, OffsetAndMetadata> earliestOffsets = source.fetchPositions(topic, OffsetSpec.earliest());
         Map<TopicPartition, OffsetAndMetadata> latestOffsets = source.fetchPositions(topic, OffsetSpec.latest());
         Set<TopicPartition> unreadPartitions = new HashSet<>();
@@ -107,7 +116,7 @@ final class SourceReader implements AutoCloseable {
             }
         }
         readFingerprints(unreadPartitions);
-        assignPartitions(partitions);
+        assignPartitions();
     }
 
     /** The high half of a Gangway topic's id is its cluster's, which a restore changes. Fingerprints then verify the position. */
@@ -119,9 +128,9 @@ final class SourceReader implements AutoCloseable {
     }
 
     /** Reads the record before each position of {@code --from latest}, or of a release that stored no fingerprints. */
-    private void readFingerprints(Set<TopicPartition> partitions) {
-        consumer.assign(partitions);
-        partitions.forEach(partition -> consumer.seek(partition, getNextOffset(partition) - 1));
+    private void readFingerprints(Set<TopicPartition> unreadPartitions) {
+        consumer.assign(unreadPartitions);
+        unreadPartitions.forEach(partition -> consumer.seek(partition, getNextOffset(partition) - 1));
         long lastRecordNs = System.nanoTime();
         while (!consumer.assignment().isEmpty()) {
             if (System.nanoTime() - lastRecordNs > FINGERPRINT_TIMEOUT_NS) {
@@ -140,7 +149,7 @@ final class SourceReader implements AutoCloseable {
     }
 
     /** Discards the prefetched records. */
-    private void assignPartitions(Collection<TopicPartition> partitions) {
+    private void assignPartitions() {
         consumer.unsubscribe();
         consumer.assign(partitions);
         partitions.forEach(this::seekPartition);
@@ -166,6 +175,11 @@ final class SourceReader implements AutoCloseable {
             describeUnchangedTopic();
             lastCheckNs = System.nanoTime();
         }
+        if (partitions.isEmpty()) {
+            // An import's target has more partitions than its source.
+            Utils.sleep(timeout.toMillis());
+            return ConsumerRecords.empty();
+        }
         try {
             ConsumerRecords<byte[], byte[]> records = consumer.poll(timeout);
             if (usesFingerprints) {
@@ -186,7 +200,7 @@ final class SourceReader implements AutoCloseable {
         if (connectionCount == previousCount) {
             return false;
         }
-        assignPartitions(consumer.assignment());
+        assignPartitions();
         return true;
     }
 
@@ -273,7 +287,8 @@ final class SourceReader implements AutoCloseable {
 
     private TopicDescription describeUnchangedTopic() {
         TopicDescription current = source.describeTopic();
-        if (!current.topicId().equals(topic.topicId()) || current.partitions().size() != nextOffsets.size()) {
+        if (!current.topicId().equals(topic.topicId())
+                || current.partitions().size() != topic.partitions().size()) {
             throw new KafkaException("the id or the partition count of " + source + " has changed");
         }
         return current;
@@ -318,6 +333,10 @@ final class SourceReader implements AutoCloseable {
                 source + " has lost records at offset=" + offset + " of partition=" + partition.partition()
                         + ", which now has the offsets from " + startOffset + " to " + endOffset);
         resetPosition(partition, Math.max(startOffset, Math.min(offset, endOffset)));
+    }
+
+    int getTopicPartitionCount() {
+        return topic.partitions().size();
     }
 
     /** The position after the polled records. Later polls change it. */

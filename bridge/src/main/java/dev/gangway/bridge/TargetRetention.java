@@ -13,7 +13,7 @@ final class TargetRetention {
 
     private final Endpoint target;
     private final BridgeSettings settings;
-    private long retentionMs;
+    private volatile long retentionMs;
 
     TargetRetention(Endpoint target, BridgeSettings settings) {
         this.target = target;

@@ -3,6 +3,7 @@ package dev.gangway.bridge;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.fail;
 
 import dev.gangway.commandsupport.CommandException;
 import dev.gangway.testsupport.FakeKafkaBroker;
@@ -185,9 +186,11 @@ class DeposedLeaderTest {
         };
         consumer.updateBeginningOffsets(Map.of(partition, 0L));
         consumer.updateEndOffsets(Map.of(partition, endOffset));
-        var record =
-                Exporter.takeOverPosition(producer, consumer, partition.topic(), Duration.ZERO, BridgeSettings.DEFAULT);
-        return record == null ? null : SourcePosition.parseHeader(record);
+        producer.initTransactions();
+        PositionTopic topic = new PositionTopic(partition.topic(), BridgeTask.WHOLE_TOPIC, 1, Duration.ZERO);
+        long markerOffset = topic.fenceOtherTasks(producer, consumer, ids -> fail("no other task has written"));
+        return SourcePosition.parseHeader(topic.readPositions(consumer, markerOffset, BridgeSettings.DEFAULT)
+                .get(0));
     }
 
     private Endpoint openSource() {

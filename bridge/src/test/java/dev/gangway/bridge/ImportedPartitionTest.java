@@ -16,7 +16,8 @@ class ImportedPartitionTest {
     private static final Uuid TOPIC_ID = new Uuid(1, 1);
     private static final SourcePosition POLLED = createPosition(Map.of(0, 20L, 1, 99L, 2, 7L));
 
-    private final ImportedPartition partition = new ImportedPartition(createPosition(Map.of(0, 10L, 2, 5L)), 1000);
+    private final ImportedPartition partition =
+            new ImportedPartition(BridgeTask.WHOLE_TOPIC, createPosition(Map.of(0, 10L, 2, 5L)), 1000);
 
     @Test
     void onlyTheLastBatchOfAPollHasItsPositionAndProgress() {

@@ -2,7 +2,7 @@ package dev.gangway.cli.bridge;
 
 import dev.gangway.bridge.Endpoint;
 import dev.gangway.bridge.Exporter;
-import dev.gangway.bridge.Importer;
+import dev.gangway.bridge.ImportSessions;
 import dev.gangway.bridge.SourceMonitor;
 import dev.gangway.cli.command.Help;
 import dev.gangway.commandsupport.CommandException;
@@ -42,13 +42,16 @@ public final class BridgeCommand {
                             description = "Advance the watermark at least this often (default 100ms).")
                     Duration progressInterval)
             throws IOException, InterruptedException {
+        options.validateCounts();
         if (progressInterval.isZero()) {
             throw CommandException.createUsageError("--progress-interval must be positive");
         }
         try (Endpoint source = options.openKafka(options.sourceTopic);
                 Endpoint target = options.openGangway(options.targetTopic);
                 SourceMonitor monitor = new SourceMonitor(source, progressInterval, retryTimeout)) {
-            options.runSessions(target, () -> Importer.runSession(source, target, monitor, options.createSettings()));
+            options.runTasks(
+                    target,
+                    task -> new ImportSessions(source, target, monitor, options.createSettings(), task)::runSession);
         }
     }
 
@@ -58,10 +61,10 @@ public final class BridgeCommand {
             footer = Help.EXAMPLE
                     + "bridge export --dir /tmp/gangway --kafka-config kafka.properties card-counts card-counts")
     static void exportTopic(@Mixin BridgeOptions options) throws IOException, InterruptedException {
+        options.validateCounts();
         try (Endpoint target = options.openKafka(options.targetTopic);
                 Endpoint source = options.openGangway(options.sourceTopic)) {
-            Exporter exporter = new Exporter(source, target, options.createSettings());
-            options.runSessions(source, exporter::runSession);
+            options.runTasks(source, task -> new Exporter(source, target, options.createSettings(), task)::runSession);
         }
     }
 }

@@ -1,6 +1,7 @@
 package dev.gangway.cli.bridge;
 
 import dev.gangway.bridge.BridgeSettings;
+import dev.gangway.bridge.BridgeTask;
 import dev.gangway.bridge.Endpoint;
 import dev.gangway.bridge.Sessions;
 import dev.gangway.cli.cluster.ClusterTarget;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.ConfigException;
@@ -25,6 +27,8 @@ final class BridgeOptions {
     /** Lets a bridge leave a paused log node soon. */
     private static final int GANGWAY_REQUEST_TIMEOUT_MS = 3_000;
 
+    private static final int MAX_DEFAULT_THREAD_COUNT = 4;
+    private static final int MAX_PARALLELISM = 64;
     private static final int GANGWAY_API_TIMEOUT_MS = 10_000;
     private static final long COORDINATOR_RETRY_DELAY_MS = 1_000;
 
@@ -52,11 +56,48 @@ final class BridgeOptions {
             description = "Continue although source records, or the stored position, were deleted.")
     private boolean acceptDataLoss;
 
+    @Option(
+            names = "--processes",
+            paramLabel = "COUNT",
+            description = "The processes that share the partitions (default 1). Each is a standby for the others.")
+    private int processCount = 1;
+
+    @Option(names = "--process-index", paramLabel = "INDEX", description = "Which of them this is, from 0 (default 0).")
+    private int processIndex;
+
+    @Option(
+            names = "--threads",
+            paramLabel = "COUNT",
+            description = "The threads that copy this process's partitions (default: one for each core, up to 4).")
+    private int threadCount =
+            Math.min(MAX_DEFAULT_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
+
     @Mixin
     private ClusterTarget cluster;
 
     BridgeSettings createSettings() {
-        return new BridgeSettings(startPosition, acceptDataLoss);
+        return new BridgeSettings(startPosition, acceptDataLoss, threadCount);
+    }
+
+    void validateCounts() {
+        requireRange("--processes", processCount, 1, MAX_PARALLELISM);
+        requireRange("--process-index", processIndex, 0, processCount - 1);
+        requireRange("--threads", threadCount, 1, MAX_PARALLELISM);
+    }
+
+    private static void requireRange(String option, int value, int min, int max) {
+        if (value < min || value > max) {
+            throw CommandException.createUsageError(
+                    option + " must be from " + min + " to " + max + ", but is " + value);
+        }
+    }
+
+    /** Runs the sessions of each task, until one has an error that a retry cannot resolve. */
+    void runTasks(Endpoint gangway, Function<BridgeTask, Sessions.Session> sessionFactory) throws InterruptedException {
+        Sessions.runThreads(BridgeTask.listTasks(processIndex, processCount).stream()
+                .map(sessionFactory)
+                .<Sessions.Session>map(session -> () -> runSessions(gangway, session))
+                .toList());
     }
 
     Endpoint openKafka(String topic) throws IOException {
@@ -77,7 +118,7 @@ final class BridgeOptions {
     }
 
     /** After a timeout or a failure of DNS, the log nodes that {@code gangway} knows may all have been replaced. */
-    void runSessions(Endpoint gangway, Sessions.Session session) throws InterruptedException {
+    private void runSessions(Endpoint gangway, Sessions.Session session) throws InterruptedException {
         Sessions.runUntilFailure(() -> {
             try {
                 session.runSession();

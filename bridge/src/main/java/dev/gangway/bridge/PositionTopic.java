@@ -1,0 +1,213 @@
+package dev.gangway.bridge;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.header.Header;
+
+/**
+ * One task's view of the compacted topic in which all tasks of an export store their positions. A consumer group's offsets
+ * would expire. Each record names its task, and is a position or a <b>marker</b>, which only shows that the task runs.
+ *
+ * <p>A deposed Kafka leader still answers consumers, from a prefix of the log. So each read ends at a marker that the task has
+ * just committed.
+ */
+final class PositionTopic {
+    private static final long MARKER_POLL_INTERVAL_MS = 10;
+    private static final int MAX_STEP_COUNT = 4_096;
+
+    private final TopicPartition partition;
+    private final BridgeTask task;
+    private final int sourcePartitionCount;
+    private final Duration markerTimeout;
+
+    PositionTopic(String name, BridgeTask task, int sourcePartitionCount, Duration markerTimeout) {
+        partition = new TopicPartition(name, 0);
+        this.task = task;
+        this.sourcePartitionCount = sourcePartitionCount;
+        this.markerTimeout = markerTimeout;
+    }
+
+    ProducerRecord<byte[], byte[]> createMarker() {
+        return createRecord("session", List.of());
+    }
+
+    ProducerRecord<byte[], byte[]> createPosition(List<Header> headers) {
+        return createRecord("position", headers);
+    }
+
+    private ProducerRecord<byte[], byte[]> createRecord(String kind, List<Header> headers) {
+        ProducerRecord<byte[], byte[]> record = new ProducerRecord<>(
+                partition.topic(), 0, task.appendName(kind).getBytes(US_ASCII), new byte[0], headers);
+        task.formatHeaders().forEach(record.headers()::add);
+        return record;
+    }
+
+    /** The open transaction of a dead task hides all later records from other consumers than {@code uncommitted}. */
+    void waitUntilVacant(Takeover takeover, Consumer<byte[], byte[]> uncommitted) throws InterruptedException {
+        long endOffset = fetchEndOffset(uncommitted);
+        if (endOffset == 0 && !task.isStandby()) {
+            return;
+        }
+        uncommitted.assign(List.of(partition));
+        uncommitted.seek(partition, endOffset);
+        takeover.waitUntilVacant(partition.topic(), () -> {
+            // A broker that does not answer fails the session, instead of seeming to have no writer.
+            long lastOffset = fetchEndOffset(uncommitted);
+            Set<BridgeTask> writers = new HashSet<>();
+            LastRecords.readUntil(
+                    uncommitted, Map.of(partition, lastOffset), record -> writers.add(BridgeTask.parseHeader(record)));
+            writers.removeIf(writer -> !sharesPartition(writer));
+            return writers;
+        });
+    }
+
+    private boolean sharesPartition(BridgeTask other) {
+        return task.listPartitions(sourcePartitionCount).stream().anyMatch(other::hasPartition);
+    }
+
+    /**
+     * Fences the tasks of other process counts that may copy one of this task's partitions, and returns the offset of a
+     * marker after all their records.
+     *
+     * <p>A task writes a position only once a marker of its own has followed those of all tasks that it has fenced, with no
+     * other between. So the writers of the last positions and of the markers after them are the only ones that may still run.
+     * A task that starts meanwhile finds this one's marker, and fences it in turn.
+     */
+    long fenceOtherTasks(
+            Producer<byte[], byte[]> producer,
+            Consumer<byte[], byte[]> uncommitted,
+            java.util.function.Consumer<Collection<String>> fenceProducers)
+            throws InterruptedException {
+        for (long checkedOffset = 0; ; ) {
+            long markerOffset = commitMarker(producer);
+            Set<String> transactionalIds = new HashSet<>();
+            for (var record : readBack(uncommitted, checkedOffset, markerOffset, task)) {
+                BridgeTask writer = BridgeTask.parseHeader(record);
+                if (writer.count() != task.count() && sharesPartition(writer)) {
+                    transactionalIds.add(writer.appendName(partition.topic()));
+                }
+            }
+            if (transactionalIds.isEmpty()) {
+                return markerOffset;
+            }
+            fenceProducers.accept(transactionalIds);
+            checkedOffset = markerOffset;
+        }
+    }
+
+    /** By source partition, the record of the last position before the marker. It includes those of the other tasks. */
+    Map<Integer, ConsumerRecord<byte[], byte[]>> readPositions(
+            Consumer<byte[], byte[]> committed, long markerOffset, BridgeSettings settings)
+            throws InterruptedException {
+        Map<Integer, ConsumerRecord<byte[], byte[]>> positions = new HashMap<>();
+        for (var record : readBack(committed, 0, markerOffset, BridgeTask.WHOLE_TOPIC)) {
+            listPositionedPartitions(record).forEach(index -> positions.putIfAbsent(index, record));
+        }
+        if (!positions.keySet().containsAll(task.listPartitions(sourcePartitionCount))
+                && fetchStartOffset(committed) > 0) {
+            LastRecords.reportDeletedPosition(partition, settings);
+        }
+        return positions;
+    }
+
+    private List<Integer> listPositionedPartitions(ConsumerRecord<?, ?> record) {
+        return record.headers().lastHeader(SourcePosition.HEADER) == null
+                ? List.of()
+                : IntStream.range(0, sourcePartitionCount)
+                        .filter(BridgeTask.parseHeader(record)::hasPartition)
+                        .boxed()
+                        .toList();
+    }
+
+    /** The last record of each key before the marker, newest first, until each partition of {@code sought} has had a position. */
+    private List<ConsumerRecord<byte[], byte[]>> readBack(
+            Consumer<byte[], byte[]> consumer, long minOffset, long markerOffset, BridgeTask sought)
+            throws InterruptedException {
+        waitUntilVisible(consumer, markerOffset);
+        long startOffset = Math.max(minOffset, fetchStartOffset(consumer));
+        Set<Integer> missingPartitions = new HashSet<>(sought.listPartitions(sourcePartitionCount));
+        List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
+        Set<String> keys = new HashSet<>();
+        consumer.assign(List.of(partition));
+        for (long endOffset = markerOffset, stepCount = 16;
+                endOffset > startOffset;
+                stepCount = Math.min(2 * stepCount, MAX_STEP_COUNT)) {
+            long stepStart = Math.max(startOffset, endOffset - stepCount);
+            consumer.seek(partition, stepStart);
+            ArrayDeque<ConsumerRecord<byte[], byte[]>> step = new ArrayDeque<>();
+            long stepEnd = endOffset;
+            LastRecords.readUntil(consumer, Map.of(partition, stepEnd), record -> {
+                if (record.offset() < stepEnd) {
+                    step.addFirst(record);
+                }
+            });
+            for (var record : step) {
+                if (keys.add(Arrays.toString(record.key()))) {
+                    records.add(record);
+                    listPositionedPartitions(record).forEach(missingPartitions::remove);
+                }
+                if (missingPartitions.isEmpty()) {
+                    return records;
+                }
+            }
+            endOffset = stepStart;
+        }
+        return records;
+    }
+
+    private void waitUntilVisible(Consumer<byte[], byte[]> consumer, long markerOffset) throws InterruptedException {
+        long deadlineMs = SourceMonitor.getMonotonicTimeMs() + markerTimeout.toMillis();
+        while (fetchEndOffset(consumer) <= markerOffset) {
+            if (SourceMonitor.getMonotonicTimeMs() >= deadlineMs) {
+                throw new TimeoutException("the broker that answers for topic=" + partition.topic()
+                        + " lacks the committed offset=" + markerOffset + ", and may be a deposed leader");
+            }
+            Thread.sleep(MARKER_POLL_INTERVAL_MS);
+        }
+    }
+
+    private long fetchStartOffset(Consumer<?, ?> consumer) {
+        return consumer.beginningOffsets(List.of(partition)).getOrDefault(partition, 0L);
+    }
+
+    private long fetchEndOffset(Consumer<?, ?> consumer) {
+        return consumer.endOffsets(List.of(partition)).getOrDefault(partition, 0L);
+    }
+
+    /** Returns the marker's offset. Fails if another session has fenced this one. */
+    private long commitMarker(Producer<byte[], byte[]> producer) throws InterruptedException {
+        producer.beginTransaction();
+        Future<RecordMetadata> marker = producer.send(createMarker());
+        producer.commitTransaction();
+        try {
+            if (!marker.get().hasOffset()) {
+                throw new KafkaException(
+                        "Kafka has acknowledged a record of topic=" + partition.topic() + " without its offset");
+            }
+            return marker.get().offset();
+        } catch (ExecutionException error) {
+            throw new KafkaException(error.getCause());
+        }
+    }
+}
