@@ -42,7 +42,7 @@ public final class Sessions {
     private Sessions() {}
 
     /** Ends only with an error that a retry cannot resolve. */
-    public static void runUntilFailure(Session session) throws InterruptedException {
+    public static void runUntilFailure(BridgeTask task, Session session) throws InterruptedException {
         while (true) {
             try {
                 session.runSession();
@@ -52,7 +52,7 @@ public final class Sessions {
                 } else if (isPermanent(error)) {
                     throw CommandException.createFailure(describeError(error));
                 }
-                printStatus("retrying: " + describeError(error));
+                printStatus(task.prefixMessage("retrying: " + describeError(error)));
                 Thread.sleep(RETRY_DELAY_MS);
             }
         }

@@ -16,8 +16,9 @@ class SessionsTest {
         // An invalid IPv6 literal fails like an unknown host name, without a DNS query.
         ArrayDeque<String> addresses = new ArrayDeque<>(List.of("[::1::2]:9092", "no-port"));
 
-        assertThatThrownBy(() ->
-                        Sessions.runUntilFailure(() -> Admin.create(Map.of("bootstrap.servers", addresses.remove()))
+        assertThatThrownBy(() -> Sessions.runUntilFailure(
+                        BridgeTask.WHOLE_TOPIC,
+                        () -> Admin.create(Map.of("bootstrap.servers", addresses.remove()))
                                 .close()))
                 .isInstanceOf(CommandException.class)
                 .hasMessageContaining("no-port");

@@ -12,6 +12,7 @@ import dev.gangway.systemtests.support.Waiting;
 import dev.gangway.testsupport.TestPorts;
 import dev.gangway.verifier.recount.LogRecord;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -128,8 +129,8 @@ class ExportAfterRestoreTest {
                 assertExportedRecords(broker, export);
             }
             restoreColdCopy(directory, usesRestoreCommand);
-            // The session's marker, its initial position, the accepted loss and the new fingerprint.
-            int expectedCount = countPositionRecords(broker) + 4;
+            // The session's initial position, the accepted loss and the new fingerprint.
+            int expectedCount = countPositionRecords(broker) + 3;
             try (Command export = startExport(" --accept-data-loss", kafkaConfig)) {
                 Waiting.waitUntil(() -> countPositionRecords(broker), count -> count >= expectedCount);
                 assertThat(export.requireRunning().readStderr()).contains("accepted data loss");
@@ -191,6 +192,7 @@ class ExportAfterRestoreTest {
             Waiting.waitUntil(
                     () -> {
                         consumer.poll(Duration.ofMillis(100)).forEach(records::add);
+                        records.removeIf(record -> !isPositionKey(record.key()));
                         return records.size();
                     },
                     count -> count > recordIndex);
@@ -211,9 +213,13 @@ class ExportAfterRestoreTest {
     }
 
     private int countPositionRecords(KafkaBroker broker) {
-        return broker.getClients()
-                .readTopics(List.of(getPositionTopic()), "read_committed")
-                .size();
+        return (int) broker.getClients().readTopics(List.of(getPositionTopic()), "read_committed").stream()
+                .filter(record -> isPositionKey(record.key()))
+                .count();
+    }
+
+    private static boolean isPositionKey(byte[] key) {
+        return new String(key, StandardCharsets.US_ASCII).equals("position");
     }
 
     private static void takeColdCopy(Path directory) throws IOException {

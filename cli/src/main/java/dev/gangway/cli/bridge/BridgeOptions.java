@@ -95,8 +95,7 @@ final class BridgeOptions {
     /** Runs the sessions of each task, until one has an error that a retry cannot resolve. */
     void runTasks(Endpoint gangway, Function<BridgeTask, Sessions.Session> sessionFactory) throws InterruptedException {
         Sessions.runThreads(BridgeTask.listTasks(processIndex, processCount).stream()
-                .map(sessionFactory)
-                .<Sessions.Session>map(session -> () -> runSessions(gangway, session))
+                .<Sessions.Session>map(task -> () -> runSessions(gangway, task, sessionFactory.apply(task)))
                 .toList());
     }
 
@@ -118,8 +117,8 @@ final class BridgeOptions {
     }
 
     /** After a timeout or a failure of DNS, the log nodes that {@code gangway} knows may all have been replaced. */
-    private void runSessions(Endpoint gangway, Sessions.Session session) throws InterruptedException {
-        Sessions.runUntilFailure(() -> {
+    private void runSessions(Endpoint gangway, BridgeTask task, Sessions.Session session) throws InterruptedException {
+        Sessions.runUntilFailure(task, () -> {
             try {
                 session.runSession();
             } catch (KafkaException error) {
