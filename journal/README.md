@@ -105,6 +105,7 @@ The [manual](../README.md) describes the present.
 ### Bridges, commands and deployment
 
 - [kafka-bridge](decisions/kafka-bridge.md): Bridges copy each record once, with their position stored in the target.
+- [parallel-bridges](decisions/parallel-bridges.md): Threads and processes share a bridge's partitions, and one priority rule decides each takeover.
 - [export-sequences](decisions/export-sequences.md): Sequence numbers in the exported rows reveal a lost export position.
 - [job-run](decisions/job-run.md): `job run` replaces the shuffle with an external sort, on all cores and in bounded memory.
 - [local-cluster](decisions/local-cluster.md): A marker on the command line identifies a node's process, and `cluster stop` sends SIGKILL.
