@@ -3,7 +3,7 @@ package dev.gangway.operators.correction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.gangway.operators.format.bytes.ByteWriter;
-import dev.gangway.operators.format.encoder.RuleRowEncoder;
+import dev.gangway.operators.format.encoder.RowEncoder;
 import dev.gangway.operators.format.json.JsonText;
 import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.stage.DeferredState;
@@ -35,7 +35,7 @@ public final class CorrectionRules {
 
     private final TupleLayout storedTuples;
     private final UpdatedDuration maxLateness;
-    private final RuleRowEncoder encoder;
+    private final RowEncoder encoder;
     private final long intervalMs;
     private final long largestSizeMs;
     private final long minWindowEnd;
@@ -49,8 +49,8 @@ public final class CorrectionRules {
                 new WindowRules(rules.extraKeyFields(), rules.where(), rules.aggregates(), rules.having(), List.of()));
         storedTuples = new TupleLayout(rules);
         maxLateness = job.buildMaxLateness();
-        encoder = RuleRowEncoder.createJsonEncoder(
-                RowLayout.createLayout(job, window), List.of(TOPIC_FIELD, DELETED_FIELD));
+        encoder =
+                RowEncoder.createJsonEncoder(RowLayout.createLayout(job, window), List.of(TOPIC_FIELD, DELETED_FIELD));
         intervalMs = window.computeCorrectionIntervalMs();
         largestSizeMs = window.findLargestSizeMs();
         minWindowEnd = findSlideEnd(window.findRowTime(minWindowStart));
@@ -112,14 +112,9 @@ public final class CorrectionRules {
         return time - Math.floorMod(time, window.slideMs()) + window.slideMs();
     }
 
-    /** The offset of the key within the key or tuple at {@code offset}. */
-    static int findKeyOffset(byte[] array, int offset) {
-        return array[offset] == Key.TUPLE_TAG ? offset + Key.TUPLE_HEADER_BYTES : offset;
-    }
-
     /** A view of the key of the key or tuple at {@code offset}. */
     static ByteBuffer wrapKey(byte[] array, int offset) {
-        int keyOffset = findKeyOffset(array, offset);
+        int keyOffset = TupleLayout.findKeyOffset(array, offset);
         return ByteBuffer.wrap(array, keyOffset, Key.getEncodedLength(array, keyOffset));
     }
 

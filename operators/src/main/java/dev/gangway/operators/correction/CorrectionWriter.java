@@ -7,12 +7,12 @@ import dev.gangway.operators.format.value.Key;
 import dev.gangway.protocol.log.OutputPosition;
 
 /** Writes corrections as record batches, and counts those of the current round. */
-final class CorrectionWriter implements RecordBatchWriter.RowContent {
+final class CorrectionWriter {
     private final CorrectionRules rules;
     private final RecordBatchWriter batches = new RecordBatchWriter();
     private final Key key = new Key();
-    private byte[] row = new byte[0];
-    private boolean deleted;
+    private final ByteWriter keyText = new ByteWriter(0);
+    private final ByteWriter value = new ByteWriter(0);
     private long rowTime;
     private int rowCount;
 
@@ -27,21 +27,12 @@ final class CorrectionWriter implements RecordBatchWriter.RowContent {
     void writeCorrection(LateKey lateKey, byte[] newRow, boolean isDeletion) {
         rowCount = rowTime == lateKey.roundEnd() - 1 ? Math.incrementExact(rowCount) : 1;
         rowTime = lateKey.roundEnd() - 1;
-        key.setEncoded(lateKey.copyEncoding(), 0);
-        row = newRow;
-        deleted = isDeletion;
+        keyText.clear();
+        rules.writeRecordKey(key.setEncoded(lateKey.copyEncoding(), 0), keyText);
+        value.clear();
+        rules.writeValue(newRow, isDeletion, value);
         batches.setTimestampMs(lateKey.roundEnd());
-        batches.appendRow(this);
-    }
-
-    @Override
-    public void writeKey(ByteWriter output) {
-        rules.writeRecordKey(key, output);
-    }
-
-    @Override
-    public void writeValue(ByteWriter output) {
-        rules.writeValue(row, deleted, output);
+        batches.appendKeyedRow(keyText, value.getArray(), 0, value.getLength());
     }
 
     /** Passes all corrections to the sink, and returns the position after the last. */

@@ -5,8 +5,9 @@ import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.state.ChangelogRange;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.StateEntry;
-import dev.gangway.operators.window.CountCombiner;
+import dev.gangway.operators.window.EntryCombiner;
 import dev.gangway.operators.window.Increments;
+import dev.gangway.operators.window.TupleLayout;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -25,6 +26,7 @@ import java.util.stream.Collectors;
  */
 final class HistoryScan {
     private static final int FILTER_BITS_PER_KEY = 64;
+    private static final int MAX_COMBINED_BYTES = 32 << 10;
 
     private final CorrectionRules rules;
     private final EntrySource entries;
@@ -37,7 +39,7 @@ final class HistoryScan {
     private final BitSet keyFilter;
 
     private final int filterMask;
-    private final CountCombiner combiner;
+    private final EntryCombiner combiner;
     private final ByteWriter tuple = new ByteWriter(64);
     private List<LateKey> lateKeys;
     private long endTime;
@@ -58,7 +60,7 @@ final class HistoryScan {
         this.maxBytes = maxBytes;
         firstRoundEnd = lateKeys.get(0).roundEnd();
         combinedRoundEnd = firstRoundEnd - rules.getIntervalMs();
-        combiner = new CountCombiner(rules.createTupleLayout(), this::addMovedEntry);
+        combiner = new EntryCombiner(rules.createTupleLayout(), true);
         filterMask = Integer.highestOneBit(2 * FILTER_BITS_PER_KEY * lateKeys.size()) - 1;
         keyFilter = new BitSet(filterMask + 1);
 
@@ -83,12 +85,12 @@ final class HistoryScan {
             if (entry == null && !entries.isFinished()) {
                 return false;
             } else if (entry == null || entry.getTime() >= endTime) {
-                combiner.drainIncrements();
+                addMovedEntries();
                 return true;
             }
             work.chargeScan();
             byte[] array = entries.getArray();
-            if (keyFilter.get(findFilterBit(array, CorrectionRules.findKeyOffset(array, entry.getKeyOffset())))) {
+            if (keyFilter.get(findFilterBit(array, TupleLayout.findKeyOffset(array, entry.getKeyOffset())))) {
                 work.chargeEntries(1);
                 addEntry(entry, array);
             }
@@ -111,26 +113,32 @@ final class HistoryScan {
             history.addEntry(entry, array);
         }
         if (isCorrectable && history.containsTime(rules.findEventSlideStart(entry))) {
-            if (entry.getTime() >= combinedRoundEnd) {
-                combiner.drainIncrements();
-                combinedRoundEnd = rules.findRoundEnd(entry.getTime());
+            if (entry.getTime() >= combinedRoundEnd || combiner.getByteCount() > MAX_COMBINED_BYTES) {
+                addMovedEntries();
+                combinedRoundEnd = Math.max(combinedRoundEnd, rules.findRoundEnd(entry.getTime()));
             }
             long slideStart = rules.findEventSlideStart(entry);
             rules.copyTuple(entry, array, tuple);
-            combiner.addIncrement(
-                    slideStart, slideStart, Increments.ONE_ON_TIME, tuple.getArray(), 0, tuple.getLength());
+            combiner.addEntry(slideStart, slideStart, Increments.ONE_ON_TIME, tuple.getArray(), 0, tuple.getLength());
         }
         if (memory.getUsedBytes() > maxBytes) {
             reduceMemory(entry.getTime());
         }
     }
 
-    private void addMovedEntry(long time, long increment, long unusedHash, byte[] array, int offset, int length) {
-        KeyHistory history = histories.get(CorrectionRules.wrapKey(array, offset));
-        if (history != null) {
-            history.addMovedEntry(new KeyHistory.MovedEntry(
-                    time, increment, Arrays.copyOfRange(array, offset, offset + length), combinedRoundEnd));
+    private void addMovedEntries() {
+        for (int index = 0; index < combiner.getEntryCount(); index++) {
+            int offset = combiner.getKeyOffset(index);
+            KeyHistory history = histories.get(CorrectionRules.wrapKey(combiner.getKeys(), offset));
+            if (history != null) {
+                history.addMovedEntry(new KeyHistory.MovedEntry(
+                        combiner.getTime(index),
+                        combiner.getIncrement(index),
+                        Arrays.copyOfRange(combiner.getKeys(), offset, offset + combiner.getKeyLength(index)),
+                        combinedRoundEnd));
+            }
         }
+        combiner.clearEntries();
     }
 
     /** Only the moved entries of a single key can exceed the budget. */

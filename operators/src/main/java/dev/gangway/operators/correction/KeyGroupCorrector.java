@@ -72,7 +72,7 @@ public final class KeyGroupCorrector {
     /** Gets each batch that the attempt writes to the changelog. */
     public void observeBatch(byte[] batch) {
         entry.wrapBatch(batch, 0, batch.length, Long.MIN_VALUE);
-        while (entry.readNextEntry()) {
+        while (!entry.hasOnlyEvenValues() && entry.readNextEntry()) {
             if (rules.isCorrectable(entry)) {
                 if (!hasPendingRounds()) {
                     position =

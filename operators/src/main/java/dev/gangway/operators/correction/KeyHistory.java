@@ -40,15 +40,13 @@ final class KeyHistory {
             return;
         }
         int capacity = entries.getArray().length;
-        int offset = entries.reserveBytes(StateEntry.MAX_HEADER_BYTES + entry.getKeyLength());
-        entries.truncate(StateEntry.encodeEntry(
-                entries.getArray(),
-                offset,
+        StateEntry.writeEntry(
+                entries,
                 entry.getTime() - startTime,
                 entry.getValue(),
                 array,
                 entry.getKeyOffset(),
-                entry.getKeyLength()));
+                entry.getKeyLength());
         if (entries.getArray().length > capacity) {
             memory.addBytes(entries.getArray().length - capacity);
         }

@@ -15,6 +15,7 @@ public final class ChangelogReader extends StateEntry {
     private long timestamp;
     private int nextOffset;
     private int limit;
+    private boolean hasOnlyEvenValues;
 
     /**
      * Positions the cursor before the first entry.
@@ -30,8 +31,7 @@ public final class ChangelogReader extends StateEntry {
         }
         records.wrapBatch(batch, offset, length).readNextRecord();
         int valueOffset = records.getValueOffset();
-        if ((batch[valueOffset] & ~(ChangelogWriter.CONTINUED_FLAG | ChangelogWriter.CONTINUATION_FLAG))
-                != ChangelogWriter.FORMAT_VERSION) {
+        if ((batch[valueOffset] & ~ChangelogWriter.FLAG_MASK) != ChangelogWriter.FORMAT_VERSION) {
             throw new IllegalStateException("a changelog batch has formatVersion=" + batch[valueOffset]
                     + "; this release reads only version " + ChangelogWriter.FORMAT_VERSION);
         }
@@ -42,6 +42,7 @@ public final class ChangelogReader extends StateEntry {
                     + " is below minTime=" + minTime);
         }
         timestamp = Long.reverseBytes(Bytes.getLong(batch, offset + RecordBatches.MAX_TIMESTAMP_OFFSET));
+        hasOnlyEvenValues = (batch[valueOffset] & ChangelogWriter.EVEN_VALUES_FLAG) != 0;
         array = batch;
         nextOffset = valueOffset + ChangelogWriter.HEADER_BYTES;
         limit = valueOffset + records.getValueLength();
@@ -66,6 +67,21 @@ public final class ChangelogReader extends StateEntry {
     /** Above the time of every entry, and at most the end of the last step. */
     public long getTimestamp() {
         return timestamp;
+    }
+
+    /** If false, an entry may have an odd value. */
+    public boolean hasOnlyEvenValues() {
+        return hasOnlyEvenValues;
+    }
+
+    /** Where the next entry starts. */
+    public int getNextOffset() {
+        return nextOffset;
+    }
+
+    /** The offset after the last entry. */
+    public int getLimit() {
+        return limit;
     }
 
     /** Returns false after the last entry. */

@@ -22,6 +22,10 @@ public final class ChangelogWriter {
     /** The batch has only further entries of the previous batch's last step. */
     static final int CONTINUATION_FLAG = 0x20;
 
+    /** No entry has an odd value, so a window's batch has no late entry. Formats 1 to 6 never have this flag. */
+    static final int EVEN_VALUES_FLAG = 0x40;
+
+    static final int FLAG_MASK = CONTINUED_FLAG | CONTINUATION_FLAG | EVEN_VALUES_FLAG;
     static final int HEADER_BYTES = 1 + Long.BYTES;
 
     private final RecordBatchWriter batches = new RecordBatchWriter(Long.MIN_VALUE);
@@ -31,6 +35,8 @@ public final class ChangelogWriter {
     private boolean isContinuation;
     private long baseTime;
     private long lastTime;
+    /** The union of the bits of the batch's values. */
+    private long valueBits;
 
     public ChangelogWriter() {
         this(2 * RecordBatchWriter.SPLIT_BYTES);
@@ -64,19 +70,20 @@ public final class ChangelogWriter {
         }
         if (entries.getLength() == 0) {
             baseTime = time;
+            valueBits = 0;
             entries.writeByte(isContinuation ? FORMAT_VERSION | CONTINUATION_FLAG : FORMAT_VERSION);
             entries.writeLong(baseTime);
         }
-        int offset = entries.reserveBytes(StateEntry.MAX_HEADER_BYTES + keyLength);
-        entries.truncate(
-                StateEntry.encodeEntry(entries.getArray(), offset, time - baseTime, value, key, keyOffset, keyLength));
+        StateEntry.writeEntry(entries, time - baseTime, value, key, keyOffset, keyLength);
         lastTime = time;
+        valueBits |= value;
     }
 
     /** Writes the unfinished batch, if it has entries. */
     public void finishBatch() {
         if (entries.getLength() > 0) {
             isContinuation = false;
+            entries.getArray()[0] |= (byte) ((valueBits & 1) == 0 ? EVEN_VALUES_FLAG : 0);
             batches.setTimestampMs(Math.max(minTimestamp, lastTime + 1));
             batches.appendRow(null, entries);
             batches.finishBatch();

@@ -1,5 +1,6 @@
 package dev.gangway.operators.state;
 
+import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.format.bytes.Bytes;
 import dev.gangway.operators.format.value.Key;
 
@@ -19,6 +20,13 @@ public class StateEntry {
     private long value;
     private int keyOffset;
     private int keyLength;
+
+    /** Appends an entry to {@code target}. */
+    public static void writeEntry(
+            ByteWriter target, long timeDelta, long value, byte[] key, int keyOffset, int keyLength) {
+        int offset = target.reserveBytes(MAX_HEADER_BYTES + keyLength);
+        target.truncate(encodeEntry(target.getArray(), offset, timeDelta, value, key, keyOffset, keyLength));
+    }
 
     /** Returns the offset after the entry. The bytes after it may be overwritten. */
     public static int encodeEntry(

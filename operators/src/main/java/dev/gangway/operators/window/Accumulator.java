@@ -4,35 +4,49 @@ import dev.gangway.operators.format.encoder.RowResults;
 
 /**
  * One aggregate of one key group. It owns {@link #getWordCount} longs of each key's record, from {@code offset} of
- * {@code words}, which are 0 in a new record. An entry has one long for it, the {@code value}.
+ * {@code words}, which are 0 in a new record. An entry's tuple has one value for it.
  *
- * <p>An invertible aggregate implements {@link #addValue} and {@link #addToAllSizes}. Any other implements {@link #observeValue} and {@link
- * #clearWords}, and is rebuilt from the entries after an undo.
+ * <p>An aggregate without an inverse ignores a removal. It must then drop old values by their event times, and accept a
+ * value repeatedly: after an undo it is cleared, and gets the values of the window again.
  */
 interface Accumulator {
+    /** How an entry changes the windows of its key. Reusable. */
+    final class Change {
+        /** The {@link KeyWords word} of the key's slot. */
+        long slotWord;
+        /** Bit i is set if the window of the size with index i changes. It is 0 if the value is only passed again. */
+        int sizeMask;
+        /** How often the value is added. A negative factor removes it. */
+        long factor;
+        /** The start of the slide of the entry's event time. */
+        long eventTime;
+        /** The start of the largest window. */
+        long minEventTime;
+    }
+
     int getWordCount();
 
-    /** Adds {@code value} to the window of one size {@code factor} times. A negative factor removes it. */
-    default void addValue(long[] words, int offset, int sizeIndex, long value, long factor) {}
+    /** Applies the value at {@code valueOffset} of {@code array}. */
+    void applyValue(long[] words, int offset, byte[] array, int valueOffset, Change change);
 
-    /** Adds {@code value} once to the window of each size. */
-    default void addToAllSizes(long[] words, int offset, long value) {}
+    /** Stores the result of each size, from the index {@code firstResult} on. */
+    void readResults(long[] words, int offset, long windowEnd, RowResults results, int firstResult);
 
-    /**
-     * Adds {@code value} to every window that starts at or before {@code eventTime}.
-     *
-     * @param minEventTime no window will start before it
-     */
-    default void observeValue(long[] words, int offset, long eventTime, long value, long minEventTime) {}
+    default boolean isInvertible() {
+        return true;
+    }
 
-    /** Loads the memory outside the record that {@link #observeValue} will use, and returns any of it. */
+    /** Drops the values of an aggregate without an inverse, and frees their memory. */
+    default void clearWords(long[] words, int offset) {}
+
+    /** Loads the memory that adding a value to a record will use outside of it, and returns any of that. */
     default long prefetchWords(long[] words, int offset) {
         return 0;
     }
 
-    /** Drops the observed values, and frees their memory. */
-    default void clearWords(long[] words, int offset) {}
+    /** Loads the memory that depends on the values of {@code block}. */
+    default void prefetchValues(EntryBlock block, byte[] array, TupleLayout tuples, int aggregateIndex) {}
 
-    /** Stores the result of each size, from the index {@code firstResult} on. */
-    void readResults(long[] words, int offset, long windowEnd, RowResults results, int firstResult);
+    /** Frees the memory that no key uses. */
+    default void releaseMemory() {}
 }

@@ -1,27 +1,28 @@
 package dev.gangway.operators.window;
 
 import dev.gangway.operators.format.encoder.RowResults;
+import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.state.MemoryAccount;
 
 /**
- * An exact distinct count. An entry's value is a position in the {@link OccurrenceLog}. Adding an occurrence supersedes
- * the previous one of its pair.
+ * An exact distinct count. A table has a slot for each pair of a key and a value in the largest window. Its key is the
+ * value, and its fields are the address of the key's record, and for each size the number of the pair's entries.
  *
- * <p>Invariant: a key's count for a size is the number of its occurrences in that window that are not superseded. So an
- * expiry reads only its own occurrence, and the log is read sequentially.
- *
- * <p>An expired occurrence may outlive its key's record. It is in no window, so it changes no count of the key that
- * takes the address.
+ * <p>Invariant: a key's result for a size is the number of its pairs that have an entry in that window.
  */
 final class DistinctAccumulator implements Accumulator {
-    final OccurrenceIndex index;
-    private final OccurrenceLog log;
-    private final int sizeCount;
+    private static final int ADDRESS_FIELD = 1;
+    private static final int FIRST_COUNT_FIELD = 2;
 
-    DistinctAccumulator(int sizeCount, MemoryAccount memory) {
+    private final long[] prefetchWords = WindowScratch.getCurrent().prefetchWords;
+    private final KeyTable pairs;
+    private final int sizeCount;
+    private final int largestSizeIndex;
+
+    DistinctAccumulator(int sizeCount, int largestSizeIndex, MemoryAccount memory) {
         this.sizeCount = sizeCount;
-        log = new OccurrenceLog(memory);
-        index = new OccurrenceIndex(log, memory);
+        this.largestSizeIndex = largestSizeIndex;
+        pairs = new KeyTable(1 + sizeCount, new KeyRecords(0, memory), memory);
     }
 
     @Override
@@ -29,41 +30,46 @@ final class DistinctAccumulator implements Accumulator {
         return sizeCount;
     }
 
-    /** No two entries have the same occurrence, so {@code factor} is 1 or -1, or 0 for a late entry that was undone. */
     @Override
-    public void addValue(long[] words, int offset, int sizeIndex, long value, long factor) {
-        if (value != OccurrenceIndex.NO_OCCURRENCE && factor != 0) {
-            words[offset + sizeIndex] += factor * log.addMembership(value, sizeIndex, (int) factor);
+    public void applyValue(long[] words, int offset, byte[] array, int valueOffset, Change change) {
+        if (change.sizeMask == 0 || Key.isMissing(array, valueOffset)) {
+            return;
         }
+        long word = computePairWord(array, valueOffset, change.slotWord);
+        int address = KeyWords.getAddress(change.slotWord);
+        long[] segment = pairs.reserveSegment(word);
+        int index = pairs.findSlot(segment, pairs.getHomeIndex(segment, word), word, array, valueOffset);
+        while (segment[index] != 0 && segment[index + ADDRESS_FIELD] != address) {
+            index = pairs.findSlot(segment, pairs.getNextIndex(segment, index), word, array, valueOffset);
+        }
+        if (segment[index] == 0) {
+            pairs.insertKey(segment, index, word, array, valueOffset);
+            segment[index + ADDRESS_FIELD] = address;
+        }
+        int counts = index + FIRST_COUNT_FIELD;
+        for (int mask = change.sizeMask, sizeIndex = 0; mask != 0; mask >>>= 1, sizeIndex++) {
+            long oldCount = segment[counts + sizeIndex];
+            long newCount = oldCount + (change.factor & -(mask & 1));
+            segment[counts + sizeIndex] = newCount;
+            words[offset + sizeIndex] += (-newCount >>> (Long.SIZE - 1)) - (-oldCount >>> (Long.SIZE - 1));
+        }
+        if (change.factor < 0 && segment[counts + largestSizeIndex] == 0) {
+            pairs.removeSlot(segment, index);
+        }
+    }
+
+    private static long computePairWord(byte[] array, int valueOffset, long keyWord) {
+        return KeyWords.combineWords(KeyWords.computeWord(array, valueOffset, true), keyWord);
     }
 
     @Override
-    public void addToAllSizes(long[] words, int offset, long value) {
-        for (int sizeIndex = 0; sizeIndex < sizeCount; sizeIndex++) {
-            addValue(words, offset, sizeIndex, value, 1);
+    public void prefetchValues(EntryBlock block, byte[] array, TupleLayout tuples, int aggregateIndex) {
+        for (int index = 0; index < block.entryCount; index++) {
+            int valueOffset = tuples.findValueOffset(array, block.offsets[index], aggregateIndex);
+            prefetchWords[index] = computePairWord(array, valueOffset, block.keyWords[index]);
         }
-    }
-
-    /** Loads the occurrences, and with {@code includesPrevious} those that they supersede. Overwrites {@code positions}. */
-    void prefetchOccurrences(long[] positions, int count, boolean includesPrevious) {
-        log.prefetchOccurrences(positions, count);
-        int previousCount = 0;
-        for (int index = 0; includesPrevious && index < count; index++) {
-            positions[previousCount] = log.getPreviousPosition(positions[index]);
-            previousCount += positions[previousCount] >= log.getHeadPosition() ? 1 : 0;
-        }
-        log.prefetchOccurrences(positions, previousCount);
-    }
-
-    /** Called once when the window end passes an entry: forwards if {@code sign} is 1, and backwards if it is -1. */
-    void supersedePrevious(long[] words, int offset, long value, int sign) {
-        long previous = value == OccurrenceIndex.NO_OCCURRENCE ? 0 : log.getPreviousPosition(value);
-        if (previous >= log.getHeadPosition()) {
-            int memberships = log.toggleSuperseded(previous);
-            for (int sizeIndex = 0; sizeIndex < sizeCount; sizeIndex++) {
-                words[offset + sizeIndex] -= (long) sign * OccurrenceLog.decodeMembership(memberships, sizeIndex);
-            }
-        }
+        pairs.prefetchSlots(prefetchWords, block.entryCount);
+        pairs.prefetchRecords(prefetchWords, block.entryCount);
     }
 
     @Override
@@ -71,5 +77,10 @@ final class DistinctAccumulator implements Accumulator {
         for (int sizeIndex = 0; sizeIndex < sizeCount; sizeIndex++) {
             results.lowWords[firstResult + sizeIndex] = words[offset + sizeIndex];
         }
+    }
+
+    @Override
+    public void releaseMemory() {
+        pairs.releaseIfEmpty();
     }
 }

@@ -1,5 +1,6 @@
 package dev.gangway.operators.window;
 
+import dev.gangway.operators.format.bytes.Bytes;
 import dev.gangway.operators.format.encoder.RowResults;
 import dev.gangway.operators.format.value.FieldValue;
 import dev.gangway.operators.state.MemoryAccount;
@@ -57,7 +58,19 @@ final class MaximumAccumulator implements Accumulator {
     }
 
     @Override
-    public void observeValue(long[] words, int offset, long eventTime, long value, long minEventTime) {
+    public boolean isInvertible() {
+        return false;
+    }
+
+    @Override
+    public void applyValue(long[] words, int offset, byte[] array, int valueOffset, Change change) {
+        if (change.factor > 0) {
+            observeValue(words, offset, change.eventTime, Bytes.getLong(array, valueOffset), change.minEventTime);
+        }
+    }
+
+    /** Adds {@code value} to every window that starts at or before {@code eventTime}. None starts before {@code minEventTime}. */
+    void observeValue(long[] words, int offset, long eventTime, long value, long minEventTime) {
         if (value == FieldValue.NO_NUMBER) {
             return;
         }

@@ -1,7 +1,5 @@
 package dev.gangway.operators.window;
 
-import dev.gangway.protocol.job.Watermarks;
-
 /** Rounds times to multiples of a slide. It remembers the last result, since consecutive times are mostly close. */
 final class Slide {
     private final long slideMs;
@@ -30,10 +28,5 @@ final class Slide {
     /** Whether every window of {@code sizeMs} that contains {@code eventTime} has ended at {@code effectiveTime}. */
     boolean isTooLate(long eventTime, long effectiveTime, long sizeMs) {
         return eventTime < findEnd(effectiveTime) - sizeMs;
-    }
-
-    /** The start of the interval around {@code time} that no window end and no barrier divides, so its counts may be summed. */
-    long findSummingStart(long time) {
-        return Math.max(findStart(time), Watermarks.roundDownToStep(time));
     }
 }

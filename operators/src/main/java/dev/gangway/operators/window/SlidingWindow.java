@@ -1,304 +1,361 @@
 package dev.gangway.operators.window;
 
-import dev.gangway.operators.format.encoder.RowResults;
+import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.state.EntryCursor;
+import dev.gangway.operators.state.MemoryAccount;
+import dev.gangway.protocol.job.Watermarks;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves a window end over a key group's entries, forwards or backwards, and updates the counts.
+ * Moves a window over a key group's entries, forwards or backwards, and updates the {@link WindowTotals}.
  *
- * <p>Invariant: a key's count for size S is the sum of its entries with an effective time below {@code windowEnd} and
- * an event time of at least {@code windowEnd - S}. Each log has a cursor at its first entry that was not added. For
- * each size, one is at the first on-time entry that has not expired; late entries expire through the
- * {@link LateEntryIndex}. Window ends and sizes are multiples of the slide.
+ * <p>Invariant: the totals for size S have the entries with an effective time below {@code windowEnd} and an event time
+ * of at least {@code horizon - S}. Both are multiples of the slide, and are equal where rows are written. A restore first
+ * moves the horizon to the last window end without rows, so it adds each entry once, and expires none.
+ *
+ * <p>Each log has a cursor at its first entry that was not added. For each size, one is at the first on-time entry that it
+ * counts or will count. Late entries expire through the {@link LateEntryIndex}.
  */
 final class SlidingWindow {
-    private final CountRecords records;
-    private final @Nullable AggregateTable aggregates;
+    /** The size of the filter for the keys that an undo has changed. */
+    private static final int UNDO_FILTER_BITS = 20;
 
-    /** Null unless the stage writes a row for each event. */
-    private final IncludedFieldsLog.@Nullable Cursor eventCursor;
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    private record LateEvent(long eventTime, byte[] array, int offset) {}
 
-    private final long[] sizesMs;
-    private final int largestSizeIndex;
-    private final WindowLog.Cursor onTimeCursor;
+    private final WindowSizes sizes;
+    private final Slide slide;
+    private final WindowTotals totals;
+    private final WindowEntries entries;
+    private final WindowLog.Cursor addCursor;
     private final WindowLog.Cursor lateCursor;
     private final WindowLog.Cursor[] expiryCursors;
+    /** Null unless the stage writes a row for each event. Its entries have the included fields. */
+    private final WindowLog.@Nullable Cursor eventCursor;
 
     private final LateEntryIndex lateEntries;
-
     /** For each size, the lowest event time of a late entry that it counts. */
     private final long[] earliestLateTimes;
 
-    /** For each size, the number of entries from its expiry cursor on whose counts were prefetched. */
-    private final int[] prefetchedCounts;
-
-    /** The same for the entries that are added next. They may have been appended several barriers ago. */
-    private int prefetchedAdditionCount;
-
     private long windowEnd;
+    private long horizon;
     private long work;
 
-    SlidingWindow(
-            WindowLog onTimeLog,
-            WindowLog lateLog,
-            CountRecords records,
-            LateEntryIndex lateEntries,
-            @Nullable AggregateTable aggregates,
-            @Nullable IncludedFieldsLog includedFields,
-            long[] sizesMs,
-            int largestSizeIndex,
-            long windowEnd) {
-        this.lateEntries = lateEntries;
-        this.records = records;
-        this.aggregates = aggregates;
-        eventCursor = includedFields == null ? null : includedFields.getRowCursor();
-        this.sizesMs = sizesMs;
-        this.largestSizeIndex = largestSizeIndex;
-        this.windowEnd = windowEnd;
-        onTimeCursor = onTimeLog.getAddCursor();
-        lateCursor = lateLog.getAddCursor();
-
-        expiryCursors = new WindowLog.Cursor[sizesMs.length];
-        Arrays.setAll(expiryCursors, unused -> onTimeLog.createCursor());
-        earliestLateTimes = new long[sizesMs.length];
+    SlidingWindow(WindowSizes sizes, long slideMs, WindowTotals totals, WindowEntries entries, MemoryAccount memory) {
+        this.sizes = sizes;
+        this.totals = totals;
+        this.entries = entries;
+        slide = new Slide(slideMs);
+        windowEnd = slide.findStart(Watermarks.MIN);
+        horizon = windowEnd;
+        WindowScratch scratch = WindowScratch.getCurrent();
+        addCursor = entries.onTimeLog.createCursor(scratch.getBlock(0));
+        lateCursor = entries.lateLog.createCursor(scratch.getBlock(1));
+        eventCursor = entries.eventLog == null ? null : entries.eventLog.createCursor(scratch.getBlock(2));
+        lateEntries = new LateEntryIndex(scratch.getBlock(3), totals.inlinesKeys(), memory);
+        expiryCursors = new WindowLog.Cursor[sizes.getCount()];
+        Arrays.setAll(expiryCursors, sizeIndex -> entries.onTimeLog.createCursor(scratch.getBlock(4 + sizeIndex)));
+        earliestLateTimes = new long[sizes.getCount()];
         Arrays.fill(earliestLateTimes, EntryCursor.END_TIME);
-        prefetchedCounts = new int[sizesMs.length];
+        totals.setMinEventTime(horizon - sizes.largestMs);
     }
 
     long getWindowEnd() {
         return windowEnd;
     }
 
-    /** The number of times that an entry or a record was visited. */
+    long getHorizon() {
+        return horizon;
+    }
+
+    /** The number of times that an entry was visited. */
     long getWork() {
         return work;
     }
 
-    /** False only if all counts are 0. */
-    boolean hasCounts() {
-        return expiryCursors[largestSizeIndex].getTime() < windowEnd || earliestLateTimes[largestSizeIndex] < windowEnd;
+    /** The size of the entries that are not counted yet. */
+    long countUnaddedBytes() {
+        return eventCursor != null && eventCursor.getTime() < EntryCursor.END_TIME
+                ? eventCursor.countRemainingBytes()
+                : addCursor.countRemainingBytes() + lateCursor.countRemainingBytes();
     }
 
-    /** No count changes while the window end is at most the returned time. */
-    long findNextChangeTime() {
-        long changeTime = Math.min(onTimeCursor.getTime(), lateCursor.getTime());
-        for (int sizeIndex = 0; sizeIndex < sizesMs.length; sizeIndex++) {
-            long earliestTime = Math.min(expiryCursors[sizeIndex].getTime(), earliestLateTimes[sizeIndex]);
-            changeTime = Math.min(changeTime, earliestTime + sizesMs[sizeIndex]);
-        }
-        return changeTime;
+    /** No entry is added while the window end is at most the returned time. */
+    long findNextEntryTime() {
+        return Math.min(addCursor.getTime(), lateCursor.getTime());
     }
 
-    /** Call it after entries were appended to the logs. */
-    void resumeCursors() {
-        onTimeCursor.resumeAtEnd();
-        lateCursor.resumeAtEnd();
-        if (eventCursor != null) {
-            eventCursor.resumeAtEnd();
+    /** No entry expires while the horizon is at most the returned time. */
+    long findNextExpiryTime() {
+        long expiryTime = EntryCursor.END_TIME;
+        for (int sizeIndex = 0; sizeIndex < expiryCursors.length; sizeIndex++) {
+            long time = expiryCursors[sizeIndex].getTime();
+            long earliestTime = Math.min(time < windowEnd ? time : EntryCursor.END_TIME, earliestLateTimes[sizeIndex]);
+            expiryTime = Math.min(expiryTime, earliestTime + sizes.sizesMs[sizeIndex]);
         }
-        for (EntryCursor cursor : expiryCursors) {
-            cursor.resumeAtEnd();
-        }
-    }
-
-    /** Call it after the logs were truncated at or after the window end. */
-    void seekCursors() {
-        onTimeCursor.seekTime(windowEnd);
-        lateCursor.seekTime(windowEnd);
-        if (eventCursor != null) {
-            eventCursor.seekTime(windowEnd);
-        }
-        for (int sizeIndex = 0; sizeIndex < sizesMs.length; sizeIndex++) {
-            expiryCursors[sizeIndex].seekTime(windowEnd - sizesMs[sizeIndex]);
-            earliestLateTimes[sizeIndex] = lateEntries.findEventTime(windowEnd - sizesMs[sizeIndex]);
-        }
-    }
-
-    /** Removes the late entries that no window at or after {@code minWindowEnd} counts. */
-    void releaseBefore(long minWindowEnd) {
-        lateEntries.removeEventsBefore(minWindowEnd - sizesMs[largestSizeIndex]);
-    }
-
-    /** Moves the window end forwards to a time that is at most {@link #findNextChangeTime}. */
-    void skipTo(long newWindowEnd) {
-        windowEnd = newWindowEnd;
+        return expiryTime;
     }
 
     /**
-     * Moves the window end forwards; with rows, at most to the first one above {@link #findNextChangeTime}.
+     * Moves the horizon forwards.
      *
-     * @param targetEnd how far the following calls will move it; the counts that they update are prefetched
-     * @param writeRows whether to write a row for each key with an entry in the last slide, or for each such event
+     * @param prefetchHorizon how far the following calls will move it; the totals that they update are prefetched
      */
-    void advanceTo(long newWindowEnd, long targetEnd, boolean writeRows, WindowScratch scratch) {
-        windowEnd = newWindowEnd;
-        for (int sizeIndex = 0; sizeIndex < sizesMs.length; sizeIndex++) {
-            long windowStart = windowEnd - sizesMs[sizeIndex];
-            expireOnTimeEntries(sizeIndex, targetEnd - sizesMs[sizeIndex], scratch.batch.prefetchAddresses);
-            if (earliestLateTimes[sizeIndex] < windowStart) {
-                work += lateEntries.addToCounts(earliestLateTimes[sizeIndex], windowStart, sizeIndex, -1);
-                earliestLateTimes[sizeIndex] = lateEntries.findEventTime(windowStart);
-            }
-        }
-        int markedCount = addEntries(writeRows && eventCursor == null, targetEnd, scratch);
-        for (int index = 0; index < markedCount; index++) {
-            records.writeRow(scratch.markedAddresses[index], windowEnd, scratch.rowWriter);
-        }
-        for (; eventCursor != null && eventCursor.getTime() < windowEnd; eventCursor.moveToNext()) {
-            if (writeRows) {
-                scratch.rowWriter.includeFields(eventCursor);
-                records.writeRow(eventCursor.getAddress(), windowEnd, scratch.rowWriter);
-            }
-        }
-    }
-
-    void readResults(int address, RowResults results) {
-        long[] words = records.getWords(address);
-        int record = RecordPages.getOffset(address);
-        if (aggregates == null) {
-            System.arraycopy(words, record + CountRecords.getCountField(0), results.lowWords, 0, sizesMs.length);
-        } else {
-            aggregates.readResults(words, record, windowEnd, results);
-        }
-    }
-
-    /** Writes the row of each key with a non-zero count. */
-    void writeAllRows(CountRowWriter rows) {
-        work += records.writeAllRows(largestSizeIndex, windowEnd, rows);
-    }
-
-    /** Moves the window end backwards. The logs must still have the entries of that window. */
-    void rewindTo(long newWindowEnd) {
-        BitSet changedAddresses = aggregates != null && aggregates.observesValues() ? new BitSet() : null;
-        for (onTimeCursor.seekTime(newWindowEnd); onTimeCursor.getTime() < windowEnd; onTimeCursor.moveToNext()) {
-            addToWindows(onTimeCursor.getTime(), onTimeCursor, -1);
-            if (aggregates != null) {
-                aggregates.supersedeOccurrences(onTimeCursor.getAddress(), onTimeCursor.readValues(), -1);
-            }
-            if (changedAddresses != null) {
-                changedAddresses.set(onTimeCursor.getAddress());
-            }
-        }
-        for (lateCursor.seekTime(newWindowEnd); lateCursor.getTime() < windowEnd; lateCursor.moveToNext()) {
-            addLateEntry(-1);
-            if (changedAddresses != null) {
-                changedAddresses.set(lateCursor.getAddress());
-            }
-        }
-        for (int sizeIndex = 0; sizeIndex < sizesMs.length; sizeIndex++) {
-            long newStart = newWindowEnd - sizesMs[sizeIndex];
-            long oldStart = windowEnd - sizesMs[sizeIndex];
+    void expireEntries(long newHorizon, long prefetchHorizon) {
+        horizon = newHorizon;
+        totals.setMinEventTime(horizon - sizes.largestMs);
+        for (int sizeIndex : sizes.sortedIndexes) {
+            long sizeMs = sizes.sizesMs[sizeIndex];
             WindowLog.Cursor cursor = expiryCursors[sizeIndex];
-            for (cursor.seekTime(newStart); cursor.getTime() < Math.min(oldStart, newWindowEnd); cursor.moveToNext()) {
-                addToWindow(cursor, sizeIndex, Increments.getOnTimeCount(cursor.getIncrement()), 1);
+            long toTime = Math.min(horizon - sizeMs, windowEnd);
+            while (cursor.getTime() < toTime) {
+                loadBlock(cursor, Math.min(prefetchHorizon - sizeMs, windowEnd), false);
+                expireBlock(cursor, toTime, 1 << sizeIndex);
             }
-            work += lateEntries.addToCounts(newStart, oldStart, sizeIndex, 1);
+            if (earliestLateTimes[sizeIndex] < horizon - sizeMs) {
+                expireLateEntries(sizeIndex);
+            }
         }
+    }
+
+    /** Makes sure that the cursor's next entry is in its block. */
+    private void loadBlock(WindowLog.Cursor cursor, long toTime, boolean isAddition) {
+        if (cursor.isBlockConsumed()) {
+            cursor.loadBlock(toTime);
+            totals.prefetchEntries(cursor.block, cursor.getArray(), isAddition);
+        }
+    }
+
+    private void expireBlock(WindowLog.Cursor cursor, long toTime, int sizeMask) {
+        EntryBlock block = cursor.block;
+        byte[] array = cursor.getArray();
+        int index = cursor.index;
+        do {
+            long eventCount = Increments.getOnTimeCount(block.increments[index]);
+            totals.removeEntry(block.keyWords[index], array, block.offsets[index], sizeMask, eventCount, 1, false);
+        } while (block.times[++index] < toTime);
+        work += index - cursor.index;
+        cursor.index = index;
+    }
+
+    private void expireLateEntries(int sizeIndex) {
+        long windowStart = horizon - sizes.sizesMs[sizeIndex];
+        lateEntries.visitSums(earliestLateTimes[sizeIndex], windowStart, (block, array, eventTime) -> {
+            totals.prefetchEntries(block, array, false);
+            for (int index = 0; index < block.entryCount; index++) {
+                long count = block.increments[index];
+                totals.removeEntry(
+                        block.keyWords[index], array, block.offsets[index], 1 << sizeIndex, count, count, false);
+            }
+            work += block.entryCount;
+        });
+        earliestLateTimes[sizeIndex] = lateEntries.findEventTime(windowStart);
+    }
+
+    /** Moves the window end forwards to at most the horizon, without rows. */
+    void addEntries(long newWindowEnd, long prefetchEnd) {
+        addBlocks(newWindowEnd, prefetchEnd, false);
+        for (int sizeIndex = 0; sizeIndex < expiryCursors.length; sizeIndex++) {
+            expiryCursors[sizeIndex].skipTo(Math.min(horizon - sizes.sizesMs[sizeIndex], windowEnd));
+        }
+        if (eventCursor != null) {
+            eventCursor.skipTo(windowEnd);
+        }
+    }
+
+    /**
+     * Moves the window end to the horizon, and writes a row for each key with a new entry, or for each new event. Requires
+     * that all new entries are in the last slide.
+     */
+    void writeEventRows(long prefetchEnd, RowWriter rows) {
+        addBlocks(horizon, prefetchEnd, eventCursor == null);
+        if (eventCursor == null) {
+            totals.writeMarkedRows(windowEnd, rows);
+            return;
+        }
+        for (EntryBlock block = eventCursor.block; eventCursor.getTime() < windowEnd; eventCursor.index++) {
+            if (eventCursor.isBlockConsumed()) {
+                eventCursor.loadBlock(prefetchEnd);
+            }
+            int index = eventCursor.index;
+            if (!entries.isTooLate(block.times[index], block.increments[index])) {
+                byte[] array = eventCursor.getArray();
+                int offset = block.offsets[index];
+                rows.includeFields(array, offset);
+                totals.writeKeyRow(block.keyWords[index], array, offset + Key.TUPLE_HEADER_BYTES, windowEnd, rows);
+            }
+        }
+    }
+
+    /** Like {@link #writeEventRows}, but writes the row of each key. */
+    void writeAllRows(long prefetchEnd, RowWriter rows) {
+        addBlocks(horizon, prefetchEnd, false);
+        totals.writeAllRows(windowEnd, rows);
+        work += totals.getKeyCount();
+    }
+
+    private void addBlocks(long newWindowEnd, long prefetchEnd, boolean marks) {
         windowEnd = newWindowEnd;
-        if (aggregates != null && changedAddresses != null && !changedAddresses.isEmpty()) {
-            rebuildObservedValues(aggregates, changedAddresses);
+        while (addCursor.getTime() < newWindowEnd) {
+            loadBlock(addCursor, prefetchEnd, true);
+            addBlock(marks);
         }
-        seekCursors();
+        for (; lateCursor.getTime() < newWindowEnd; lateCursor.index++, work++) {
+            loadBlock(lateCursor, prefetchEnd, true);
+            addLateEntry(lateCursor.block, lateCursor.index, lateCursor.getArray(), marks);
+        }
     }
 
-    /** Recomputes the aggregates without an inverse, for the records in {@code addresses}. It scans the whole log. */
-    private void rebuildObservedValues(AggregateTable table, BitSet addresses) {
-        addresses.stream().forEach(table::clearObservedValues);
-        for (onTimeCursor.seekTime(Long.MIN_VALUE); onTimeCursor.getTime() < windowEnd; onTimeCursor.moveToNext()) {
-            if (addresses.get(onTimeCursor.getAddress())) {
-                table.observeValues(onTimeCursor.getAddress(), onTimeCursor.getTime(), onTimeCursor.readValues(), 0);
+    private void addBlock(boolean marks) {
+        EntryBlock block = addCursor.block;
+        byte[] array = addCursor.getArray();
+        long smallestStart = horizon - sizes.sizesMs[sizes.sortedIndexes[0]];
+        int index = addCursor.index;
+        do {
+            long time = block.times[index];
+            int sizeMask = time >= smallestStart ? sizes.fullMask : sizes.findMask(time, horizon);
+            if (sizeMask != 0) {
+                long eventCount = Increments.getOnTimeCount(block.increments[index]);
+                totals.addEntry(
+                        block.keyWords[index], array, block.offsets[index], time, sizeMask, eventCount, 1, marks);
             }
-        }
-        lateEntries.observeEvents(table, addresses);
+        } while (block.times[++index] < windowEnd);
+        work += index - addCursor.index;
+        addCursor.index = index;
     }
 
-    private void expireOnTimeEntries(int sizeIndex, long prefetchTime, int[] addresses) {
-        WindowLog.Cursor cursor = expiryCursors[sizeIndex];
-        int prefetchedCount = prefetchedCounts[sizeIndex];
-        for (long windowStart = windowEnd - sizesMs[sizeIndex]; cursor.getTime() < windowStart; cursor.moveToNext()) {
-            if (prefetchedCount == 0) {
-                prefetchedCount = cursor.peekAddresses(prefetchTime, addresses);
-                records.prefetchField(addresses, prefetchedCount, CountRecords.getCountField(sizeIndex));
-                if (aggregates != null) {
-                    aggregates.prefetchExpiry(cursor, addresses, prefetchedCount, sizeIndex);
-                }
-                work += prefetchedCount;
-            }
-            prefetchedCount--;
-            addToWindow(cursor, sizeIndex, Increments.getOnTimeCount(cursor.getIncrement()), -1);
+    private void addLateEntry(EntryBlock block, int index, byte[] array, boolean marks) {
+        long eventTime = findEventTime(block, index);
+        lateEntries.addEvent(eventTime, array, block.offsets[index]);
+        int sizeMask = sizes.findMask(eventTime, horizon);
+        if (sizeMask != 0) {
+            totals.addEntry(block.keyWords[index], array, block.offsets[index], eventTime, sizeMask, 1, 1, marks);
         }
-        prefetchedCounts[sizeIndex] = prefetchedCount;
-    }
-
-    /** Returns the number of addresses that it marked and stored in {@link WindowScratch#markedAddresses}. */
-    private int addEntries(boolean mark, long prefetchTime, WindowScratch scratch) {
-        int markedCount = 0;
-        for (; onTimeCursor.getTime() < windowEnd; onTimeCursor.moveToNext()) {
-            if (aggregates != null && prefetchedAdditionCount-- == 0) {
-                int[] addresses = scratch.batch.prefetchAddresses;
-                int entryCount = onTimeCursor.peekAddresses(prefetchTime, addresses);
-                aggregates.prefetchAddition(onTimeCursor, addresses, entryCount);
-                prefetchedAdditionCount = entryCount - 1;
-            }
-            int address = onTimeCursor.getAddress();
-            records.addToAllCounts(address, Increments.getOnTimeCount(onTimeCursor.getIncrement()));
-            if (aggregates != null) {
-                aggregates.addNewEntry(address, onTimeCursor.getTime(), onTimeCursor.readValues());
-            }
-            markedCount += mark ? markRecord(address, markedCount, scratch) : 0;
-            work++;
-        }
-        for (; lateCursor.getTime() < windowEnd; lateCursor.moveToNext()) {
-            addLateEntry(1);
-            markedCount += mark ? markRecord(lateCursor.getAddress(), markedCount, scratch) : 0;
-            work++;
-        }
-        return markedCount;
-    }
-
-    /** Returns 1 if the record had no mark, and otherwise 0. */
-    private int markRecord(int address, int markedCount, WindowScratch scratch) {
-        scratch.setMarkedAddress(markedCount, address);
-        return records.markRecord(address);
-    }
-
-    /** Adds the entry at {@link #lateCursor}, or undoes it if {@code delta} is -1. */
-    private void addLateEntry(int delta) {
-        long eventTime = lateCursor.getTime() - Increments.getLatenessMs(lateCursor.getIncrement());
-        long[] values = lateCursor.readValues();
-        lateEntries.addEvent(eventTime, lateCursor.getAddress(), values, delta);
-        if (aggregates != null) {
-            aggregates.supersedeOccurrences(lateCursor.getAddress(), values, delta);
-            if (delta > 0) {
-                aggregates.observeValues(lateCursor.getAddress(), eventTime, values, 0);
-            }
-        }
-        addToWindows(eventTime, lateCursor, delta);
-        for (int sizeIndex = 0; sizeIndex < sizesMs.length; sizeIndex++) {
-            if (eventTime >= windowEnd - sizesMs[sizeIndex]) {
+        for (int sizeIndex = 0; sizeIndex < earliestLateTimes.length; sizeIndex++) {
+            if ((sizeMask & 1 << sizeIndex) != 0) {
                 earliestLateTimes[sizeIndex] = Math.min(earliestLateTimes[sizeIndex], eventTime);
             }
         }
     }
 
-    /** Adds or removes {@code entry} in each size whose window starts at or before {@code eventTime}. */
-    private void addToWindows(long eventTime, WindowLog.Cursor entry, int sign) {
-        long eventCount = Increments.isLate(entry.getIncrement()) ? 1 : Increments.getOnTimeCount(entry.getIncrement());
-        for (int sizeIndex = 0; sizeIndex < sizesMs.length; sizeIndex++) {
-            if (eventTime >= windowEnd - sizesMs[sizeIndex]) {
-                addToWindow(entry, sizeIndex, eventCount, sign);
-            }
+    /** The start of the slide of the entry's event time. */
+    private long findEventTime(EntryBlock block, int index) {
+        long increment = block.increments[index];
+        return slide.findStart(
+                block.times[index] - (Increments.isLate(increment) ? Increments.getLatenessMs(increment) : 0));
+    }
+
+    /** Call it before another key group of the thread runs. */
+    void unloadBlocks() {
+        addCursor.unloadBlock();
+        lateCursor.unloadBlock();
+        for (WindowLog.Cursor cursor : expiryCursors) {
+            cursor.unloadBlock();
+        }
+        if (eventCursor != null) {
+            eventCursor.unloadBlock();
         }
     }
 
-    /** {@code sign} is 1 to add the entry, and -1 to remove it. */
-    private void addToWindow(WindowLog.Cursor entry, int sizeIndex, long eventCount, int sign) {
-        records.addCount(entry.getAddress(), sizeIndex, sign * eventCount);
-        if (aggregates != null && aggregates.addsValues()) {
-            aggregates.addValues(entry.getAddress(), sizeIndex, entry.readValues(), 0, sign);
+    /** Requires that no entry is between the window end and the horizon. */
+    void skipToHorizon() {
+        windowEnd = horizon;
+    }
+
+    /** Removes the late entries that no horizon at or after {@code minHorizon} counts. */
+    void releaseBefore(long minHorizon) {
+        lateEntries.removeEventsBefore(minHorizon - sizes.largestMs);
+    }
+
+    /**
+     * Moves the window end and the horizon backwards, or keeps them. The log must still have the entries of that window.
+     * {@link #seekCursors} follows.
+     */
+    void rewindTo(long newWindowEnd, long newHorizon) {
+        BitSet changedKeys = new BitSet(0);
+        undoEntries(addCursor, newWindowEnd, changedKeys);
+        undoEntries(lateCursor, newWindowEnd, changedKeys);
+        windowEnd = newWindowEnd;
+        totals.setMinEventTime(newHorizon - sizes.largestMs);
+        for (int sizeIndex = 0; sizeIndex < expiryCursors.length && newHorizon < horizon; sizeIndex++) {
+            long sizeMs = sizes.sizesMs[sizeIndex];
+            addAgain(expiryCursors[sizeIndex], newHorizon - sizeMs, horizon - sizeMs, 1 << sizeIndex, null);
+        }
+        horizon = newHorizon;
+        if (!changedKeys.isEmpty()) {
+            addAgain(expiryCursors[sizes.largestIndex], horizon - sizes.largestMs, windowEnd, 0, changedKeys);
+        }
+    }
+
+    /** The filter {@code changedKeys} receives the keys whose aggregates it has cleared. */
+    private void undoEntries(WindowLog.Cursor cursor, long fromTime, BitSet changedKeys) {
+        ArrayDeque<LateEvent> lateEvents = new ArrayDeque<>();
+        EntryBlock block = cursor.block;
+        for (cursor.seekTime(fromTime); cursor.getTime() < windowEnd; cursor.index++) {
+            loadBlock(cursor, windowEnd, false);
+            int index = cursor.index;
+            byte[] array = cursor.getArray();
+            long eventTime = findEventTime(block, index);
+            long increment = block.increments[index];
+            if (Increments.isLate(increment)) {
+                lateEvents.push(new LateEvent(eventTime, array, block.offsets[index]));
+            }
+            int sizeMask = sizes.findMask(eventTime, horizon);
+            if (sizeMask != 0) {
+                long eventCount = Increments.isLate(increment) ? 1 : Increments.getOnTimeCount(increment);
+                totals.removeEntry(block.keyWords[index], array, block.offsets[index], sizeMask, eventCount, 1, true);
+                if (!totals.isInvertible()) {
+                    changedKeys.set(findFilterBit(block.keyWords[index]));
+                }
+            }
+        }
+        lateEvents.forEach(event -> lateEntries.undoEvent(event.eventTime, event.array, event.offset));
+    }
+
+    private static int findFilterBit(long keyWord) {
+        return (int) (keyWord >>> (Long.SIZE - UNDO_FILTER_BITS));
+    }
+
+    /** Adds the entries below the window end with an event time in {@code [fromTime, toTime)} to some sizes. */
+    private void addAgain(WindowLog.Cursor cursor, long fromTime, long toTime, int sizeMask, @Nullable BitSet keys) {
+        long endTime = Math.min(toTime, windowEnd);
+        EntryBlock onTime = cursor.block;
+        for (cursor.seekTime(fromTime); cursor.getTime() < endTime; cursor.index = onTime.entryCount) {
+            cursor.loadBlock(endTime);
+            for (int index = 0; index < onTime.entryCount; index++) {
+                long word = onTime.keyWords[index];
+                if (keys == null || keys.get(findFilterBit(word))) {
+                    long count = Increments.getOnTimeCount(onTime.increments[index]);
+                    long time = onTime.times[index];
+                    totals.addEntry(word, cursor.getArray(), onTime.offsets[index], time, sizeMask, count, 1, false);
+                }
+            }
+        }
+        lateEntries.visitSums(fromTime, Math.max(fromTime, toTime), (block, array, eventTime) -> {
+            for (int index = 0; index < block.entryCount; index++) {
+                long word = block.keyWords[index];
+                long count = block.increments[index];
+                if (keys == null || keys.get(findFilterBit(word))) {
+                    totals.addEntry(word, array, block.offsets[index], eventTime, sizeMask, count, count, false);
+                }
+            }
+        });
+    }
+
+    /** Call it after the logs were truncated at or after the window end. */
+    void seekCursors() {
+        addCursor.seekTime(windowEnd);
+        lateCursor.seekTime(windowEnd);
+        if (eventCursor != null) {
+            eventCursor.seekTime(windowEnd);
+        }
+        for (int sizeIndex = 0; sizeIndex < expiryCursors.length; sizeIndex++) {
+            long windowStart = horizon - sizes.sizesMs[sizeIndex];
+            expiryCursors[sizeIndex].seekTime(Math.min(windowStart, windowEnd));
+            earliestLateTimes[sizeIndex] = lateEntries.findEventTime(windowStart);
         }
     }
 }

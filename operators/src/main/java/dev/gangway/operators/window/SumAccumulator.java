@@ -1,5 +1,6 @@
 package dev.gangway.operators.window;
 
+import dev.gangway.operators.format.bytes.Bytes;
 import dev.gangway.operators.format.encoder.RowResults;
 
 /** A sum or a filtered count: 128 bits for each size, low word first. An overflow would need 2^64 events in one window. */
@@ -10,17 +11,17 @@ record SumAccumulator(int sizeCount) implements Accumulator {
     }
 
     @Override
-    public void addValue(long[] words, int offset, int sizeIndex, long value, long factor) {
-        int index = offset + 2 * sizeIndex;
-        long low = words[index] + value * factor;
-        words[index + 1] += Math.multiplyHigh(value, factor) + (Long.compareUnsigned(low, words[index]) < 0 ? 1 : 0);
-        words[index] = low;
-    }
-
-    @Override
-    public void addToAllSizes(long[] words, int offset, long value) {
-        for (int sizeIndex = 0; sizeIndex < sizeCount; sizeIndex++) {
-            addValue(words, offset, sizeIndex, value, 1);
+    public void applyValue(long[] words, int offset, byte[] array, int valueOffset, Change change) {
+        long value = Bytes.getLong(array, valueOffset);
+        long low = value * change.factor;
+        long high = Math.multiplyHigh(value, change.factor);
+        for (int mask = change.sizeMask, index = offset; mask != 0; mask >>>= 1, index += 2) {
+            if ((mask & 1) != 0) {
+                long sum = words[index] + low;
+                long carry = ((words[index] & low) | ((words[index] | low) & ~sum)) >>> (Long.SIZE - 1);
+                words[index] = sum;
+                words[index + 1] += high + carry;
+            }
         }
     }
 

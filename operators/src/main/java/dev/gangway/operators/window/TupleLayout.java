@@ -2,6 +2,7 @@ package dev.gangway.operators.window;
 
 import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.format.bytes.Bytes;
+import dev.gangway.operators.format.value.FieldValue;
 import dev.gangway.operators.format.value.Key;
 import dev.gangway.protocol.job.WindowRules;
 import java.util.List;
@@ -19,6 +20,9 @@ public final class TupleLayout {
     /** For each long, whether it is an addend. */
     private final boolean[] isAddend;
 
+    /** For each aggregate, the number of keys before its value if that is one, or else minus its distance from the end. */
+    private final int[] valuePositions;
+
     private final int distinctCount;
     private final boolean hasTuples;
     private final boolean includesFields;
@@ -33,6 +37,11 @@ public final class TupleLayout {
             isAddend[index] = isAddend(functions.get(index));
         }
         distinctCount = rules.aggregates().size() - functions.size();
+        valuePositions = new int[rules.aggregates().size()];
+        for (int index = 0, keyCount = 0; index < valuePositions.length; index++) {
+            boolean isDistinct = rules.aggregates().get(index).function() == WindowRules.Function.COUNT_DISTINCT;
+            valuePositions[index] = isDistinct ? ++keyCount : (index - keyCount - isAddend.length) * Long.BYTES;
+        }
         includesFields = !rules.includedFields().isEmpty();
         hasTuples = includesFields || !rules.aggregates().isEmpty();
     }
@@ -56,6 +65,32 @@ public final class TupleLayout {
         return isAddend.length * Long.BYTES;
     }
 
+    /** The offset of the key within the key or tuple at {@code offset}. */
+    public static int findKeyOffset(byte[] array, int offset) {
+        return array[offset] == Key.TUPLE_TAG ? offset + Key.TUPLE_HEADER_BYTES : offset;
+    }
+
+    /** The offset of an aggregate's value within the tuple at {@code offset}. */
+    int findValueOffset(byte[] array, int offset, int aggregateIndex) {
+        int position = valuePositions[aggregateIndex];
+        return position < 0
+                ? offset + Key.getEncodedLength(array, offset) + position
+                : skipKeys(array, offset, position);
+    }
+
+    /** The offset of the included fields within the tuple at {@code offset}. */
+    int findIncludedOffset(byte[] array, int offset) {
+        return skipKeys(array, offset, 1 + distinctCount);
+    }
+
+    private static int skipKeys(byte[] array, int tupleOffset, int keyCount) {
+        int offset = tupleOffset + Key.TUPLE_HEADER_BYTES;
+        for (int index = 0; index < keyCount; index++) {
+            offset += Key.getEncodedLength(array, offset);
+        }
+        return offset;
+    }
+
     /** Appends the key or tuple at {@code offset} in the layout that the stage would have without included fields. */
     public void copyWithoutIncludedFields(byte[] array, int offset, ByteWriter target) {
         int end = offset + Key.getEncodedLength(array, offset);
@@ -64,10 +99,7 @@ public final class TupleLayout {
             return;
         }
         int keyOffset = offset + Key.TUPLE_HEADER_BYTES;
-        int includedOffset = keyOffset;
-        for (int index = 0; index <= distinctCount; index++) {
-            includedOffset += Key.getEncodedLength(array, includedOffset);
-        }
+        int includedOffset = findIncludedOffset(array, offset);
         if (distinctCount == 0 && isAddend.length == 0) {
             target.writeBytes(array, keyOffset, includedOffset - keyOffset);
             return;

@@ -2,207 +2,311 @@ package dev.gangway.operators.window;
 
 import dev.gangway.operators.format.bytes.Bytes;
 import dev.gangway.operators.state.EntryCursor;
-import dev.gangway.operators.state.EntryLog;
 import dev.gangway.operators.state.MemoryAccount;
+import dev.gangway.operators.state.StateEntry;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The on-time or the late entries of a window key group, in time order. An on-time entry is read once for each window size and twice more, so entries have a
- * fixed width, and hold a reference to their key's record in {@link CountRecords}.
+ * Window entries in time order, in the changelog's encoding. Appending a batch is a copy, and no entry
+ * depends on other state. It grows at the tail, is released at the head in whole chunks, and is truncated by an undo.
  *
- * <p>Layout: one long with the time since the page's base time (20 bits), the {@link Increments} value (12) and the
- * address (32). If the time or the value does not fit, the upper 32 bits are all set, and both follow as longs. The values of the
- * {@link AggregateTable}, if there is one, come last.
+ * <p>A chunk is a pooled array of <b>runs</b>, each a batch or a part of one. Layout of a run: its base time minus the
+ * chunk's (int), the length of its entries (int), at least one {@link StateEntry}.
  */
-final class WindowLog extends EntryLog {
-    private static final int TIME_SHIFT = 44;
-    private static final int INCREMENT_MASK = (1 << (TIME_SHIFT - Integer.SIZE)) - 1;
-    private static final long WIDE_ENTRY_FLAGS = -1L << Integer.SIZE;
-    private static final int WIDE_ENTRY_BYTES = 3 * Long.BYTES;
+final class WindowLog {
+    private static final int LENGTH_OFFSET = Integer.BYTES;
+    private static final int HEADER_BYTES = 2 * Integer.BYTES;
+    private static final int MIN_CHUNK_BYTES = 256;
+    private static final int MAX_CHUNK_BYTES = 32 << 10;
+    private static final int CHUNK_OVERHEAD_BYTES = 72;
+    private static final byte[] NO_BYTES = new byte[0];
 
-    static final class Cursor extends EntryCursor {
-        private final int valueBytes;
-        private final long[] values;
-        private long increment;
-        private int address;
-        private int peekedEndOffset;
+    private static final class Chunk {
+        final byte[] array;
+        final long baseTime;
+        /** The total length of all earlier chunks, released ones included. */
+        final long position;
 
-        private Cursor(WindowLog log) {
-            super(log);
-            valueBytes = log.valueBytes;
-            values = new long[valueBytes / Long.BYTES];
+        int length;
+        /** Above the time of every entry. */
+        long endTime;
+
+        @Nullable
+        Chunk next;
+
+        Chunk(byte[] array, long baseTime, long position) {
+            this.array = array;
+            this.baseTime = baseTime;
+            this.position = position;
         }
 
-        @Override
-        protected void decodeEntry(int offset) {
-            long word = Bytes.getLong(array, offset);
-            address = (int) word;
-            if (isWide(word)) {
-                time = Bytes.getLong(array, offset + Long.BYTES);
-                increment = Bytes.getLong(array, offset + 2 * Long.BYTES);
-                endOffset = offset + WIDE_ENTRY_BYTES + valueBytes;
-            } else {
-                time = baseTime + (word >>> TIME_SHIFT);
-                increment = (word >>> Integer.SIZE) & INCREMENT_MASK;
-                endOffset = offset + Long.BYTES + valueBytes;
-            }
+        int getFreeBytes() {
+            return array.length - length - HEADER_BYTES - EntryBlock.PADDING_BYTES;
         }
 
-        long getIncrement() {
-            return increment;
+        long getRunBaseTime(int run) {
+            return baseTime + Bytes.getInt(array, run);
         }
 
-        /** Returns the entry's values in an array that the next call overwrites. */
-        long[] readValues() {
-            for (int index = 0; index < values.length; index++) {
-                values[index] = Bytes.getLong(array, endOffset - valueBytes + index * Long.BYTES);
-            }
-            return values;
+        int getRunEnd(int run) {
+            return run + HEADER_BYTES + Bytes.getInt(array, run + LENGTH_OFFSET);
         }
 
-        int getAddress() {
-            return address;
+        long getEntryTime(int run, int entry) {
+            return getRunBaseTime(run) + (Bytes.getVarint(array, entry) >>> 1);
         }
-
-        /**
-         * Copies the addresses of the current entry and of following ones, without moving, and returns their number. It
-         * stops at {@code toTime}, at the end of the page, or when {@code addresses} is full. Requires an entry.
-         */
-        int peekAddresses(long toTime, int[] addresses) {
-            addresses[0] = address;
-            int count = 1;
-            int offset = endOffset;
-            while (offset < pageLength && count < addresses.length) {
-                long word = Bytes.getLong(array, offset);
-                boolean wide = isWide(word);
-                if ((wide ? Bytes.getLong(array, offset + Long.BYTES) : baseTime + (word >>> TIME_SHIFT)) >= toTime) {
-                    break;
-                }
-                addresses[count++] = (int) word;
-                offset += (wide ? WIDE_ENTRY_BYTES : Long.BYTES) + valueBytes;
-            }
-            peekedEndOffset = offset;
-            return count;
-        }
-
-        /**
-         * Copies the value {@code valueIndex} of the {@code count} entries that {@link #peekAddresses} returned, where it is
-         * the position of an occurrence. Returns the number of positions.
-         */
-        int peekOccurrences(int valueIndex, int count, long[] positions) {
-            int positionCount = 0;
-            for (int index = 0, end = endOffset; index < count; index++) {
-                if (index > 0) {
-                    end += (isWide(Bytes.getLong(array, end)) ? WIDE_ENTRY_BYTES : Long.BYTES) + valueBytes;
-                }
-                positions[positionCount] = Bytes.getLong(array, end - valueBytes + valueIndex * Long.BYTES);
-                positionCount += positions[positionCount] == OccurrenceIndex.NO_OCCURRENCE ? 0 : 1;
-            }
-            return positionCount;
-        }
-
-        /** Moves past the entries that {@link #peekAddresses} has just returned. */
-        void skipPeekedEntries() {
-            endOffset = peekedEndOffset;
-            moveToNext();
-        }
-    }
-
-    private final EntryBatch batch = WindowScratch.getCurrent().batch;
-    private final KeyIndex keys;
-    private final int valueBytes;
-    private final Cursor addCursor;
-    private final Cursor releaseCursor;
-
-    /** The entries below this position cause no work until their slide ends. */
-    private long settledPosition;
-
-    WindowLog(KeyIndex keys, @Nullable AggregateTable aggregates, MemoryAccount memory) {
-        super(memory);
-        this.keys = keys;
-        valueBytes = aggregates == null ? 0 : aggregates.getValueCount() * Long.BYTES;
-        addCursor = new Cursor(this);
-        releaseCursor = new Cursor(this);
-    }
-
-    /** The cursor that {@link SlidingWindow} keeps at the first entry that it has not counted. */
-    Cursor getAddCursor() {
-        return addCursor;
-    }
-
-    /** The size of the entries that are neither counted nor settled. */
-    long countPendingBytes() {
-        return countBytesFrom(Math.max(settledPosition, addCursor.getPosition()));
-    }
-
-    /** Declares that all work up to {@code watermark} is done. */
-    void markSettled(long watermark) {
-        if (getLastTime() < watermark) {
-            settledPosition = getTailPosition();
-        }
-    }
-
-    void clearSettled() {
-        settledPosition = 0;
-    }
-
-    @Override
-    public void truncateFrom(long time) {
-        releaseCursor.seekTime(time);
-        releaseRecords(getTailPosition());
-        super.truncateFrom(time);
-    }
-
-    @Override
-    public void releaseBefore(long time) {
-        if (canReleaseBefore(time)) {
-            releaseCursor.seekPosition(getHeadPosition());
-            releaseRecords(findPagePosition(time));
-            super.releaseBefore(time);
-        }
-    }
-
-    @Override
-    public Cursor createCursor() {
-        return new Cursor(this);
-    }
-
-    /** Appends the entry with the index {@code index} of {@code entries}. */
-    void appendEntry(EntryBatch entries, int index) {
-        long time = entries.times[index];
-        long increment = entries.increments[index];
-        int address = entries.addresses[index];
-        Page page = reserveEntry(time, WIDE_ENTRY_BYTES + valueBytes);
-        int offset = page.getLength();
-        long timeDelta = time - page.baseTime;
-        if (increment < INCREMENT_MASK && timeDelta >>> (Long.SIZE - TIME_SHIFT) == 0) {
-            Bytes.putLong(page.array, offset, timeDelta << TIME_SHIFT | increment << Integer.SIZE | address);
-            offset += Long.BYTES;
-        } else {
-            Bytes.putLong(page.array, offset, WIDE_ENTRY_FLAGS | address);
-            Bytes.putLong(page.array, offset + Long.BYTES, time);
-            Bytes.putLong(page.array, offset + 2 * Long.BYTES, increment);
-            offset += WIDE_ENTRY_BYTES;
-        }
-        for (int valueOffset = 0; valueOffset < valueBytes; valueOffset += Long.BYTES) {
-            Bytes.putLong(
-                    page.array, offset + valueOffset, entries.values[(index * valueBytes + valueOffset) / Long.BYTES]);
-        }
-        commitEntry(time, offset + valueBytes);
     }
 
     /**
-     * Removes the references of the entries from {@link #releaseCursor} up to {@code endPosition}, which ends a page.
+     * Reads the entries in order, a block at a time. All key groups of a thread share the block, so a reader calls {@link
+     * #unloadBlock} before it returns.
      */
-    private void releaseRecords(long endPosition) {
-        while (releaseCursor.getPosition() < endPosition) {
-            int addressCount = releaseCursor.peekAddresses(EntryCursor.END_TIME, batch.addresses);
-            releaseCursor.skipPeekedEntries();
-            keys.releaseRecords(batch, addressCount);
+    final class Cursor {
+        final EntryBlock block;
+        /** The next entry of the block. */
+        int index;
+
+        private int loadedCount;
+        private byte[] blockArray = NO_BYTES;
+        private Chunk blockChunk = head;
+        private int blockRun;
+        private int blockOffset;
+
+        /** The position of the first entry after the block. At the end of the log, {@code run} is the chunk's length. */
+        private Chunk chunk = head;
+
+        private int run;
+        private int offset;
+        private long time = EntryCursor.END_TIME;
+
+        private Cursor(EntryBlock block) {
+            this.block = block;
+        }
+
+        /** The time of the next entry, or {@link EntryCursor#END_TIME}. */
+        long getTime() {
+            return index < loadedCount ? block.times[index] : time;
+        }
+
+        /** The array to which the offsets of the block refer. */
+        byte[] getArray() {
+            return blockArray;
+        }
+
+        /** The size of the entries from the next one on. Requires that no block is loaded. */
+        long countRemainingBytes() {
+            return time == EntryCursor.END_TIME ? 0 : getTailPosition() - chunk.position - offset;
+        }
+
+        boolean isBlockConsumed() {
+            return index == loadedCount;
+        }
+
+        /** Decodes the next entries below {@code toTime}. Requires one. */
+        void loadBlock(long toTime) {
+            // The G1 write barrier of a reference store has a memory fence, which waits for all pending cache misses.
+            if (blockChunk != chunk) {
+                blockChunk = chunk;
+                blockArray = chunk.array;
+            }
+            blockRun = run;
+            blockOffset = offset;
+            block.clearEntries();
+            do {
+                int runEnd = chunk.getRunEnd(run);
+                moveToEntry(
+                        block.decodeEntries(blockArray, offset, runEnd, chunk.getRunBaseTime(run), toTime, inlinesKeys),
+                        runEnd);
+            } while (time < toTime && chunk == blockChunk && block.entryCount < EntryBlock.CAPACITY);
+            index = 0;
+            loadedCount = block.entryCount;
+        }
+
+        /** Gives up the block. Requires that its consumed entries have lower times than the others. */
+        void unloadBlock() {
+            if (index < loadedCount) {
+                long nextTime = block.times[index];
+                chunk = blockChunk;
+                run = blockRun;
+                moveToEntry(blockOffset, chunk.getRunEnd(run));
+                loadedCount = index;
+                skipTo(nextTime);
+            }
+        }
+
+        /** Moves to the first entry at or after {@code targetTime}. */
+        void seekTime(long targetTime) {
+            moveToRun(head, 0);
+            skipTo(targetTime);
+        }
+
+        /** Like {@link #seekTime}, but only forwards. Requires that no block is loaded. */
+        void skipTo(long targetTime) {
+            while (time < targetTime) {
+                int runEnd = chunk.getRunEnd(run);
+                if (chunk.endTime <= targetTime) {
+                    moveToRun(chunk, chunk.length);
+                } else if (runEnd < chunk.length && chunk.getEntryTime(runEnd, runEnd + HEADER_BYTES) < targetTime) {
+                    moveToRun(chunk, runEnd);
+                } else {
+                    moveToEntry(entry.decodeEntry(chunk.array, offset, 0), runEnd);
+                }
+            }
+        }
+
+        private void moveToEntry(int entryOffset, int runEnd) {
+            if (entryOffset == runEnd) {
+                moveToRun(chunk, runEnd);
+            } else {
+                offset = entryOffset;
+                time = chunk.getEntryTime(run, offset);
+            }
+        }
+
+        private void moveToRun(Chunk runChunk, int runOffset) {
+            while (runOffset == runChunk.length && runChunk.next != null) {
+                runChunk = runChunk.next;
+                runOffset = 0;
+            }
+            if (chunk != runChunk) {
+                chunk = runChunk;
+            }
+            run = runOffset;
+            offset = run + HEADER_BYTES;
+            time = run == chunk.length ? EntryCursor.END_TIME : chunk.getEntryTime(run, offset);
         }
     }
 
-    private static boolean isWide(long word) {
-        return word >> Integer.SIZE == -1;
+    private final MemoryAccount memory;
+    private final boolean inlinesKeys;
+    private final StateEntry entry = new StateEntry();
+    private final List<Cursor> cursors = new ArrayList<>();
+
+    /** Only the head may be empty. It then has no array. */
+    private Chunk head = new Chunk(NO_BYTES, 0, 0);
+
+    private Chunk tail = head;
+    private long endTime = Long.MIN_VALUE;
+
+    /** With {@code inlinesKeys}, short keys get inline {@link KeyWords}. Without it, all entries are tuples. */
+    WindowLog(boolean inlinesKeys, MemoryAccount memory) {
+        this.inlinesKeys = inlinesKeys;
+        this.memory = memory;
+    }
+
+    /** Returns a cursor at the first entry. It lives as long as the log. */
+    Cursor createCursor(EntryBlock block) {
+        Cursor cursor = new Cursor(block);
+        cursor.moveToRun(head, 0);
+        cursors.add(cursor);
+        return cursor;
+    }
+
+    /** Above the time of every entry that was appended and not truncated. */
+    long getEndTime() {
+        return endTime;
+    }
+
+    private long getTailPosition() {
+        return tail.position + tail.length;
+    }
+
+    /** Copies the entries from {@code offset} up to {@code limit}, whose times are below {@code entriesEndTime}. */
+    void appendEntries(byte[] array, int offset, int limit, long baseTime, long entriesEndTime) {
+        while (offset < limit) {
+            int freeBytes = baseTime - tail.baseTime == (int) (baseTime - tail.baseTime) ? tail.getFreeBytes() : 0;
+            int runLimit = limit - offset <= freeBytes ? limit : findSplitOffset(array, offset, freeBytes, baseTime);
+            if (runLimit == offset) {
+                appendChunk(entry.decodeEntry(array, offset, baseTime) - offset, limit - offset, baseTime);
+                continue;
+            }
+            Bytes.putInt(tail.array, tail.length, (int) (baseTime - tail.baseTime));
+            Bytes.putInt(tail.array, tail.length + LENGTH_OFFSET, runLimit - offset);
+            System.arraycopy(array, offset, tail.array, tail.length + HEADER_BYTES, runLimit - offset);
+            tail.length += HEADER_BYTES + runLimit - offset;
+            tail.endTime = runLimit == limit ? entriesEndTime : entry.getTime() + 1;
+            offset = runLimit;
+        }
+        endTime = entriesEndTime;
+        for (int index = 0; index < cursors.size(); index++) {
+            Cursor cursor = cursors.get(index);
+            if (cursor.time == EntryCursor.END_TIME) {
+                cursor.moveToRun(cursor.chunk, cursor.run);
+            }
+        }
+    }
+
+    /** Returns the offset of the first entry that does not fit into {@code freeBytes}, and leaves it in {@link #entry}. */
+    private int findSplitOffset(byte[] array, int offset, int freeBytes, long baseTime) {
+        int splitOffset = offset;
+        for (int end = offset; end - offset <= freeBytes; end = entry.decodeEntry(array, end, baseTime)) {
+            splitOffset = end;
+        }
+        return splitOffset;
+    }
+
+    private void appendChunk(int minBytes, int remainingBytes, long baseTime) {
+        // A chunk of at most a sixteenth of the log bounds the unused space in the first and last chunks.
+        long preferredBytes = Math.max(MIN_CHUNK_BYTES, (getTailPosition() - head.position + remainingBytes) / 32);
+        int chunkBytes = (int)
+                Math.max(minBytes + HEADER_BYTES + EntryBlock.PADDING_BYTES, Math.min(MAX_CHUNK_BYTES, preferredBytes));
+        tail.next = new Chunk(memory.acquireBuffer(chunkBytes), baseTime, getTailPosition());
+        memory.addBytes(CHUNK_OVERHEAD_BYTES);
+        tail = tail.next;
+        head = head.length == 0 ? tail : head;
+    }
+
+    /** Frees the chunks whose entries are all below {@code time}. A cursor in them moves to the first other entry. */
+    void releaseBefore(long time) {
+        if (head.length == 0 || head.endTime > time) {
+            return;
+        }
+        Chunk chunk = head;
+        for (; chunk != null && chunk.endTime <= time; chunk = chunk.next) {
+            freeChunk(chunk);
+        }
+        if (chunk == null) {
+            tail = new Chunk(NO_BYTES, 0, getTailPosition());
+        }
+        head = chunk == null ? tail : chunk;
+        for (Cursor cursor : cursors) {
+            if (cursor.chunk.position < head.position) {
+                cursor.moveToRun(head, 0);
+            }
+            cursor.blockChunk = cursor.chunk;
+            cursor.blockArray = cursor.chunk.array;
+        }
+    }
+
+    /** Removes the entries at or after {@code time}. Every cursor must then be positioned again. */
+    void truncateFrom(long time) {
+        endTime = Math.min(endTime, time);
+        Cursor cut = new Cursor(cursors.get(0).block);
+        cut.seekTime(time);
+        if (cut.time != EntryCursor.END_TIME) {
+            int keptBytes = cut.offset - cut.run - HEADER_BYTES;
+            Bytes.putInt(cut.chunk.array, cut.run + LENGTH_OFFSET, keptBytes);
+            cut.chunk.length = keptBytes == 0 ? cut.run : cut.offset;
+            Chunk removed = cut.chunk.length == 0 ? cut.chunk : cut.chunk.next;
+            for (Chunk chunk = removed; chunk != null; chunk = chunk.next) {
+                freeChunk(chunk);
+            }
+            if (removed == head) {
+                head = new Chunk(NO_BYTES, 0, head.position);
+            }
+            tail = head;
+            while (tail.next != removed && tail.next != null) {
+                tail = tail.next;
+            }
+            tail.next = null;
+        }
+        tail.endTime = Math.min(tail.endTime, time);
+    }
+
+    private void freeChunk(Chunk chunk) {
+        memory.addBytes(-CHUNK_OVERHEAD_BYTES);
+        memory.recycleBuffer(chunk.array);
     }
 }

@@ -7,34 +7,43 @@ import dev.gangway.operators.stage.StageOperator;
 import dev.gangway.operators.state.ChangelogWriter;
 import dev.gangway.operators.state.ReleasedRecords;
 import dev.gangway.operators.state.StageInput;
+import dev.gangway.operators.state.StateEntry;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns the records of {@link WindowRouter} into changelog batches, in time order, summed for each key, slide and step
- * if that pays. {@link WindowKeyGroup} counts them, possibly later.
+ * Turns the runs of {@link WindowRouter} into changelog batches, in time order, summed for each key, slide and step. {@link
+ * WindowKeyGroup} counts them, possibly later.
  */
 final class WindowOperator implements StageOperator {
+    /** A larger step is written in parts, as far as its order allows. */
+    private static final int MAX_BUFFERED_BYTES = 60 << 10;
+
+    private static final int NO_ENTRY = -1;
+
     private final ReleasedRecords released = new ReleasedRecords();
     private final ChangelogWriter changelogWriter = new ChangelogWriter();
-    private final CountCombiner combiner;
-    private final boolean combines;
+    private final StateEntry entry = new StateEntry();
     private final Slide slide;
+    private final Slide step = new Slide(Watermarks.STEP_MS);
 
-    /** One for each key group, since only some of them have a hot key. */
-    private final CombiningSampler[] samplers;
+    /** The entries of one step, with a list for each millisecond. */
+    private EntryCombiner entries;
 
-    WindowOperator(JobSpec.Window window, int keyGroupCount) {
+    private EntryCombiner spareEntries;
+    private final int[] firstEntries = new int[Watermarks.STEP_MS];
+    private int[] nextEntries = new int[0];
+    private long stepStart;
+    private long maxBytes = MAX_BUFFERED_BYTES;
+
+    WindowOperator(JobSpec.Window window) {
         TupleLayout tuples = new TupleLayout(window.rules());
-        combines = tuples.canMerge();
-        combiner = new CountCombiner(
-                tuples,
-                (time, increment, keyHash, key, keyOffset, keyLength) ->
-                        changelogWriter.appendEntry(time, increment, key, keyOffset, keyLength));
+        entries = new EntryCombiner(tuples, true);
+        spareEntries = new EntryCombiner(tuples, true);
         slide = new Slide(window.slideMs());
-        samplers = new CombiningSampler[keyGroupCount];
-        Arrays.setAll(samplers, keyGroup -> new CombiningSampler());
+        Arrays.fill(firstEntries, NO_ENTRY);
     }
 
     @Override
@@ -42,25 +51,78 @@ final class WindowOperator implements StageOperator {
             int keyGroup, StageInput input, @Nullable KeyGroupState state, BatchSink changelog, BatchSink rows) {
         changelogWriter.start(changelog, keyGroup);
         while (input.releaseNext(released)) {
-            combineRecords(samplers[keyGroup]);
+            for (int index = 0; index < released.getRecordCount(); index++) {
+                addRun(released.getArray(), released.getOffset(index), released.getEndOffset(index));
+            }
         }
-        combiner.drainIncrements();
+        writeEntries(Watermarks.STEP_MS);
         changelogWriter.finishBatch();
     }
 
-    private void combineRecords(CombiningSampler sampler) {
-        byte[] array = released.getArray();
-        for (int index = 0; index < released.getRecordCount(); index++) {
-            long time = released.getEffectiveTime(index);
-            int incrementOffset = released.getOffset(index) + WindowRouter.INCREMENT_OFFSET;
-            long increment = Bytes.getVarint(array, incrementOffset);
-            int keyOffset = incrementOffset + Bytes.getVarintSize(increment);
-            int keyLength = released.getEndOffset(index) - keyOffset;
-            if (!combines || sampler.takeBypass()) {
-                changelogWriter.appendEntry(time, increment, array, keyOffset, keyLength);
-            } else if (sampler.countSample(combiner.addIncrement(
-                    slide.findSummingStart(time), time, increment, array, keyOffset, keyLength))) {
-                combiner.drainIncrements();
+    private void addRun(byte[] array, int record, int end) {
+        long baseTime = Bytes.getLong(array, record);
+        if (step.findStart(baseTime) != stepStart) {
+            writeEntries(Watermarks.STEP_MS);
+            stepStart = step.findStart(baseTime);
+        } else if (entries.getByteCount() > maxBytes) {
+            // No later run has an entry below its own base time.
+            writeEntries((int) (baseTime - stepStart) + 1);
+        }
+        for (int offset = record + WindowRouter.ENTRIES_OFFSET; offset < end; ) {
+            offset = entry.decodeEntry(array, offset, baseTime);
+            addEntry(entry.getTime(), entry.getValue(), array, entry.getKeyOffset(), entry.getKeyLength());
+        }
+    }
+
+    private void addEntry(long time, long increment, byte[] key, int keyOffset, int keyLength) {
+        int index = entries.addEntry(slide.findStart(time), time, increment, key, keyOffset, keyLength);
+        if (index != EntryCombiner.SUMMED) {
+            if (index == nextEntries.length) {
+                nextEntries = Arrays.copyOf(nextEntries, 2 * index + 64);
+            }
+            nextEntries[index] = firstEntries[(int) (time - stepStart)];
+            firstEntries[(int) (time - stepStart)] = index;
+        }
+    }
+
+    /** Writes the entries of the step's first {@code msCount} milliseconds, and keeps the others. */
+    private void writeEntries(int msCount) {
+        EntryCombiner written = entries;
+        if (written.getEntryCount() == 0) {
+            return;
+        }
+        for (int ms = 0; ms < msCount; ms++) {
+            for (int index = firstEntries[ms]; index != NO_ENTRY; index = nextEntries[index]) {
+                changelogWriter.appendEntry(
+                        stepStart + ms,
+                        written.getIncrement(index),
+                        written.getKeys(),
+                        written.getKeyOffset(index),
+                        written.getKeyLength(index));
+            }
+            firstEntries[ms] = NO_ENTRY;
+        }
+        if (msCount < Watermarks.STEP_MS) {
+            keepEntries(stepStart + msCount);
+        }
+        written.clearEntries();
+        maxBytes = MAX_BUFFERED_BYTES + 2L * entries.getByteCount();
+    }
+
+    /** Copies the entries from {@code fromTime} on to the spare columns, and swaps the two. */
+    private void keepEntries(long fromTime) {
+        EntryCombiner old = entries;
+        entries = spareEntries;
+        spareEntries = old;
+        Arrays.fill(firstEntries, NO_ENTRY);
+        for (int index = 0; index < old.getEntryCount(); index++) {
+            if (old.getTime(index) >= fromTime) {
+                addEntry(
+                        old.getTime(index),
+                        old.getIncrement(index),
+                        old.getKeys(),
+                        old.getKeyOffset(index),
+                        old.getKeyLength(index));
             }
         }
     }

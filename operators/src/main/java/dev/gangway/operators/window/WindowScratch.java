@@ -1,18 +1,27 @@
 package dev.gangway.operators.window;
 
+import dev.gangway.operators.format.bytes.ByteWriter;
+import dev.gangway.operators.format.encoder.RecordBatchWriter;
 import dev.gangway.operators.state.ChangelogReader;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Buffers that all window key groups of a thread share. Each looks them up once: under C1 that is a native call. */
 final class WindowScratch {
     private static final ThreadLocal<WindowScratch> CURRENT = ThreadLocal.withInitial(WindowScratch::new);
 
-    final ChangelogReader entry = new ChangelogReader();
-    final EntryBatch batch = new EntryBatch();
-    final CountRowWriter rowWriter = new CountRowWriter();
+    final ChangelogReader reader = new ChangelogReader();
+    final RecordBatchWriter rows = new RecordBatchWriter();
+    final ByteWriter onTimeEntries = new ByteWriter(0);
+    final ByteWriter lateEntries = new ByteWriter(0);
+    final ByteWriter tuple = new ByteWriter(0);
+    final int[] prefetchTargets = new int[3 * EntryBlock.CAPACITY];
+    final long[] prefetchWords = new long[EntryBlock.CAPACITY];
 
-    /** The records that are due for a row at the current window end. */
-    int[] markedAddresses = new int[EntryBatch.CAPACITY];
+    /** For each key that is due for a row at the current window end, its slot's word and last known index. */
+    long[] markedSlots = new long[2 * EntryBlock.CAPACITY];
+
+    private final List<EntryBlock> blocks = new ArrayList<>();
 
     private WindowScratch() {}
 
@@ -20,11 +29,11 @@ final class WindowScratch {
         return CURRENT.get();
     }
 
-    /** {@code index} is at most one above the largest earlier one. */
-    void setMarkedAddress(int index, int address) {
-        if (index == markedAddresses.length) {
-            markedAddresses = Arrays.copyOf(markedAddresses, 2 * index);
+    /** Each cursor of a key group has its own {@code index}. */
+    EntryBlock getBlock(int index) {
+        while (blocks.size() <= index) {
+            blocks.add(new EntryBlock());
         }
-        markedAddresses[index] = address;
+        return blocks.get(index);
     }
 }

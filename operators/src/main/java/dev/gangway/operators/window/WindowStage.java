@@ -36,6 +36,6 @@ public final class WindowStage implements Stage {
 
     @Override
     public StageOperator createOperator(OperatorContext context) {
-        return new WindowOperator(window, job.maxParallelism());
+        return new WindowOperator(window);
     }
 }

@@ -78,7 +78,7 @@ class OperatorLimitsTest {
     }
 
     @Test
-    void hotKeyWithAggregatesIsRoutedOncePerStepAndDistinctValue() {
+    void hotKeyWithAggregatesIsRoutedOncePerStep() {
         List<WindowRules.Aggregate> aggregates = List.of(
                 new WindowRules.Aggregate("sum", WindowRules.Function.SUM, "region", null, null),
                 new WindowRules.Aggregate("max", WindowRules.Function.MAX, "payment.amount", 2, null),
@@ -96,7 +96,7 @@ class OperatorLimitsTest {
         events.forEach(pipeline::sendEvent);
         pipeline.completeBarrier(START_TIME + 200);
 
-        assertThat(pipeline.executor.getRecordCount(1)).isEqualTo(2 * 200 / Watermarks.STEP_MS);
+        assertThat(pipeline.executor.getRecordCount(1)).isEqualTo(200 / Watermarks.STEP_MS);
         assertThat(pipeline.windowStages.get(0).listRuleRows())
                 .last()
                 .asString()

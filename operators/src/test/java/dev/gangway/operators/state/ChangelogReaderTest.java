@@ -17,9 +17,10 @@ class ChangelogReaderTest {
     @Test
     void storedFormatIsStable() {
         writeChangelog();
-        // The record's framing; version 1; baseTime 1000; (+0, key 7); (+3, value 300, key 7); no headers.
+        // The record's framing; version 1 with only even values; baseTime 1000; (+0, key 7); (+3, value 300, key 7); no
+        // headers.
         assertThat(HexFormat.of().formatHex(batch, RecordBatches.HEADER_BYTES, batch.length))
-                .isEqualTo("2e0000000122" + "01" + "e803000000000000" + "00010e" + "07ac02010e" + "00");
+                .isEqualTo("2e0000000122" + "41" + "e803000000000000" + "00010e" + "07ac02010e" + "00");
         reader.wrapBatch(batch, 0, batch.length, 1000);
         assertThat(reader.readNextEntry()).isTrue();
         assertThat(reader.getTime()).isEqualTo(1000);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.operators.BatchSink;
+import dev.gangway.operators.format.encoder.RecordBatchWriter;
 import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.pipeline.Jobs;
 import dev.gangway.operators.state.ChangelogWriter;
@@ -12,6 +13,7 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -96,6 +98,24 @@ class WindowKeyGroupTest {
         }
         assertThat(rows).contains("\"window_end\":2000,\"count_0\":" + 2000 * eventsPerMs + "}");
         return group.getMemory().getUsedBytes();
+    }
+
+    @Test
+    void batchOfFormat6IsCounted() {
+        JobSpec.Window window = Jobs.createWindow(1, JobSpec.Emit.ON_EVENT, 10, 10L, 20L);
+        WindowKeyGroup group = new WindowKeyGroup(Jobs.createJob(1, 10, window), window, 0, Watermarks.MIN, memory);
+        // Version 1 without flags; baseTime 1000; (+0, key 7); (+3, 151 events, key 7); (+4, 14 ms late, key 7).
+        byte[] value = HexFormat.of().parseHex("01" + "e803000000000000" + "00010e" + "07ac02010e" + "091d010e");
+        RecordBatchWriter writer = new RecordBatchWriter();
+        writer.start((keyGroup, batch, offset, length) -> group.applyChangelog(batch, offset, length), 0, 1005);
+        writer.appendRow(null, value, 0, value.length);
+        writer.finishBatch();
+
+        StringBuilder rows = new StringBuilder();
+        group.emitRows(
+                1010, 100, (keyGroup, batch, offset, length) -> rows.append(new String(batch, offset, length, UTF_8)));
+
+        assertThat(rows).contains("{\"key\":7,\"window_end\":1010,\"count_0\":152,\"count_1\":153}");
     }
 
     @Test

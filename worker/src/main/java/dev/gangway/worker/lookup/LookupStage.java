@@ -2,10 +2,9 @@ package dev.gangway.worker.lookup;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.gangway.operators.format.bytes.ByteReader;
 import dev.gangway.operators.format.bytes.ByteWriter;
+import dev.gangway.operators.format.encoder.RowEncoder;
 import dev.gangway.operators.format.encoder.RowResults;
-import dev.gangway.operators.format.encoder.RuleRowEncoder;
 import dev.gangway.operators.format.value.Key;
 import dev.gangway.protocol.cluster.LookupRoute;
 import dev.gangway.protocol.job.RowLayout;
@@ -16,11 +15,10 @@ import org.jspecify.annotations.Nullable;
 /** One window stage as a lookup server knows it. It outlives the stage's routes. */
 final class LookupStage {
     private final KeyParser parser;
-    private final RuleRowEncoder encoder;
+    private final RowEncoder encoder;
     private final RowResults results;
     private final RecentAnswers recentAnswers;
     private final Key key = new Key();
-    private final ByteReader noIncludedFields = new ByteReader();
     private final ByteWriter json = new ByteWriter(128);
     private LookupRoute route;
 
@@ -28,7 +26,7 @@ final class LookupStage {
         this.route = route;
         RowLayout layout = route.layout().toRowLayout();
         parser = new KeyParser(layout.keyFields());
-        encoder = RuleRowEncoder.createJsonEncoder(layout, List.of());
+        encoder = RowEncoder.createJsonEncoder(layout, List.of());
         results = new RowResults(layout);
         this.recentAnswers = recentAnswers;
     }
@@ -63,9 +61,8 @@ final class LookupStage {
     /** The JSON object of a lookup with results. */
     byte[] encodeAnswer(Lookup lookup) {
         LookupFrames.decodeResults(requireNonNull(lookup.results), results);
-        encoder.writeRecordKey(key.setEncoded(lookup.key, 0), json);
         json.clear();
-        encoder.writeValue(key, lookup.windowEnd, results, noIncludedFields, json);
+        encoder.writeValue(key.setEncoded(lookup.key, 0), lookup.windowEnd, results, json);
         return json.toByteArray();
     }
 }

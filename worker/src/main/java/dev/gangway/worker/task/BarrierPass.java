@@ -16,6 +16,9 @@ final class BarrierPass {
     /** A key group's part of a pass is not interrupted. This much takes a few milliseconds. */
     private static final long MAX_SLICE_BYTES = 512 << 10;
 
+    /** Window entries are so small that a byte of them causes several times the rows of a byte of events. */
+    private static final int WINDOW_DIVISOR = 4;
+
     /** The first passes of an attempt are smaller, since all rows wait for them. */
     private static final int FIRST_PASS_DIVISOR = 16;
 
@@ -36,6 +39,7 @@ final class BarrierPass {
             List<PendingRecords> inputs,
             long watermark,
             long maxBytes,
+            boolean hasWindows,
             LongUnaryOperator watermarkLimiter,
             ColdIdGate coldIds) {
         this.coldIds = coldIds;
@@ -44,7 +48,8 @@ final class BarrierPass {
         keyGroupCount =
                 inputs.stream().mapToInt(PendingRecords::getKeyGroupCount).sum();
         position = CanonicalPosition.atTime(watermark);
-        maxKeyGroupBytes = Math.min(MAX_SLICE_BYTES, maxBytes / Math.max(1, keyGroupCount));
+        maxKeyGroupBytes =
+                Math.min(MAX_SLICE_BYTES, maxBytes / Math.max(1, keyGroupCount)) / (hasWindows ? WINDOW_DIVISOR : 1);
         keyGroupBytes = maxKeyGroupBytes / FIRST_PASS_DIVISOR + 1;
         target = position;
         newestBarrier = position;

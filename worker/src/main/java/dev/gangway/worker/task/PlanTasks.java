@@ -116,6 +116,7 @@ final class PlanTasks {
                         inputs,
                         context.getDeployment().base().watermark(),
                         budget.computePassBytes(),
+                        !deferredTasks.isEmpty(),
                         watermark -> limitWatermark(tasks, watermark),
                         coldIds),
                 directReplicas.size() > earlierReplicaCount || hasNextRound(rounds.size())

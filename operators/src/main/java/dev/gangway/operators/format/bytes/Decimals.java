@@ -22,7 +22,7 @@ public final class Decimals {
     }
 
     /** Like {@link #putDecimal}, for {@code unscaled / 10^scale}. It may write {@code scale + 2} bytes more. */
-    static int putScaledDecimal(byte[] array, int offset, long unscaled, int scale) {
+    public static int putScaledDecimal(byte[] array, int offset, long unscaled, int scale) {
         int end = putDecimal(array, offset, unscaled);
         if (scale == 0) {
             return end;

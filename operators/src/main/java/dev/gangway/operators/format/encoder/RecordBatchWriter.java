@@ -3,7 +3,6 @@ package dev.gangway.operators.format.encoder;
 import dev.gangway.operators.BatchSink;
 import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.format.bytes.Bytes;
-import dev.gangway.operators.format.bytes.Decimals;
 import dev.gangway.operators.format.bytes.LengthPrefix;
 import dev.gangway.operators.format.value.Key;
 import dev.gangway.protocol.log.RecordBatches;
@@ -19,11 +18,8 @@ import org.jspecify.annotations.Nullable;
 public final class RecordBatchWriter {
     public static final int SPLIT_BYTES = 512 * 1024;
 
-    /** Above the size of a record without its value; a key's text has at most 512 bytes. */
-    private static final int MAX_RECORD_OVERHEAD_BYTES = 600;
-
-    /** Above the size of a JSON count row with the longest key and field names, all escaped. */
-    private static final int MAX_COUNT_ROW_BYTES = 32 * 1024;
+    /** Above the size of a record without its key and value, and of the padding that writing them may need. */
+    private static final int MAX_RECORD_OVERHEAD_BYTES = 64;
 
     private static final byte NULL_LENGTH = 1;
     private static final byte NO_HEADERS = 0;
@@ -34,17 +30,9 @@ public final class RecordBatchWriter {
 
     private static final int TWO_BYTE_ZIGZAG_BITS = 13;
 
-    /** A row that encodes itself directly into the batch. */
-    public interface RowContent {
-        void writeKey(ByteWriter output);
-
-        void writeValue(ByteWriter output);
-    }
-
     private final ByteWriter batch = new ByteWriter(1024);
     private final LengthPrefix recordLength = new LengthPrefix();
-    private final LengthPrefix keyLength = new LengthPrefix();
-    private final LengthPrefix valueLength = new LengthPrefix();
+    private final ByteWriter keyText = new ByteWriter(0);
     private final CRC32C crc = new CRC32C();
     private final long minTimestampMs;
     private @Nullable BatchSink sink;
@@ -54,10 +42,13 @@ public final class RecordBatchWriter {
     private long maxTimestampMs;
     private int recordCount;
 
-    /** The offsets of the current short record, and of its value's length. */
-    private int shortRowStart;
+    /** The sizes of the lengths of a keyed row, and where the last two are followed by their content. */
+    private int keyPrefixBytes = 1;
 
-    private int shortValuePrefix;
+    private int rowPrefixBytes = 1;
+    private int valuePrefixBytes = 1;
+    private int rowContentStart;
+    private int valueStart;
 
     public RecordBatchWriter() {
         this(0);
@@ -113,10 +104,17 @@ public final class RecordBatchWriter {
             appendKeylessRow(value, offset, length);
             return;
         }
-        beginRecord(key, length);
-        batch.writeZigzag(length);
-        batch.writeBytes(value, offset, length);
-        endRecord();
+        keyText.clear();
+        key.writeText(keyText);
+        appendKeyedRow(keyText, value, offset, length);
+    }
+
+    public void appendKeyedRow(ByteWriter recordKey, byte[] value, int offset, int length) {
+        int position = beginKeyedRow(timestampMs, recordKey.getLength() + length);
+        Bytes.copyPadded(recordKey.getArray(), 0, getArray(), position, recordKey.getLength());
+        position = beginValue(position, position + recordKey.getLength());
+        Bytes.copyPadded(value, offset, getArray(), position, length);
+        endKeyedRow(position + length);
     }
 
     /** Like {@link #setTimestampMs} and {@link #appendRow}. It writes the fields before a value of under 8 KiB as two words. */
@@ -183,65 +181,50 @@ public final class RecordBatchWriter {
     }
 
     /**
-     * A faster {@link #appendCountRow} for the most frequent rows: Avro with an integer key, whose lengths all take one
-     * byte. Appends nothing and returns false if the row is longer.
+     * Starts a record whose key and value the caller puts into {@link #getArray}, and returns the position of the key.
+     * {@link #beginValue} and {@link #endKeyedRow} follow. Each length gets the space that it took in the previous row.
      */
-    public boolean appendShortAvroRow(long key, long windowEnd, long[] counts, int countsOffset, int countsEnd) {
-        int position = startShortAvroRow(key);
-        byte[] array = batch.getArray();
-        position = Bytes.putPaddedVarint(array, position, Bytes.encodeZigzag(windowEnd));
-        for (int index = countsOffset; index < countsEnd; index++) {
-            position = Bytes.putPaddedVarint(array, position, Bytes.encodeZigzag(counts[index]));
-        }
-        return finishShortAvroRow(position);
+    public int beginKeyedRow(long rowTimestampMs, int maxBytes) {
+        setTimestampMs(rowTimestampMs);
+        int start = reserveRecord(maxBytes);
+        rowContentStart = start + rowPrefixBytes;
+        return putRecordHeader(batch.getArray(), rowContentStart, 2 * recordCount++) + keyPrefixBytes;
     }
 
-    /** Writes a record up to the key field of its value, and returns the offset of the next field in {@link #getArray}. */
-    int startShortAvroRow(long key) {
-        shortRowStart = reserveRecord(MAX_COUNT_ROW_BYTES);
-        byte[] array = batch.getArray();
-        int keyPrefix = putRecordHeader(array, shortRowStart + 1, 2 * recordCount);
-        shortValuePrefix = Decimals.putDecimal(array, keyPrefix + 1, key);
-        array[keyPrefix] = (byte) (2 * (shortValuePrefix - keyPrefix - 1));
-        return Bytes.putPaddedVarint(array, shortValuePrefix + 1, Bytes.encodeZigzag(key));
-    }
-
-    byte[] getArray() {
+    public byte[] getArray() {
         return batch.getArray();
     }
 
-    /** Discards the record and returns false if it is not short. */
-    boolean finishShortAvroRow(int valueEnd) {
-        if (valueEnd - shortRowStart > MAX_SHORT_LENGTH) {
-            batch.truncate(shortRowStart);
-            return false;
-        }
+    /** Returns the position of the value. */
+    public int beginValue(int keyStart, int keyEnd) {
+        int end = putLength(keyPrefixBytes, keyStart, keyEnd);
+        keyPrefixBytes += end - keyEnd;
+        valueStart = end + valuePrefixBytes;
+        return valueStart;
+    }
+
+    public void endKeyedRow(int valueEnd) {
+        int end = putLength(valuePrefixBytes, valueStart, valueEnd);
+        valuePrefixBytes += end - valueEnd;
+        batch.getArray()[end++] = NO_HEADERS;
+        int rowEnd = putLength(rowPrefixBytes, rowContentStart, end);
+        rowPrefixBytes += rowEnd - end;
+        batch.truncate(rowEnd);
+    }
+
+    /** Puts the length of some content into the {@code prefixBytes} before it, or moves it. Returns its end. */
+    private int putLength(int prefixBytes, int start, int end) {
         byte[] array = batch.getArray();
-        array[shortRowStart] = (byte) (2 * (valueEnd - shortRowStart));
-        array[shortValuePrefix] = (byte) (2 * (valueEnd - shortValuePrefix - 1));
-        array[valueEnd] = NO_HEADERS;
-        batch.truncate(valueEnd + 1);
-        recordCount++;
-        return true;
-    }
-
-    /** Appends a count row, which {@code encoder} writes directly into the batch. */
-    public void appendCountRow(CountRowEncoder encoder, Key key, long windowEnd, long[] counts, int countsOffset) {
-        beginRecord(key, MAX_COUNT_ROW_BYTES);
-        valueLength.beginContent(batch);
-        encoder.writeRow(key, windowEnd, counts, countsOffset, batch);
-        valueLength.endContent(batch);
-        endRecord();
-    }
-
-    public void appendRow(RowContent row) {
-        beginRecordKey(MAX_COUNT_ROW_BYTES);
-        row.writeKey(batch);
-        keyLength.endContent(batch);
-        valueLength.beginContent(batch);
-        row.writeValue(batch);
-        valueLength.endContent(batch);
-        endRecord();
+        if (prefixBytes == 1 && end - start <= MAX_SHORT_LENGTH) {
+            array[start - 1] = (byte) (2 * (end - start));
+            return end;
+        }
+        int shift = Bytes.getVarintSize(2L * (end - start)) - prefixBytes;
+        if (shift != 0) {
+            System.arraycopy(array, start, array, start + shift, end - start);
+        }
+        Bytes.putVarint(array, start - prefixBytes, 2L * (end - start));
+        return end + shift;
     }
 
     public void appendRow(@Nullable Key key, ByteWriter value) {
@@ -290,24 +273,6 @@ public final class RecordBatchWriter {
         array[offset] = 0;
         return Bytes.putVarint(
                 array, Bytes.putVarint(array, offset + 1, 2 * (timestampMs - baseTimestampMs)), offsetDelta);
-    }
-
-    private void beginRecord(Key key, int maxValueBytes) {
-        beginRecordKey(maxValueBytes);
-        key.writeText(batch);
-        keyLength.endContent(batch);
-    }
-
-    private void beginRecordKey(int maxValueBytes) {
-        batch.truncate(reserveRecord(maxValueBytes));
-        recordLength.beginContent(batch);
-        batch.truncate(putRecordHeader(batch.getArray(), batch.getLength(), 2 * recordCount++));
-        keyLength.beginContent(batch);
-    }
-
-    private void endRecord() {
-        batch.writeByte(NO_HEADERS);
-        recordLength.endContent(batch);
     }
 
     private void resetBatch() {

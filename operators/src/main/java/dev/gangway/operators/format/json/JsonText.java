@@ -8,11 +8,14 @@ import java.nio.charset.StandardCharsets;
 
 /** The parts of the JSON rows. A generator would cost several times as much as the rest of an event. */
 public final class JsonText {
+    /** See {@link #isSafeInteger}. */
+    public static final long MAX_SAFE_INTEGER = (1L << 53) - 1;
+
     private JsonText() {}
 
     /** Whether a JSON reader that keeps numbers as doubles distinguishes {@code value} from every other integer. */
     public static boolean isSafeInteger(long value) {
-        return value > -(1L << 53) && value < 1L << 53;
+        return value >= -MAX_SAFE_INTEGER && value <= MAX_SAFE_INTEGER;
     }
 
     /** The separator, the quoted name and the colon. */

@@ -5,9 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gangway.operators.format.avro.AvroTranscoderTest;
-import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.format.bytes.MalformedDataException;
-import dev.gangway.operators.format.encoder.CountRowEncoder;
+import dev.gangway.operators.format.encoder.CountRows;
 import dev.gangway.operators.format.value.DecodedEvent;
 import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.source.SourceJobs;
@@ -108,9 +107,8 @@ class AvroFormatTest {
         Key key = decodeHex(EventDecoder.createDecoder(job), inputHex + "02 04").getWindowKey(0);
 
         assertThat(key.formatText()).isEqualTo(expectedText);
-        ByteWriter row = new ByteWriter(0);
-        CountRowEncoder.createEncoder(job, job.windows().get(0)).writeRow(key, 3, new long[] {4}, 0, row);
-        assertThat(HexFormat.of().formatHex(row.toByteArray())).isEqualTo(expectedHex + "0608");
+        assertThat(HexFormat.of().formatHex(CountRows.encodeValue(job, key, 3, 4)))
+                .isEqualTo(expectedHex + "0608");
     }
 
     @ParameterizedTest

@@ -7,9 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.format.bytes.MalformedDataException;
-import dev.gangway.operators.format.encoder.CountRowEncoder;
+import dev.gangway.operators.format.encoder.CountRows;
 import dev.gangway.operators.format.value.DecodedEvent;
 import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.source.SourceJobs;
@@ -148,9 +147,7 @@ class JsonFormatTest {
     @ValueSource(strings = {"-42", "\"caf\u00e9\"", "\"a\\\"b\\\\c\\n\""})
     void countRowRepeatsTheKey(String card) {
         Key key = decodeEvent(card, "0").getWindowKey(0);
-        ByteWriter row = new ByteWriter(0);
-        CountRowEncoder.createEncoder(job, job.windows().get(0)).writeRow(key, 1000, new long[] {2}, 0, row);
-        assertThat(new String(row.toByteArray(), UTF_8))
+        assertThat(new String(CountRows.encodeValue(job, key, 1000, 2), UTF_8))
                 .isEqualTo("{\"card\":" + card + ",\"window_end\":1000,\"count_10s\":2}");
     }
 
@@ -165,9 +162,7 @@ class JsonFormatTest {
 
     @Test
     void integerKeyThatADoubleWouldRoundIsAString() {
-        ByteWriter row = new ByteWriter(0);
-        CountRowEncoder.createEncoder(job, job.windows().get(0))
-                .writeRow(new Key().setLong(1L << 53), 1, new long[] {2}, 0, row);
-        assertThat(new String(row.toByteArray(), UTF_8)).contains(":\"9007199254740992\",");
+        assertThat(new String(CountRows.encodeValue(job, new Key().setLong(1L << 53), 1, 2), UTF_8))
+                .contains(":\"9007199254740992\",");
     }
 }

@@ -3,53 +3,76 @@ package dev.gangway.operators.format.encoder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.operators.format.bytes.ByteWriter;
+import dev.gangway.operators.BatchSink;
 import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.source.SourceJobs;
 import dev.gangway.protocol.job.JobSpec;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.io.BinaryDecoder;
+import org.apache.avro.io.DecoderFactory;
 import org.apache.kafka.common.record.MemoryRecords;
 import org.apache.kafka.common.record.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordBatchWriterTest {
-    @Test
-    void shortAvroRowsEqualThoseOfTheGeneralEncoder() {
+    /** The sizes of the three lengths of a record change from row to row. */
+    @ParameterizedTest
+    @ValueSource(strings = {"long", "string"})
+    void kafkaAndAvroReadCountRowsOfAnySize(String keyType) throws IOException {
         JobSpec job = SourceJobs.createAvroJob("""
-                {"type": "record", "name": "Event", "fields": [{"name": "card", "type": "long"}]}""");
+                {"type": "record", "name": "Event", "fields": [{"name": "card", "type": "%s"}]}""".formatted(keyType));
         JobSpec.Window window = new JobSpec.Window(
                 1, "card", List.of(1L, 2L, 3L), List.of("a", "b", "c"), 1, JobSpec.Emit.ON_EVENT, "counts");
-        CountRowEncoder encoder = CountRowEncoder.createEncoder(job, window);
-        ByteWriter expected = new ByteWriter(0);
-        ByteWriter actual = new ByteWriter(0);
-        RecordBatchWriter general = new RecordBatchWriter();
-        RecordBatchWriter mixed = new RecordBatchWriter();
-        general.start((partition, batch, offset, length) -> expected.writeBytes(batch, offset, length), 0, 0);
-        mixed.start((partition, batch, offset, length) -> actual.writeBytes(batch, offset, length), 0, 0);
+        RowEncoder encoder = RowEncoder.createEncoder(job, window);
+        List<byte[]> batches = new ArrayList<>();
+        RecordBatchWriter writer = new RecordBatchWriter();
+        writer.start(BatchSink.collectInto(batches), 0, 0);
         Random random = new Random(1);
-        int longRowCount = 0;
-
+        List<String> expectedRows = new ArrayList<>();
         for (int index = 0; index < 30_000; index++) {
-            long[] fields =
-                    random.longs(5).map(value -> value >> random.nextInt(64)).toArray();
-            Key key = new Key().setLong(fields[0]);
-            long[] keyWords = new long[Key.MAX_WORDS];
-            Key.copyToWords(key.getBytes(), 0, key.getLength(), keyWords, 0);
-            general.appendCountRow(encoder, key, fields[1], fields, 2);
-            if (!mixed.appendShortAvroRow(Key.decodeLong(keyWords, 0), fields[1], fields, 2, 5)) {
-                mixed.appendCountRow(encoder, key, fields[1], fields, 2);
-                longRowCount++;
+            long[] counts =
+                    random.longs(3).map(value -> value >> random.nextInt(64)).toArray();
+            long windowEnd = (long) index * index * index * index;
+            String card = keyType.equals("string") && random.nextBoolean()
+                    ? "k".repeat(random.nextInt(200))
+                    : Long.toString(random.nextLong() >> random.nextInt(64));
+            CountRows.appendRow(encoder, new Key().setString(card), windowEnd, counts, writer);
+            expectedRows.add("%s %d %s %d %d %d %d"
+                    .formatted(card, windowEnd, card, windowEnd, counts[0], counts[1], counts[2]));
+        }
+        writer.finishBatch();
+
+        GenericDatumReader<GenericRecord> reader =
+                new GenericDatumReader<>(encoder.getLayout().buildAvroSchema());
+        List<String> rows = new ArrayList<>();
+        for (byte[] batch : batches) {
+            for (var record :
+                    MemoryRecords.readableRecords(ByteBuffer.wrap(batch)).records()) {
+                BinaryDecoder decoder = DecoderFactory.get().binaryDecoder(Utils.toArray(record.value()), null);
+                GenericRecord row = reader.read(null, decoder);
+                assertThat(decoder.isEnd()).isTrue();
+                rows.add("%s %d %s %s %s %s %s"
+                        .formatted(
+                                Utils.utf8(record.key()),
+                                record.timestamp(),
+                                row.get(0),
+                                row.get(1),
+                                row.get(2),
+                                row.get(3),
+                                row.get(4)));
             }
         }
-        general.finishBatch();
-        mixed.finishBatch();
-
-        assertThat(longRowCount).isBetween(1, 3000);
-        assertThat(actual.toByteArray()).isEqualTo(expected.toByteArray());
+        assertThat(rows).isEqualTo(expectedRows);
     }
 
     @Test

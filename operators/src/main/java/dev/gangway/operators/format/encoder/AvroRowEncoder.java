@@ -5,25 +5,30 @@ import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.format.bytes.Bytes;
 import dev.gangway.operators.format.bytes.Decimals;
 import dev.gangway.operators.format.value.Key;
+import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.RowLayout;
+import dev.gangway.protocol.registry.SchemaPrefix;
+import dev.gangway.protocol.registry.SchemaRegistry;
+import java.util.Objects;
 
 /** Writes datums of {@link RowLayout#buildAvroSchema}. */
-final class AvroRuleRowEncoder extends RuleRowEncoder {
+final class AvroRowEncoder extends RowEncoder {
     private static final int NULL_BRANCH = 0;
     private static final int VALUE_BRANCH = 1;
-
-    /** A branch, a length and 128 bits. */
-    private static final int MAX_RESULT_BYTES = 2 + 2 * Long.BYTES;
-
-    /** A row with more results is seldom short. */
-    private static final int MAX_SHORT_RESULTS = 8;
 
     private final AvroKeyEncoder[] keyEncoders;
     private final byte[] prefix;
     private final boolean[] isDecimal;
-    private final boolean hasShortRows;
+    /** Whether every result is a long without a null branch. */
+    private final boolean hasOnlyCounts;
 
-    AvroRuleRowEncoder(RowLayout layout, byte[] prefix) {
+    /** The last window end, and its varint. */
+    private long encodedWindowEnd;
+
+    private final byte[] windowEndVarint = new byte[2 * Long.BYTES];
+    private int windowEndLength = 1;
+
+    AvroRowEncoder(RowLayout layout, byte[] prefix) {
         super(layout);
         this.prefix = prefix;
         keyEncoders = layout.keyFields().stream().map(AvroKeyEncoder::new).toArray(AvroKeyEncoder[]::new);
@@ -31,11 +36,19 @@ final class AvroRuleRowEncoder extends RuleRowEncoder {
         for (int index = 0; index < isDecimal.length; index++) {
             isDecimal[index] = layout.results().get(index).isDecimal();
         }
-        hasShortRows = prefix.length == 0
-                && keyEncoders.length == 1
-                && keyEncoders[0].isInteger()
-                && layout.includedFields().isEmpty()
-                && isDecimal.length <= MAX_SHORT_RESULTS;
+        hasOnlyCounts = layout.results().stream().noneMatch(result -> result.isDecimal() || result.isNullable());
+        if (keyEncoders.length == 1 && keyEncoders[0].isInteger()) {
+            maxIntegerKey = Long.MAX_VALUE;
+        }
+    }
+
+    /** What precedes each datum of the stage: its schema id if the job has a registry, and otherwise nothing. */
+    static byte[] createPrefix(JobSpec job, JobSpec.Window window) {
+        SchemaRegistry registry = job.source().decoding().registry();
+        return registry == null
+                ? new byte[0]
+                : SchemaPrefix.addPrefix(
+                        Objects.requireNonNull(registry.outputIdsByStageId().get(window.stageId())), new byte[0]);
     }
 
     @Override
@@ -47,13 +60,34 @@ final class AvroRuleRowEncoder extends RuleRowEncoder {
     }
 
     @Override
-    void writeResults(int fieldIndex, long windowEnd, RowResults results, ByteWriter row) {
-        int start = row.reserveBytes((1 + isDecimal.length) * MAX_RESULT_BYTES);
-        row.truncate(putResults(row.getArray(), start, windowEnd, results));
+    int putIntegerKey(byte[] array, int position, long integerKey) {
+        if (prefix.length > 0) {
+            System.arraycopy(prefix, 0, array, position, prefix.length);
+        }
+        return Bytes.putPaddedVarint(array, position + prefix.length, Bytes.encodeZigzag(integerKey));
     }
 
-    private int putResults(byte[] array, int start, long windowEnd, RowResults results) {
-        int position = Bytes.putPaddedVarint(array, start, Bytes.encodeZigzag(windowEnd));
+    @Override
+    int putResults(byte[] array, int position, long windowEnd, RowResults results) {
+        if (windowEnd != encodedWindowEnd) {
+            encodedWindowEnd = windowEnd;
+            windowEndLength = Bytes.putPaddedVarint(windowEndVarint, 0, Bytes.encodeZigzag(windowEnd));
+        }
+        Bytes.putLong(array, position, Bytes.getLong(windowEndVarint, 0));
+        if (windowEndLength > Long.BYTES) {
+            Bytes.putLong(array, position + Long.BYTES, Bytes.getLong(windowEndVarint, Long.BYTES));
+        }
+        position += windowEndLength;
+        if (!hasOnlyCounts) {
+            return putAggregates(array, position, results);
+        }
+        for (long count : results.lowWords) {
+            position = Bytes.putPaddedVarint(array, position, Bytes.encodeZigzag(count));
+        }
+        return position;
+    }
+
+    private int putAggregates(byte[] array, int position, RowResults results) {
         for (int index = 0; index < isDecimal.length; index++) {
             if (results.isNullable(index)) {
                 array[position++] = (byte) (2 * (results.isNull(index) ? NULL_BRANCH : VALUE_BRANCH));
@@ -76,13 +110,8 @@ final class AvroRuleRowEncoder extends RuleRowEncoder {
     }
 
     @Override
-    public boolean appendShortRow(
-            long[] words, int keyOffset, long windowEnd, RowResults results, RecordBatchWriter batches) {
-        if (!hasShortRows) {
-            return false;
-        }
-        int start = batches.startShortAvroRow(Key.decodeLong(words, keyOffset));
-        return batches.finishShortAvroRow(putResults(batches.getArray(), start, windowEnd, results));
+    int putEnd(byte[] array, int position) {
+        return position;
     }
 
     @Override

@@ -1,0 +1,79 @@
+package dev.gangway.operators.window;
+
+import dev.gangway.operators.format.bytes.Bytes;
+import dev.gangway.operators.format.value.Key;
+import dev.gangway.operators.state.MemoryAccount;
+
+/**
+ * What does not fit into the slots of a {@link KeyTable}. A record never moves.
+ *
+ * <p>Layout in longs: the words of the {@link AggregateTable}, if there is one; the key's words.
+ */
+final class KeyRecords {
+    static final int CACHE_LINE_WORDS = 8;
+
+    private final RecordPages pages;
+    private final int aggregateWordCount;
+
+    /** Stored only so that the compiler keeps the prefetching loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSum;
+
+    KeyRecords(int aggregateWordCount, MemoryAccount memory) {
+        this.aggregateWordCount = aggregateWordCount;
+        pages = new RecordPages(memory);
+    }
+
+    /** The array in which the record starts at {@link RecordPages#getOffset}. */
+    long[] getWords(int address) {
+        return pages.getWords(address);
+    }
+
+    /** The index of the key's first word in {@link #getWords}. */
+    int getKeyOffset(int address) {
+        return RecordPages.getOffset(address) + aggregateWordCount;
+    }
+
+    /** Returns the address of a new record, whose aggregate words are 0. */
+    int createRecord(byte[] array, int keyOffset) {
+        int length = Key.getEncodedLength(array, keyOffset);
+        int address = pages.allocateRecord(aggregateWordCount + (length + Long.BYTES - 1) / Long.BYTES);
+        long[] words = pages.getWords(address);
+        for (int index = RecordPages.getOffset(address); index < getKeyOffset(address); index++) {
+            words[index] = 0;
+        }
+        Key.copyToWords(array, keyOffset, length, words, getKeyOffset(address));
+        return address;
+    }
+
+    void freeRecord(int address) {
+        pages.freeRecord(address);
+    }
+
+    /** The first word of a key determines its length, so a shorter key differs before its record ends. */
+    boolean hasKey(int address, byte[] array, int keyOffset) {
+        long[] words = pages.getWords(address);
+        int index = getKeyOffset(address);
+        int end = keyOffset + Key.getEncodedLength(array, keyOffset);
+        for (; end - keyOffset > Long.BYTES; keyOffset += Long.BYTES) {
+            if (words[index++] != Bytes.getLong(array, keyOffset)) {
+                return false;
+            }
+        }
+        return words[index] == Bytes.getPartialWord(array, keyOffset, end - keyOffset);
+    }
+
+    /** Loads each record up to the third word of its key. The short loops overlap the cache misses. */
+    void prefetchRecords(int[] addresses, int addressCount) {
+        long sum = 0;
+        int lastField = aggregateWordCount == 0 ? 2 : aggregateWordCount;
+        for (int field = 0; field < lastField + CACHE_LINE_WORDS; field += CACHE_LINE_WORDS) {
+            int loadedField = Math.min(field, lastField);
+            for (int index = 0; index < addressCount; index++) {
+                long[] words = pages.getWords(addresses[index]);
+                sum += words[Math.min(RecordPages.getOffset(addresses[index]) + loadedField, words.length - 1)];
+            }
+        }
+        prefetchSum = sum;
+    }
+}

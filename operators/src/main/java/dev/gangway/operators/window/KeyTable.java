@@ -1,0 +1,287 @@
+package dev.gangway.operators.window;
+
+import dev.gangway.operators.state.MemoryAccount;
+import java.util.Arrays;
+
+/**
+ * A hash table from keys to a few longs, the fields, which are in the slot after the {@link KeyWords word} of the key. An
+ * empty slot has only zeros. So an update of an inline key costs one cache miss.
+ *
+ * <p>The leading bits of a hash select a segment (extendible hashing), and the following ones the home slot for linear
+ * probing. Each segment grows, shrinks and splits alone, so no operation pauses. A slot is identified by its segment and
+ * the index of its word, until the next {@link #reserveSegment} or {@link #removeSlot}.
+ *
+ * <p>Invariant: every segment has an empty slot, so every probe terminates.
+ */
+final class KeyTable {
+    private static final int SLOT_COUNT_INDEX = 0;
+    private static final int DEPTH_INDEX = 1;
+    private static final int KEY_COUNT_INDEX = 2;
+    private static final int MAX_KEY_COUNT_INDEX = 3;
+    private static final int FIRST_SLOT_INDEX = 4;
+    private static final int ARRAY_HEADER_BYTES = 24;
+
+    /** Just under 256 KiB: few segment headers to cache, and no humongous object for the garbage collector. */
+    private static final int MAX_SEGMENT_WORDS = 32_000;
+
+    private static final int MIN_SLOT_COUNT = 8;
+    private static final int MAX_DEPTH = 18;
+    private static final int MIN_SLOTS_PER_KEY_TO_SHRINK = 5;
+    private static final int RESIZED_SLOTS_PER_KEY = 2;
+    private static final double MIN_FULL_LOAD = 0.64;
+    private static final double MAX_FULL_LOAD = 0.76;
+
+    /** Visits the slots of a table, and must not insert or remove one. */
+    interface SlotVisitor {
+        void visitSlot(long[] segment, int index);
+    }
+
+    private final WindowScratch scratch = WindowScratch.getCurrent();
+    private final KeyRecords records;
+    private final MemoryAccount memory;
+    private final int slotWords;
+    /** The only segment of an empty table. It has no space for a key, and is not accounted. */
+    private final long[] emptySegment;
+
+    private long[][] directory;
+    private int directoryDepth;
+    private long keyCount;
+
+    /** Stored only so that the compiler keeps the prefetching loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSum;
+
+    KeyTable(int fieldCount, KeyRecords records, MemoryAccount memory) {
+        this.records = records;
+        this.memory = memory;
+        slotWords = 1 + fieldCount;
+        emptySegment = new long[FIRST_SLOT_INDEX + slotWords];
+        emptySegment[SLOT_COUNT_INDEX] = 1;
+        directory = new long[][] {emptySegment};
+    }
+
+    long getKeyCount() {
+        return keyCount;
+    }
+
+    long[] getSegment(long word) {
+        return directory[getDirectoryIndex(word)];
+    }
+
+    /** Like {@link #getSegment}, but the segment has space for another key. */
+    long[] reserveSegment(long word) {
+        long[] segment = getSegment(word);
+        return segment[KEY_COUNT_INDEX] < segment[MAX_KEY_COUNT_INDEX] ? segment : resizeSegment(segment, word);
+    }
+
+    private int getDirectoryIndex(long word) {
+        return (int) (word >>> Integer.SIZE >>> (Integer.SIZE - directoryDepth));
+    }
+
+    int getHomeIndex(long[] segment, long word) {
+        long fraction = (word >>> Integer.SIZE << segment[DEPTH_INDEX]) & 0xFFFFFFFFL;
+        return FIRST_SLOT_INDEX + slotWords * (int) ((fraction * segment[SLOT_COUNT_INDEX]) >>> Integer.SIZE);
+    }
+
+    int getNextIndex(long[] segment, int index) {
+        int next = index + slotWords;
+        return next == segment.length ? FIRST_SLOT_INDEX : next;
+    }
+
+    /** Returns the first slot from {@code index} on that is empty or has the key at {@code keyOffset}. */
+    int findSlot(long[] segment, int index, long word, byte[] array, int keyOffset) {
+        if (KeyWords.isInline(word)) {
+            return findWord(segment, index, word);
+        }
+        for (; segment[index] != 0; index = getNextIndex(segment, index)) {
+            if (KeyWords.hasSameHash(segment[index], word)
+                    && records.hasKey(KeyWords.getAddress(segment[index]), array, keyOffset)) {
+                break;
+            }
+        }
+        return index;
+    }
+
+    /** Returns the first slot from {@code index} on that is empty or has {@code slotWord}. */
+    int findWord(long[] segment, int index, long slotWord) {
+        for (long found = segment[index]; found != slotWord && found != 0; found = segment[index]) {
+            index = getNextIndex(segment, index);
+        }
+        return index;
+    }
+
+    /** Returns the slot of {@code slotWord}, which was at {@code oldIndex} before other keys were inserted. */
+    int relocateSlot(long[] segment, int oldIndex, long slotWord) {
+        return oldIndex < segment.length && segment[oldIndex] == slotWord
+                ? oldIndex
+                : findWord(segment, getHomeIndex(segment, slotWord), slotWord);
+    }
+
+    /** Stores a key in the empty slot that {@link #findSlot} has returned for a reserved segment. */
+    void insertKey(long[] segment, int index, long word, byte[] array, int keyOffset) {
+        segment[index] =
+                KeyWords.isInline(word) ? word : KeyWords.addAddress(word, records.createRecord(array, keyOffset));
+        segment[KEY_COUNT_INDEX]++;
+        keyCount++;
+    }
+
+    /** Frees the slot and its record, and moves later slots of its cluster back so that probes still find them. */
+    void removeSlot(long[] segment, int index) {
+        long word = segment[index];
+        if (!KeyWords.isInline(word)) {
+            records.freeRecord(KeyWords.getAddress(word));
+        }
+        int emptyIndex = index;
+        for (int next = getNextIndex(segment, index); segment[next] != 0; next = getNextIndex(segment, next)) {
+            // As unsigned values, these differences are ordered like the distances along the wrapping probe sequence.
+            int homeDistance = next - getHomeIndex(segment, segment[next]);
+            if (homeDistance + Integer.MIN_VALUE >= next - emptyIndex + Integer.MIN_VALUE) {
+                copySlot(segment, next, segment, emptyIndex);
+                emptyIndex = next;
+            }
+        }
+        copySlot(emptySegment, FIRST_SLOT_INDEX, segment, emptyIndex);
+        keyCount--;
+        if (MIN_SLOTS_PER_KEY_TO_SHRINK * --segment[KEY_COUNT_INDEX] + MIN_SLOT_COUNT < segment[SLOT_COUNT_INDEX]) {
+            resizeSegment(segment, word);
+        }
+    }
+
+    private void copySlot(long[] source, int sourceIndex, long[] target, int targetIndex) {
+        // C2 unrolls a counted loop, whose setup then costs more than these few words.
+        int end = sourceIndex + slotWords;
+        do {
+            target[targetIndex++] = source[sourceIndex++];
+        } while (sourceIndex != end);
+    }
+
+    /**
+     * Loads the cache lines that probes for {@code words} will read. The CPU overlaps as many misses as its reorder
+     * buffer holds, so the indexes are computed first, and the loop with the loads has few instructions.
+     */
+    void prefetchSlots(long[] words, int wordCount) {
+        int[] targets = scratch.prefetchTargets;
+        long[][] segments = directory;
+        int length = 0;
+        for (int wordIndex = 0; wordIndex < wordCount; wordIndex++, length += 3) {
+            int directoryIndex = getDirectoryIndex(words[wordIndex]);
+            long[] segment = segments[directoryIndex];
+            int index = getHomeIndex(segment, words[wordIndex]);
+            targets[length] = directoryIndex;
+            targets[length + 1] = index;
+            targets[length + 2] = Math.min(index + KeyRecords.CACHE_LINE_WORDS, segment.length - 1);
+        }
+        long sum = 0;
+        for (int offset = 0; offset < length; offset += 3) {
+            long[] segment = segments[targets[offset]];
+            sum += segment[targets[offset + 1]] + segment[targets[offset + 2]];
+        }
+        prefetchSum = sum;
+    }
+
+    /**
+     * Loads the first record with the hash of each word, which is almost always the key's, after {@link #prefetchSlots}.
+     * Returns the number of records, whose addresses it leaves in {@link WindowScratch#prefetchTargets}.
+     */
+    int prefetchRecords(long[] words, int wordCount) {
+        int[] addresses = scratch.prefetchTargets;
+        int addressCount = 0;
+        for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
+            long word = words[wordIndex];
+            if (!KeyWords.isInline(word)) {
+                long[] segment = getSegment(word);
+                int index = getHomeIndex(segment, word);
+                while (segment[index] != 0 && !KeyWords.hasSameHash(segment[index], word)) {
+                    index = getNextIndex(segment, index);
+                }
+                addresses[addressCount] = KeyWords.getAddress(segment[index]);
+                addressCount += segment[index] == 0 ? 0 : 1;
+            }
+        }
+        records.prefetchRecords(addresses, addressCount);
+        return addressCount;
+    }
+
+    void visitSlots(SlotVisitor visitor) {
+        for (int directoryIndex = 0; directoryIndex < directory.length; ) {
+            long[] segment = directory[directoryIndex];
+            for (int index = FIRST_SLOT_INDEX; index < segment.length; index += slotWords) {
+                if (segment[index] != 0) {
+                    visitor.visitSlot(segment, index);
+                }
+            }
+            directoryIndex += countDirectoryEntries(segment);
+        }
+    }
+
+    /** Frees the segments if there is no key. */
+    void releaseIfEmpty() {
+        if (keyCount == 0 && directory[0] != emptySegment) {
+            for (int index = 0; index < directory.length; index += countDirectoryEntries(directory[index])) {
+                memory.addBytes(-countBytes(directory[index]));
+            }
+            directory = new long[][] {emptySegment};
+            directoryDepth = 0;
+        }
+    }
+
+    private int countDirectoryEntries(long[] segment) {
+        return 1 << (directoryDepth - segment[DEPTH_INDEX]);
+    }
+
+    private long countBytes(long[] segment) {
+        return segment == emptySegment ? 0 : ARRAY_HEADER_BYTES + (long) segment.length * Long.BYTES;
+    }
+
+    /** Replaces {@code segment} by one that suits its number of keys, or by two. Returns that of {@code word}. */
+    private long[] resizeSegment(long[] segment, long word) {
+        int depth = (int) segment[DEPTH_INDEX];
+        long segmentKeyCount = segment[KEY_COUNT_INDEX];
+        memory.addBytes(-countBytes(segment));
+        if (RESIZED_SLOTS_PER_KEY * segmentKeyCount * slotWords <= MAX_SEGMENT_WORDS || depth == MAX_DEPTH) {
+            installSegment(word, depth, segmentKeyCount);
+        } else {
+            if (depth == directoryDepth) {
+                long[][] doubled = new long[2 * directory.length][];
+                Arrays.setAll(doubled, index -> directory[index / 2]);
+                directory = doubled;
+                directoryDepth++;
+            }
+            long splitBit = Long.MIN_VALUE >>> depth;
+            long upperCount = 0;
+            for (int index = FIRST_SLOT_INDEX; index < segment.length; index += slotWords) {
+                upperCount += segment[index] << depth >>> (Long.SIZE - 1);
+            }
+            installSegment(word & ~splitBit, depth + 1, segmentKeyCount - upperCount);
+            installSegment(word | splitBit, depth + 1, upperCount);
+        }
+        moveSlots(segment);
+        return getSegment(word);
+    }
+
+    private void moveSlots(long[] source) {
+        for (int index = FIRST_SLOT_INDEX; index < source.length; index += slotWords) {
+            long word = source[index];
+            if (word != 0) {
+                long[] target = getSegment(word);
+                copySlot(source, index, target, findWord(target, getHomeIndex(target, word), 0));
+            }
+        }
+    }
+
+    /** Creates the segment for the {@code segmentKeyCount} keys that share {@code depth} leading bits with {@code word}. */
+    private void installSegment(long word, int depth, long segmentKeyCount) {
+        int slotCount = Math.toIntExact(Math.max(MIN_SLOT_COUNT, RESIZED_SLOTS_PER_KEY * segmentKeyCount));
+        long[] segment = new long[FIRST_SLOT_INDEX + slotCount * slotWords];
+        // The limit varies, since segments that fill at the same rate would all be resized in the same barriers.
+        double fullLoad = MIN_FULL_LOAD + (MAX_FULL_LOAD - MIN_FULL_LOAD) * (word >>> (Integer.SIZE + 1) & 0xFF) / 0xFF;
+        segment[SLOT_COUNT_INDEX] = slotCount;
+        segment[DEPTH_INDEX] = depth;
+        segment[KEY_COUNT_INDEX] = segmentKeyCount;
+        segment[MAX_KEY_COUNT_INDEX] = (long) (slotCount * fullLoad);
+        int entryCount = countDirectoryEntries(segment);
+        int first = getDirectoryIndex(word) & -entryCount;
+        Arrays.fill(directory, first, first + entryCount, segment);
+        memory.addBytes(countBytes(segment));
+    }
+}
