@@ -12,9 +12,11 @@ import dev.gangway.coordinator.status.CoordinatorGroup;
 import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.AdminService;
+import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.registry.SchemaRegistryClient;
 import dev.gangway.protocol.registry.SchemaRegistryService;
+import dev.gangway.protocol.wire.VersionRange;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Environment;
 import java.util.concurrent.TimeUnit;
@@ -96,6 +98,8 @@ public final class Coordinator {
             if (leader != null) {
                 leader.getMembership().handleRedirects(report.redirectedNodeIds());
             }
+        } else if (registration instanceof NodeMessage.FetchVersions) {
+            connection.sendLastMessage(new CoordinatorMessage.Versions(VersionRange.SUPPORTED));
         } else if (leader != null && registration instanceof NodeMessage.FindLeader) {
             connection.redirectToLeader(config.addresses().get(config.nodeId()));
         } else if (leader != null) {

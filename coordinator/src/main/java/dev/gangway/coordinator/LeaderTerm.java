@@ -92,6 +92,7 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
         positions.start(clock, membership);
         kafkaRequests = new KafkaRequestHandler(clock, store, loop.getRandom(), config.topicLimit());
         adminService = new LeaderAdminService(
+                environment,
                 clock,
                 store,
                 membership,

@@ -7,6 +7,7 @@ import dev.gangway.protocol.control.CoordinatorClient;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.CoordinatorSession;
 import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.protocol.wire.VersionRange;
 import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.EventLoop;
 import dev.gangway.worker.lookup.LookupRouter;
@@ -129,7 +130,8 @@ public final class Worker implements CoordinatorSession.Listener {
                 clusterId,
                 topologyVersion,
                 position,
-                attempts));
+                attempts,
+                VersionRange.SUPPORTED));
         attemptsByJobId
                 .values()
                 .forEach(assigned -> assigned.getUnsettledReports().forEach(session::sendMessage));

@@ -85,6 +85,30 @@ public final class ClusterCommand {
     }
 
     @Command(
+            name = "restart",
+            description =
+                    "Drain and restart one node after another, with this installation. Jobs and clients continue.",
+            footer = EXAMPLE + "cluster restart --dir /tmp/gangway")
+    void restartCluster(@Mixin DirectoryOption directory, @Mixin NodeCommand.WaitOption wait, @Mixin Output output)
+            throws IOException {
+        LocalCluster cluster = LocalCluster.openCluster(directory.root);
+        List<String> nodeIds = new RollingRestart(cluster, cluster.createClient(), output).restartNodes(wait.timeout);
+        output.printResult(Map.of("restarted", nodeIds), () -> "Restarted " + nodeIds.size() + " nodes.");
+    }
+
+    @Command(
+            name = "finalize-upgrade",
+            description =
+                    "Enable the formats and features of the release that all nodes run. No node can go back afterwards.",
+            footer = EXAMPLE + "cluster finalize-upgrade --dir /tmp/gangway")
+    void finalizeUpgrade(@Mixin ClusterTarget target, @Mixin Output output) throws IOException {
+        int version = target.createClient()
+                .finalizeUpgrade(new AdminRequest.FinalizeUpgrade(AdminClient.createRequestId()))
+                .clusterVersion();
+        output.printResult(Map.of("cluster_version", version), () -> "The cluster has version " + version + ".");
+    }
+
+    @Command(
             name = "force-recovery",
             description =
                     "End a wait for missing data that `cluster status` names: for coordinators, for newer"

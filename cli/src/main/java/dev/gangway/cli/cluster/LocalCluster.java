@@ -6,6 +6,7 @@ import dev.gangway.cli.command.Polling;
 import dev.gangway.cli.node.NodeConfig;
 import dev.gangway.cli.tls.TlsFiles;
 import dev.gangway.commandsupport.CommandException;
+import dev.gangway.protocol.admin.AdminClient;
 import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.runtime.Role;
 import java.io.Closeable;
@@ -64,6 +65,10 @@ public final class LocalCluster {
     static LocalCluster openCluster(Path root) throws IOException {
         ClusterDirectory directory = ClusterDirectory.openExisting(root);
         return new LocalCluster(directory, directory.readSettings());
+    }
+
+    AdminClient createClient() {
+        return new AdminClient(layout.listAdminAddresses(), AdminClient.DEFAULT_LEADER_TIMEOUT, sslContext);
     }
 
     public ClusterLayout getLayout() {

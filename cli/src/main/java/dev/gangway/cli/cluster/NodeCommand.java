@@ -43,7 +43,7 @@ public final class NodeCommand {
     /** How long to wait until a node is safe to stop. */
     static final class WaitOption {
         @Option(names = "--timeout", paramLabel = "DURATION", description = "Fail after this long (default: 30m).")
-        private Duration timeout = Duration.ofMinutes(30);
+        Duration timeout = Duration.ofMinutes(30);
     }
 
     @Command(

@@ -125,6 +125,11 @@ public final class DispatchingAdminService implements AdminService {
     }
 
     @Override
+    public CompletableFuture<ClusterStatus> finalizeUpgrade(AdminRequest.FinalizeUpgrade request) {
+        return dispatchCommand(service -> service.finalizeUpgrade(request));
+    }
+
+    @Override
     public CompletableFuture<DataLossReport> acceptDataLoss(AdminRequest.AcceptDataLoss request) {
         return dispatchCommand(service -> service.acceptDataLoss(request));
     }

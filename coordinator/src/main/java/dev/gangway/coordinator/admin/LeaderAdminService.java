@@ -22,7 +22,9 @@ import dev.gangway.coordinator.topic.TopicLimit;
 import dev.gangway.coordinator.topic.TopicOperations;
 import dev.gangway.coordinator.update.JobDefinitions;
 import dev.gangway.coordinator.update.UpdateChanges;
+import dev.gangway.coordinator.upgrade.CoordinatorVersions;
 import dev.gangway.coordinator.upgrade.JobUpgrades;
+import dev.gangway.coordinator.upgrade.UpgradeFinalizer;
 import dev.gangway.protocol.admin.AdminEndpoint;
 import dev.gangway.protocol.admin.AdminError.Kind;
 import dev.gangway.protocol.admin.AdminException;
@@ -38,12 +40,14 @@ import dev.gangway.protocol.admin.TopicSchema;
 import dev.gangway.protocol.admin.TopicStatus;
 import dev.gangway.protocol.admin.UpdatePlan;
 import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.runtime.Environment;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The administrative commands during one leader term. A refusal is thrown, or returned as a failed future.
@@ -54,6 +58,7 @@ public final class LeaderAdminService implements AdminService {
 
     private static final long TRANSFER_INTERVAL_MS = 500;
 
+    private final Environment environment;
     private final Membership membership;
     private final MetadataStore store;
     private final MovePlanner movePlanner;
@@ -65,8 +70,10 @@ public final class LeaderAdminService implements AdminService {
     private final DataLossOperations dataLossOperations;
     private final JobStatusReader jobReader;
     private final ClusterStatusReader clusterReader;
+    private @Nullable AdminException termEndFailure;
 
     public LeaderAdminService(
+            Environment environment,
             LeaderClock clock,
             MetadataStore store,
             Membership membership,
@@ -76,6 +83,7 @@ public final class LeaderAdminService implements AdminService {
             CoordinatorGroup coordinators,
             TopicLimit topicLimit,
             Consumer<String> onTopicDeletion) {
+        this.environment = environment;
         this.onTopicDeletion = onTopicDeletion;
         this.membership = membership;
         this.store = store;
@@ -102,6 +110,7 @@ public final class LeaderAdminService implements AdminService {
 
     /** Ends the term. */
     public void failPendingCommands(AdminException failure) {
+        termEndFailure = failure;
         requests.failPendingRequests(failure);
     }
 
@@ -319,6 +328,22 @@ public final class LeaderAdminService implements AdminService {
                             .forEach(shard -> transaction.addChange(new Change.PutShard(shard)));
                     dataLossOperations.acceptAbandonedReplicas(transaction, request.nodeId());
                 }));
+    }
+
+    @Override
+    public CompletableFuture<ClusterStatus> finalizeUpgrade(AdminRequest.FinalizeUpgrade request) {
+        return CoordinatorVersions.fetchVersions(environment, coordinators.localId(), coordinators.addresses())
+                .thenCompose(ranges -> termEndFailure != null
+                        ? CompletableFuture.failedFuture(termEndFailure)
+                        : requests.executeRequest(
+                                AdminEndpoint.FINALIZE_UPGRADE,
+                                request,
+                                transaction -> UpgradeFinalizer.finalizeUpgrade(
+                                        transaction,
+                                        membership,
+                                        coordinators.addresses().keySet(),
+                                        ranges),
+                                () -> Optional.of(clusterReader.describeCluster())));
     }
 
     @Override

@@ -22,6 +22,7 @@ final class AdminApi {
             AdminEndpoint.DELETE_TOPIC,
             AdminEndpoint.REMOVE_NODE,
             AdminEndpoint.ABANDON_REPLICAS,
+            AdminEndpoint.FINALIZE_UPGRADE,
             AdminEndpoint.ACCEPT_DATA_LOSS);
 
     private final AdminService service;
@@ -70,6 +71,8 @@ final class AdminApi {
             case REMOVE_NODE -> executeCommand(command, AdminRequest.ChangeNode.class, AdminService::removeNode);
             case ABANDON_REPLICAS ->
                 executeCommand(command, AdminRequest.ChangeNode.class, AdminService::abandonReplicas);
+            case FINALIZE_UPGRADE ->
+                executeCommand(command, AdminRequest.FinalizeUpgrade.class, AdminService::finalizeUpgrade);
             case CREATE_BACKUP -> recovery.createBackup();
             case ACCEPT_COORDINATORS -> recovery.approveDataLoss(DataLossApproval.COORDINATOR_CHANGE);
             case FORCE_RECOVERY -> recovery.approveDataLoss(DataLossApproval.DATA_LOSS);

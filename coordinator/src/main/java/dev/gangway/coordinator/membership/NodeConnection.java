@@ -91,7 +91,11 @@ public final class NodeConnection implements Connection.Listener {
 
     /** Sends the node to the leader. The node closes the connection; a close here could overtake the message. */
     public void redirectToLeader(@Nullable Address leaderAddress) {
-        sendFrame(encodeMessage(new CoordinatorMessage.NotLeader(leaderAddress)));
+        sendLastMessage(new CoordinatorMessage.NotLeader(leaderAddress));
+    }
+
+    public void sendLastMessage(CoordinatorMessage message) {
+        sendFrame(encodeMessage(message));
         closeLater();
     }
 

@@ -54,12 +54,14 @@ final class NodeMessageValidator {
                     && matchAll(worker.loopAddresses(), NodeMessageValidator::isAddress)
                     && !worker.loopAddresses().isEmpty()
                     && (worker.lookupAddress() == null || isAddress(worker.lookupAddress()))
+                    && worker.versions() != null
                     && hasNoNull(worker.attempts());
         } else if (message instanceof NodeMessage.RegisterLogNode node) {
             return isName(node.nodeId())
                     && isName(node.host())
                     && isAddress(node.address())
                     && isAddress(node.kafkaAddress())
+                    && node.versions() != null
                     && hasNoNull(node.storedShardIds())
                     && (node.metadata() == null || isValidCopy(node.metadata()));
         } else if (message instanceof NodeMessage.RedirectReport report) {

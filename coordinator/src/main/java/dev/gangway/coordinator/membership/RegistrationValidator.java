@@ -8,6 +8,7 @@ import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.protocol.cluster.MetadataExcerpt;
 import dev.gangway.protocol.control.CoordinatorMessage.Refused;
 import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.protocol.wire.VersionRange;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -43,6 +44,12 @@ final class RegistrationValidator {
         String mismatch = registration instanceof NodeMessage.RegisterLogNode node
                 ? findLogNodeMismatch(node, metadata)
                 : findWorkerMismatch(((WorkerSession) session).getRegistration(), metadata);
+        VersionRange versions = registration instanceof NodeMessage.RegisterLogNode node
+                ? node.versions()
+                : ((WorkerSession) session).getRegistration().versions();
+        if (!versions.contains(metadata.getClusterVersion())) {
+            mismatch = versions.describeMismatch(metadata.getClusterVersion());
+        }
         if (mismatch == null && registration instanceof NodeMessage.RegisterLogNode node) {
             mismatch = rollbackDetector.checkRegistration(node);
         }

@@ -41,6 +41,13 @@ public sealed interface Change {
         }
     }
 
+    record RaiseClusterVersion(int version) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.raiseClusterVersion(version);
+        }
+    }
+
     record PutOrigin(ClusterOrigin origin) implements Change {
         @Override
         public void applyTo(Metadata metadata) {

@@ -1,6 +1,7 @@
 package dev.gangway.coordinator.metadata;
 
 import dev.gangway.coordinator.consensus.MetadataLog;
+import dev.gangway.protocol.wire.VersionRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -33,6 +34,8 @@ public record ClusterOrigin(@Nullable String groupIdentity, List<String> formerC
                 .filter(id -> !id.equals(clusterId))
                 .toList();
         return List.of(
+                // A new cluster has no earlier release to go back to.
+                new Change.RaiseClusterVersion(metadata.getClusterId() == null ? VersionRange.SUPPORTED.max() : 0),
                 new Change.InitializeCluster(clusterId),
                 new Change.PutOrigin(new ClusterOrigin(groupIdentity, formerIds)));
     }

@@ -24,7 +24,8 @@ public record JobBackup(
         Map<Integer, Long> offsetFloors,
         @Nullable Nodes nodes,
         List<MetadataPosition> terms,
-        List<RecordedPosition> shardPositions) {
+        List<RecordedPosition> shardPositions,
+        int clusterVersion) {
     /** What the topology lacks of the nodes, so that a restore undoes no drain or removal. */
     public record Nodes(List<WorkerRecord> workers, Map<String, NodeMode> logNodeModes) {}
 
@@ -44,7 +45,8 @@ public record JobBackup(
                 metadata.getLossRecords().getHistory().listTerms(),
                 metadata.getShards().stream()
                         .map(shard -> metadata.getLossRecords().getShardPosition(shard.id()))
-                        .toList())));
+                        .toList(),
+                metadata.getClusterVersion())));
     }
 
     /** A finished backfill needs its end offsets to continue as a live job. */

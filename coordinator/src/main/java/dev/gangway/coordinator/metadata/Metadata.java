@@ -8,6 +8,7 @@ import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.control.GroupMembership;
 import dev.gangway.protocol.registry.SchemaRegistry;
+import dev.gangway.protocol.wire.VersionRange;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
@@ -47,6 +48,7 @@ public final class Metadata {
     private int lastShardId;
     private int lastBrokerId;
     private boolean servesLookups;
+    private int clusterVersion = VersionRange.FIRST_VERSION;
     /** Counted on demand, so that a copy of the metadata stays cheap. */
     private @Nullable Long offsetBytes;
 
@@ -76,6 +78,7 @@ public final class Metadata {
         lastShardId = snapshot.lastShardId();
         lastBrokerId = snapshot.lastBrokerId();
         servesLookups = snapshot.servesLookups();
+        raiseClusterVersion(snapshot.clusterVersion());
     }
 
     Snapshot toSnapshot() {
@@ -100,7 +103,8 @@ public final class Metadata {
                 lossRecords.toStored(),
                 incidents,
                 commandFragments.toStored(),
-                servesLookups);
+                servesLookups,
+                clusterVersion);
     }
 
     /** Returns false, and changes nothing, if {@code command} was decided on another state. */
@@ -151,6 +155,19 @@ public final class Metadata {
 
     void recordLookupUse() {
         servesLookups = true;
+    }
+
+    /** No message and no stored record may need a later one. */
+    public int getClusterVersion() {
+        return clusterVersion;
+    }
+
+    void raiseClusterVersion(int version) {
+        if (version > VersionRange.SUPPORTED.max()) {
+            throw new IllegalStateException(
+                    "this coordinator cannot run: " + VersionRange.SUPPORTED.describeMismatch(version));
+        }
+        clusterVersion = Math.max(clusterVersion, version);
     }
 
     public long getLastAttempt() {

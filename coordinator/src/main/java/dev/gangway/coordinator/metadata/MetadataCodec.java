@@ -5,11 +5,15 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.StreamWriteFeature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
+import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
+import dev.gangway.protocol.wire.Since;
+import dev.gangway.protocol.wire.VersionRange;
+import dev.gangway.protocol.wire.VersionedWriter;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,11 +27,11 @@ import java.util.zip.CheckedOutputStream;
 /**
  * Encodes commands and snapshots.
  *
- * <p>Layout: version (1 byte), CRC-32C of the body (4 bytes), the record as CBOR. Every field is required, since a
+ * <p>Layout: version (1 byte), CRC-32C of the body (4 bytes), the record as CBOR. Every field without {@link Since} is required, since a
  * default in place of a missing one, such as an attempt number of 0, would be a wrong state.
  */
 final class MetadataCodec {
-    /** {@link MetadataUpgrade} lists what each version added. */
+    /** That of {@link VersionRange#FIRST_VERSION}. {@link MetadataUpgrade} lists what each version up to it added. */
     private static final byte VERSION = 9;
 
     private static final byte OLDEST_VERSION = 1;
@@ -35,7 +39,15 @@ final class MetadataCodec {
 
     /** It also writes every {@code getX} and {@code isX} method, so a stored record must have none. */
     private static final ObjectMapper MAPPER = CBORMapper.builder()
-            .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+            .addModule(VersionedWriter.MODULE)
+            .annotationIntrospector(new JacksonAnnotationIntrospector() {
+                private static final long serialVersionUID = 1L;
+
+                @Override
+                public Boolean hasRequiredMarker(AnnotatedMember member) {
+                    return !member.hasAnnotation(Since.class);
+                }
+            })
             .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
             .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
             .build();
@@ -44,15 +56,23 @@ final class MetadataCodec {
         MAPPER.registerSubtypes(Change.class.getPermittedSubclasses());
     }
 
+    private static final VersionedWriter WRITER = new VersionedWriter(MAPPER.writer());
+
     private MetadataCodec() {}
+
+    /** The cluster version that a result of {@link #encodeValue} needs. */
+    static int findClusterVersion(byte[] bytes) {
+        return VersionRange.FIRST_VERSION + bytes[0] - VERSION;
+    }
 
     static byte[] encodeValue(Record value) {
         try {
-            byte[] body = MAPPER.writeValueAsBytes(value);
+            VersionedWriter.Encoding encoding = WRITER.encodeValue(value);
+            byte[] body = encoding.bytes();
             CRC32C checksum = new CRC32C();
             checksum.update(body);
             return ByteBuffer.allocate(HEADER_BYTES + body.length)
-                    .put(createHeader(checksum).flip())
+                    .put(createHeader(encoding.version(), checksum).flip())
                     .put(body)
                     .array();
         } catch (IOException e) {
@@ -63,13 +83,24 @@ final class MetadataCodec {
     /** Writes the bytes of {@link #encodeValue}. It encodes twice, to keep none of them in memory. */
     static void writeValue(Record value, OutputStream output) throws IOException {
         CRC32C checksum = new CRC32C();
-        MAPPER.writeValue(new CheckedOutputStream(OutputStream.nullOutputStream(), checksum), value);
-        output.write(createHeader(checksum).array());
-        MAPPER.writeValue(output, value);
+        OutputStream checked = new CheckedOutputStream(OutputStream.nullOutputStream(), checksum);
+        int clusterVersion = WRITER.writeValue(value, VersionRange.FIRST_VERSION, checked);
+        if (clusterVersion > VersionRange.FIRST_VERSION) {
+            checksum.reset();
+            WRITER.writeValue(value, clusterVersion, checked);
+        }
+        output.write(createHeader(clusterVersion, checksum).array());
+        WRITER.writeValue(value, clusterVersion, output);
     }
 
-    private static ByteBuffer createHeader(CRC32C checksum) {
-        return ByteBuffer.allocate(HEADER_BYTES).put(VERSION).putInt((int) checksum.getValue());
+    private static ByteBuffer createHeader(int clusterVersion, CRC32C checksum) {
+        return ByteBuffer.allocate(HEADER_BYTES)
+                .put((byte) toStoredVersion(clusterVersion))
+                .putInt((int) checksum.getValue());
+    }
+
+    private static int toStoredVersion(int clusterVersion) {
+        return VERSION + clusterVersion - VersionRange.FIRST_VERSION;
     }
 
     static <T extends Record> T decodeValue(byte[] bytes, Class<T> type) {
@@ -86,9 +117,10 @@ final class MetadataCodec {
             throw new IllegalStateException("metadata record of " + header.limit() + " bytes has no header");
         }
         byte version = header.get();
-        if (version < OLDEST_VERSION || version > VERSION) {
+        int maxVersion = toStoredVersion(VersionRange.SUPPORTED.max());
+        if (version < OLDEST_VERSION || version > maxVersion) {
             throw new IllegalStateException("metadata version=" + version + " is not in the supported range from "
-                    + OLDEST_VERSION + " to " + VERSION);
+                    + OLDEST_VERSION + " to " + maxVersion);
         }
         CheckedInputStream body = new CheckedInputStream(input, new CRC32C());
         try (JsonParser parser = MAPPER.createParser(body)) {

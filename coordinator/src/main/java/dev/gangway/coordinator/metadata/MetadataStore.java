@@ -92,13 +92,21 @@ public final class MetadataStore {
         Metadata result;
         try {
             bytes = MetadataCodec.encodeValue(command);
-            if (command.changes().stream().allMatch(MetadataStore::isProgress)) {
+            if (MetadataCodec.findClusterVersion(bytes) <= proposed.getClusterVersion()
+                    && command.changes().stream().allMatch(MetadataStore::isProgress)) {
                 return bytes;
             }
             result = new Metadata(proposed.toSnapshot());
             result.applyCommand(MetadataCodec.decodeValue(bytes, Command.class));
         } catch (RuntimeException e) {
             throw new AdminException(AdminError.Kind.INVALID, "the command cannot be stored: " + e);
+        }
+        if (MetadataCodec.findClusterVersion(bytes) > result.getClusterVersion()) {
+            throw new AdminException(
+                    AdminError.Kind.CONFLICT,
+                    "the command needs cluster version=" + MetadataCodec.findClusterVersion(bytes)
+                            + ", but the cluster has " + result.getClusterVersion()
+                            + "; upgrade all nodes, and run `cluster finalize-upgrade`");
         }
         if (command.changes().stream().anyMatch(Change.RecordSchemas.class::isInstance)) {
             SizeLimits.checkDefinitions(proposed, result, command.changes());

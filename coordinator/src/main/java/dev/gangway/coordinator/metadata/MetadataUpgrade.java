@@ -9,6 +9,7 @@ import dev.gangway.protocol.job.DecodingRules;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.UpdateHistory;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.wire.VersionRange;
 
 /** Adds to a stored command or snapshot the fields that its version did not have. */
 final class MetadataUpgrade {
@@ -35,6 +36,9 @@ final class MetadataUpgrade {
         }
         if (version < 9 && type == Snapshot.class) {
             record.put("servesLookups", false);
+        }
+        if (version < 9 && type != Command.class) {
+            record.put("clusterVersion", VersionRange.FIRST_VERSION);
         }
         if (version < 5 && type == JobBackup.class) {
             record.putObject("offsetFloors");

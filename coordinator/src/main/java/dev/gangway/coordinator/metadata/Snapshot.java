@@ -28,4 +28,5 @@ record Snapshot(
         LossRecords.@Nullable Stored lossRecords,
         IncidentHistory incidents,
         List<byte[]> commandFragments,
-        boolean servesLookups) {}
+        boolean servesLookups,
+        int clusterVersion) {}

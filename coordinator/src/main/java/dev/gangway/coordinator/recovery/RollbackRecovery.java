@@ -155,6 +155,7 @@ final class RollbackRecovery {
 
     private void adoptCopy(MetadataExcerpt copy, History kept, MetadataRollbackDetector rollbackDetector) {
         JobBackup backup = JobBackup.decodeBackup(copy.encodedJobs());
+        transaction.addChange(new Change.RaiseClusterVersion(backup.clusterVersion()));
         if (backup.nodes() != null) {
             // Precedes the topology, in which a log node may have a former worker's id.
             List.copyOf(metadata.getWorkers())

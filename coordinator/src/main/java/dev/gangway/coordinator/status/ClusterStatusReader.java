@@ -32,6 +32,7 @@ import dev.gangway.protocol.admin.ShardStatus;
 import dev.gangway.protocol.admin.TopicStatus;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.wire.VersionRange;
 import dev.gangway.runtime.Address;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -69,6 +70,7 @@ public final class ClusterStatusReader {
                 metadata.getShards().stream().map(this::describeShard).toList();
         return new ClusterStatus(
                 Objects.toString(metadata.getClusterId(), ""),
+                metadata.getClusterVersion(),
                 coordinators.localId(),
                 metadata.getLogNodes().stream()
                         .filter(LogNodeRecord::hasRegistered)
@@ -101,6 +103,11 @@ public final class ClusterStatusReader {
 
     private List<String> listWarnings(Metadata metadata) {
         List<String> warnings = new ArrayList<>(membership.listRefusals());
+        if (metadata.getClusterVersion() < VersionRange.SUPPORTED.max()) {
+            warnings.add("the upgrade from cluster version " + metadata.getClusterVersion() + " to "
+                    + VersionRange.SUPPORTED.max()
+                    + " is not final; run `cluster finalize-upgrade` once all nodes have it");
+        }
         List<Integer> waitingIds = metadata.getShards().stream()
                 .filter(shard -> health.getRecoveryReport(shard).waitsFor().needsApproval())
                 .map(ShardInfo::id)

@@ -96,7 +96,7 @@ final class FakeCoordinator implements RecoveryControl, AutoCloseable {
         long elapsedS = (System.currentTimeMillis() - startMs) / 1000;
         return CompletableFuture.completedFuture(
                 switch (methodName) {
-                    case "getClusterStatus" -> StatusFixtures.createCluster();
+                    case "getClusterStatus", "finalizeUpgrade" -> StatusFixtures.createCluster();
                     case "listJobs" ->
                         List.of(
                                 StatusFixtures.createJob(jobName, startMs, elapsedS, outage),

@@ -55,6 +55,7 @@ final class StatusFixtures {
                 null);
         return new ClusterStatus(
                 "cluster",
+                7,
                 "coordinator-0",
                 "127.0.0.1:9092",
                 "127.0.0.1:6379",

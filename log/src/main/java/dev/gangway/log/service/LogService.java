@@ -14,6 +14,7 @@ import dev.gangway.protocol.control.CoordinatorClient;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.CoordinatorSession;
 import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.protocol.wire.VersionRange;
 import dev.gangway.runtime.Disk;
 import dev.gangway.runtime.Environment;
 import java.io.IOException;
@@ -122,7 +123,8 @@ public final class LogService implements CoordinatorSession.Listener {
                 config.kafkaAddress(),
                 metadataStore.getCopy(),
                 shards.listStoredShardIds(),
-                !shards.getShards().isEmpty()));
+                !shards.getShards().isEmpty(),
+                VersionRange.SUPPORTED));
         sendHeartbeat();
         coordinatorRequests.repeatRequests();
     }

@@ -137,6 +137,10 @@ public final class AdminClient {
         return callLeader(AdminEndpoint.ABANDON_REPLICAS, request, NodeStatus.class);
     }
 
+    public ClusterStatus finalizeUpgrade(AdminRequest.FinalizeUpgrade request) {
+        return callLeader(AdminEndpoint.FINALIZE_UPGRADE, request, ClusterStatus.class);
+    }
+
     public DataLossReport acceptDataLoss(AdminRequest.AcceptDataLoss request) {
         return callLeader(AdminEndpoint.ACCEPT_DATA_LOSS, request, DataLossReport.class);
     }

@@ -23,6 +23,7 @@ public enum AdminEndpoint {
     UNDRAIN_NODE("commands/undrain-node"),
     REMOVE_NODE("commands/remove-node"),
     ABANDON_REPLICAS("commands/abandon-replicas"),
+    FINALIZE_UPGRADE("commands/finalize-upgrade"),
     CREATE_BACKUP("commands/create-backup"),
     ACCEPT_COORDINATORS("commands/accept-coordinators"),
     ACCEPT_DATA_LOSS("commands/accept-data-loss"),

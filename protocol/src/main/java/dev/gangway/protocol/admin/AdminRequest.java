@@ -75,6 +75,8 @@ public sealed interface AdminRequest {
 
     record DeleteTopic(String requestId, String name) implements AdminRequest {}
 
+    record FinalizeUpgrade(String requestId) implements AdminRequest {}
+
     /**
      * Ends a wait for lost data.
      *

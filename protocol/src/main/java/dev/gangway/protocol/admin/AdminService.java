@@ -93,6 +93,12 @@ public interface AdminService {
     CompletableFuture<NodeStatus> abandonReplicas(AdminRequest.ChangeNode request);
 
     /**
+     * Raises the cluster version to the newest that the nodes support, after which none can go back to an earlier release. Fails
+     * with {@code CONFLICT} if one does not support it, or if a coordinator or log node is down.
+     */
+    CompletableFuture<ClusterStatus> finalizeUpgrade(AdminRequest.FinalizeUpgrade request);
+
+    /**
      * Ends the wait of coordinators whose metadata is older than the log, or else that of every shard whose replicas are
      * known to be incomplete. Fails with {@code CONFLICT} if nothing waits.
      */

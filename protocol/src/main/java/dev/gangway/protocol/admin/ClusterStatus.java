@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The cluster as the active coordinator sees it.
  *
+ * @param clusterVersion of the messages and stored records; only {@code cluster finalize-upgrade} raises it
  * @param bootstrapServers the Kafka addresses of the log nodes, separated by commas
  * @param lookupServers likewise the lookup addresses of the workers that are alive
  * @param totalSlots of the workers that are alive and neither drained nor excluded
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClusterStatus(
         String clusterId,
+        int clusterVersion,
         String leaderId,
         String bootstrapServers,
         String lookupServers,

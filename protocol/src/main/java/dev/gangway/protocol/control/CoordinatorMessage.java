@@ -11,6 +11,7 @@ import dev.gangway.protocol.cluster.RetentionPin;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.registry.WriterSchema;
 import dev.gangway.protocol.wire.MessageCodec;
+import dev.gangway.protocol.wire.VersionRange;
 import dev.gangway.runtime.Address;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -36,7 +37,11 @@ public sealed interface CoordinatorMessage {
                     Schemas.class,
                     Relocated.class,
                     DiscardHistory.class,
-                    LookupRoutes.class));
+                    LookupRoutes.class,
+                    Versions.class));
+
+    /** Answers {@link NodeMessage.FetchVersions}. */
+    record Versions(VersionRange range) implements CoordinatorMessage {}
 
     /** Ends the session. */
     record NotLeader(@Nullable Address leaderAddress) implements CoordinatorMessage {}

@@ -12,6 +12,7 @@ import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.log.LogPosition;
 import dev.gangway.protocol.wire.MessageCodec;
+import dev.gangway.protocol.wire.VersionRange;
 import dev.gangway.runtime.Address;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,8 @@ public sealed interface NodeMessage {
                     FetchJobSchema.class,
                     SubscribeLookupRoutes.class,
                     FindLeader.class,
-                    Unreachable.class));
+                    Unreachable.class,
+                    FetchVersions.class));
 
     /** The first message of a connection. */
     sealed interface Registration extends NodeMessage {
@@ -75,7 +77,8 @@ public sealed interface NodeMessage {
             @Nullable String clusterId,
             long topologyVersion,
             MetadataPosition position,
-            List<Long> attempts)
+            List<Long> attempts,
+            VersionRange versions)
             implements Registration {}
 
     /**
@@ -94,7 +97,8 @@ public sealed interface NodeMessage {
             Address kafkaAddress,
             @Nullable MetadataExcerpt metadata,
             List<Integer> storedShardIds,
-            boolean hasOpenShards)
+            boolean hasOpenShards,
+            VersionRange versions)
             implements Registration {
         /** Returns this registration with the {@linkplain MetadataExcerpt#createSummary summary} of {@code metadata}. */
         public RegisterLogNode createSummary() {
@@ -107,7 +111,8 @@ public sealed interface NodeMessage {
                     kafkaAddress,
                     metadata == null ? null : metadata.createSummary(),
                     storedShardIds,
-                    hasOpenShards);
+                    hasOpenShards,
+                    versions);
         }
     }
 
@@ -120,6 +125,9 @@ public sealed interface NodeMessage {
 
     /** Opens no session. Any coordinator, the active one too, answers with {@link CoordinatorMessage.NotLeader}. */
     record FindLeader(String nodeId) implements Registration {}
+
+    /** From the active coordinator {@code nodeId}. Another answers with {@link CoordinatorMessage.Versions}, and opens no session. */
+    record FetchVersions(String nodeId) implements Registration {}
 
     /** Sent every {@link CoordinatorSession#HEARTBEAT_INTERVAL_MS}, or less often while the worker holds no attempt. */
     record WorkerHeartbeat(long wallClockMs, List<MemberProgress> members) implements NodeMessage {}

@@ -3,7 +3,6 @@ package dev.gangway.protocol.wire;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
-import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
@@ -17,7 +16,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Layout: version (1 byte), type index (1 byte), the record, then an optional raw payload up to the end of the
  * frame. A record without a {@link BinaryFormat} is whether it is compressed (1 byte), a length (4 bytes) and CBOR. The type index is the position among
  * the binary formats and then the other types.
+ *
+ * <p>The version is the family's first one, plus the distance from {@link VersionRange#FIRST_VERSION} of the cluster version that the
+ * message needs. A binary format never changes, and new types follow all others.
  */
 public final class MessageCodec<M> {
     private static final int HEADER_BYTES = 2;
@@ -41,6 +45,7 @@ public final class MessageCodec<M> {
 
     /** Writes each record without a {@link JsonFormat} as an array, since field names would be most of a deployment or a topology. */
     private static final ObjectMapper MAPPER = new CBORMapper()
+            .registerModule(VersionedWriter.MODULE)
             .setAnnotationIntrospector(new JacksonAnnotationIntrospector() {
                 private static final long serialVersionUID = 1L;
 
@@ -56,6 +61,7 @@ public final class MessageCodec<M> {
 
     private final int version;
     private final List<BinaryFormat<? extends M>> formats;
+    private final Map<Class<?>, VersionedWriter> cborWriters = new IdentityHashMap<>();
 
     /** Builds every serializer now, so that no rare message pays for it later. */
     public MessageCodec(
@@ -63,6 +69,7 @@ public final class MessageCodec<M> {
         this.version = version;
         formats = new ArrayList<>(binaryFormats);
         cborTypes.forEach(type -> formats.add(createCborFormat(type)));
+        cborTypes.forEach(type -> cborWriters.put(type, new VersionedWriter(MAPPER.writerFor(type))));
     }
 
     /** Returns a new buffer, to which the caller may append a payload. */
@@ -80,7 +87,13 @@ public final class MessageCodec<M> {
                 .buffer(INITIAL_MESSAGE_BYTES + payloadBytes)
                 .writeByte(version)
                 .writeByte(typeIndex);
-        formats.get(typeIndex).writeValue(frame, message);
+        int versionIndex = frame.writerIndex() - HEADER_BYTES;
+        VersionedWriter cborWriter = cborWriters.get(message.getClass());
+        if (cborWriter == null) {
+            formats.get(typeIndex).writeValue(frame, message);
+        } else {
+            frame.setByte(versionIndex, version + writeCbor(cborWriter, message, frame) - VersionRange.FIRST_VERSION);
+        }
         return frame.ensureWritable(payloadBytes);
     }
 
@@ -91,8 +104,10 @@ public final class MessageCodec<M> {
         }
         int frameVersion = frame.readUnsignedByte();
         int typeIndex = frame.readUnsignedByte();
-        if (frameVersion != version) {
-            throw new MalformedFrameException("message version=" + frameVersion + " is not the supported " + version);
+        int maxVersion = version + VersionRange.SUPPORTED.max() - VersionRange.FIRST_VERSION;
+        if (frameVersion < version || frameVersion > maxVersion) {
+            throw new MalformedFrameException("message version=" + frameVersion + " is not the supported " + version
+                    + (maxVersion > version ? " to " + maxVersion : ""));
         }
         if (typeIndex >= formats.size()) {
             throw new MalformedFrameException("unknown message typeIndex=" + typeIndex);
@@ -106,7 +121,7 @@ public final class MessageCodec<M> {
     }
 
     public static <T> BinaryFormat<T> createCborFormat(Class<T> type) {
-        ObjectWriter writer = MAPPER.writerFor(type);
+        VersionedWriter writer = new VersionedWriter(MAPPER.writerFor(type));
         ObjectReader reader = MAPPER.readerFor(type);
         return new BinaryFormat<>(
                 type,
@@ -114,11 +129,14 @@ public final class MessageCodec<M> {
                 buffer -> type.cast(readCbor(reader, buffer)));
     }
 
-    private static void writeCbor(ObjectWriter writer, Object message, ByteBuf buffer) {
+    /** Returns the cluster version that {@code message} needs. */
+    private static int writeCbor(VersionedWriter writer, Object message, ByteBuf buffer) {
         try {
-            byte[] body = writer.writeValueAsBytes(message);
+            VersionedWriter.Encoding encoding = writer.encodeValue(message);
+            byte[] body = encoding.bytes();
             boolean compressed = body.length >= MIN_COMPRESSED_BYTES && body.length <= Network.MAX_FRAME_BYTES;
             BinaryFormat.writeBytes(buffer.writeBoolean(compressed), compressed ? compressBody(body) : body);
+            return encoding.version();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -135,6 +135,10 @@ public final class TestCluster implements BeforeAllCallback, AfterEachCallback, 
                 .isTrue();
     }
 
+    public boolean isKilled(String nodeId) {
+        return killedNodeIds.contains(nodeId);
+    }
+
     public void sendSignal(String signal, String nodeId) throws IOException {
         Command.runProgram("sh", "-c", "kill -" + signal + " " + pids.get(nodeId))
                 .requireExitCode(0);
