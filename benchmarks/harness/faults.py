@@ -18,9 +18,9 @@ from .critical_path import Pause
 from .firewall import drop_packets, list_cut_rules
 
 FAULT_SYNTAX = (
-    "ACTION:TARGET@SECOND[+DURATION]; repeatable. ACTION is kill, pause, slow, jitter, cut, drain, remove or suspend. "
+    "ACTION:TARGET@SECOND[+DURATION]; repeatable. ACTION is kill, pause, slow, jitter, cut, drain, remove, suspend or restart. "
     "TARGET is worker, all-workers, log-leader, all-logs, coordinator-leader, load, zone (a third of each role, with the active coordinator), "
-    "or node ids separated by commas; that of suspend is job. "
+    "or node ids separated by commas; that of suspend is job, and that of the rolling restart is cluster. "
     "cut isolates a worker, or drops the workers' packets to a log node; it needs root and nftables. "
     "After DURATION seconds the nodes restart, resume or are undrained; slow, jitter, cut and suspend need it"
 )
@@ -45,7 +45,7 @@ class Fault:
 
 
 def parse_fault(text: str) -> Fault:
-    match = re.fullmatch(r"(kill|pause|slow|jitter|cut|drain|remove|suspend):([\w,-]+)@(\d+(?:\.\d+)?)(?:\+(\d+(?:\.\d+)?))?", text)
+    match = re.fullmatch(r"(kill|pause|slow|jitter|cut|drain|remove|suspend|restart):([\w,-]+)@(\d+(?:\.\d+)?)(?:\+(\d+(?:\.\d+)?))?", text)
     if not match or (match[1] in ("slow", "jitter", "cut", "suspend") and not match[4]):
         raise argparse.ArgumentTypeError(f"'{text}' is not {FAULT_SYNTAX}")
     return Fault(match[1], match[2], float(match[3]), float(match[4]) if match[4] else None)
@@ -69,6 +69,9 @@ class FaultInjector:
         start_s = self.load_start_s + fault.start_s
         if fault.action == "suspend":
             self.suspend_job(start_s, fault.duration_s or 0)
+            return
+        if fault.action == "restart":
+            self.restart_cluster(start_s)
             return
         if not self.wait_until(start_s - SELECTION_LEAD_S):
             return
@@ -96,6 +99,12 @@ class FaultInjector:
             if self.wait_until(time_s):
                 self.record_event(f"{command} job")
                 self.cluster.run_command("job", command, self.job_name)
+
+    def restart_cluster(self, start_s: float) -> None:
+        if self.wait_until(start_s):
+            self.record_event("rolling restart")
+            self.cluster.run_command("cluster", "restart")
+            self.record_event("all nodes restarted")
 
     def slow_nodes(self, nodes: list[dict[str, Any]], label: str, end_s: float) -> None:
         self.record_event(f"slow {label}")
