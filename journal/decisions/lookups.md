@@ -60,10 +60,13 @@ A switch happens at the highest committed or written position. The state can be 
 The first version did that in every cluster. `UpdatedSettingsTest` showed the cost: a failed job's longer retention began 5 s later, and an event expired that 0.5.0 counts. So the coordinators now commit that
 lookups are in use before they send the first routes, and other clusters behave as before.
 
-The price is that lookups stop once the watermark is 5 s past the last commit, as in a long outage of the coordinators. After a long hold the watermark jumps by more than that, so such a lookup waits up to 2 s for the commit.
+That covers a dead worker, but not a live one that is cut off. The next version delayed the settings only after a recorded failure, and 1 of 1,600 seeds showed wrong answers: the switch had completed before the coordinator
+noticed the cut, and the old attempt read on with the former settings. So a switch of the source's or deduplication's settings now waits until the old attempt's workers have prepared the next one, or for 5 s after a failure. A member
+answers nothing that it has reached over 5 s after the coordinator's last request. In the first design I had judged this case too rare to matter.
 
-Two cases remain, both found by reasoning and not reproduced. A record with a new field, sent while the command that extends the schema still runs, can be `malformed` for an answer and valid afterwards. And a whole group that is cut off
-from the coordinators, replaced, and still running over 5 s later under a held watermark can answer by the former `max_out_of_orderness`.
+The price is that lookups stop after 5 s without a coordinator. After a long hold the watermark jumps by more than 5 s, so such a lookup waits up to 2 s for the commit.
+
+One case remains, found by reasoning. A record with a new field that is sent before the command that extends the schema has returned, which the manual forbids, can be `malformed` for an answer and valid afterwards.
 
 ## Floods
 
@@ -73,4 +76,4 @@ whose next frames are larger and cheaper. A connection is not read above 512 pen
 ## Checks
 
 Every simulation seed looks up keys at all workers, also at those that are cut off, and the recount compares each answer. `LookupTest` has a test for each trap above. Each failed with its mechanism disabled: the
-history of the last window, the former retention, the kept answers, and the wait for a commit. The first test of a restart passed without the kept answers, because commits had caught up with the stalled state before the undo.
+history of the last window, the former retention, the wait for a worker that is cut off, the kept answers, and the wait for a commit. The first test of a restart passed without the kept answers, because commits had caught up with the stalled state before the undo.

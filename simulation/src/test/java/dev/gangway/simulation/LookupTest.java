@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.protocol.admin.AdminRequest;
+import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
@@ -208,6 +209,42 @@ class LookupTest {
         pollCards(20_000, 50);
         assertThat(outcomes).allMatch(outcome -> outcome.error == null);
         assertThat(outcomes.get(outcomes.size() - 1).answer.readWindowEnd()).isGreaterThan(fixture.getTimeMs() - 1_000);
+    }
+
+    /** The old attempt has its only member on the worker that is cut off, so it keeps running. Under it the event is late. */
+    @Test
+    void longerOutOfOrdernessContradictsNoAnswerOfAWorkerThatIsCutOff() {
+        JobSpec job =
+                new JobSpec("job", 1, 1, 4, JOB.source(), JOB.deduplicate(), JOB.windows(), JOB.exceptionsTopic());
+        fixture.submitJob(job);
+        fixture.sendEventToAllPartitions(fixture.getTimeMs());
+        base.runForSeconds(6);
+        SimulatedHost owner =
+                base.simulator.getHost(base.getJob("job").workers().get(0));
+        openSession(base.cluster.getWorkers().indexOf(owner));
+        pollCards(1_000);
+
+        base.cluster
+                .getCoordinators()
+                .forEach(coordinator -> base.simulator.getNetwork().cutLink(coordinator, owner));
+        base.simulator.scheduleAction(Duration.ofSeconds(2), () -> fixture.sendEvent(7, fixture.getTimeMs() - 1_000));
+        var update = new AdminRequest.UpdateJob(
+                "update", job.replaceSource(job.source().replaceTiming(3_000, JobSpec.Mode.LIVE)));
+        Endpoint<AdminService> admin = base.cluster.chooseAdminEndpoint();
+        admin.loop().executeTask(() -> admin.service().updateJob(update));
+        pollCards(8_000);
+
+        base.simulator.getNetwork().healAllLinks();
+        fixture.stopSending("job");
+        long rowTime = CountingFixture.findFirstRowTime(fixture.readRows(TOPIC).stream()
+                .filter(row -> row.startsWith("{\"card\":7,"))
+                .toList());
+        assertThat(outcomes)
+                .filteredOn(outcome ->
+                        outcome.card == 7 && outcome.error == null && outcome.answer.readWindowEnd() > rowTime)
+                .allMatch(outcome ->
+                        outcome.answer.json().endsWith(":1}") || outcome.answer.readWindowEnd() > rowTime + 3_000);
+        assertThat(outcomes).anyMatch(outcome -> outcome.error == null && outcome.endMs > rowTime - 1_000);
     }
 
     /** The new leader's epoch numbers begin far below those that its predecessor has requested. */

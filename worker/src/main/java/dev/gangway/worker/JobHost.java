@@ -34,6 +34,7 @@ final class JobHost {
     /** Whether an exception may have left a replica partly updated. */
     private boolean stateDamaged;
 
+    private boolean closedMemberPermitsLookups;
     private @Nullable GroupMember member;
     private @Nullable Standbys standbys;
     private @Nullable Preload preload;
@@ -57,7 +58,9 @@ final class JobHost {
     /** For lookups, which also read the state of an attempt that has ended. */
     @Nullable
     VersionedKeyGroup findKeyGroup(KeyGroupId id) {
-        return stateDamaged || (member != null && member.hasFailedPermanently()) ? null : state.findKeyGroup(id);
+        return !stateDamaged && (member == null ? closedMemberPermitsLookups : member.permitsLookups())
+                ? state.findKeyGroup(id)
+                : null;
     }
 
     /** Runs {@code action} if the job has a member here. */
@@ -176,6 +179,7 @@ final class JobHost {
     void close() {
         if (member != null) {
             member.close();
+            closedMemberPermitsLookups = member.permitsLookups();
             member = null;
         }
         closeStandbys();

@@ -4,6 +4,7 @@ import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Fence;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
+import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.coordinator.topic.CorrectionTopics;
 import dev.gangway.protocol.admin.JobState;
@@ -211,11 +212,10 @@ public final class JobSwitches {
         Job job = transaction.getMetadata().getJob(jobId);
         JobDefinition old = job.definition();
         Decoding decoding = old.spec().source().decoding();
-        long maxLeadMs =
-                transaction.getMetadata().servesLookups() && mayHaveAnswered(job) ? LookupRoute.MAX_LEAD_MS : 0;
-        long lastReadMs = findLastReadMs(transaction.getMetadata().listCopies(job), timeMs, maxLeadMs);
+        long maxLeadMs = mayHaveAnswered(transaction.getMetadata(), job) ? LookupRoute.MAX_LEAD_MS : 0;
+
         JobDefinition definition =
-                old.replaceStages(old.spec().completeSwitch(watermark, lastReadMs, maxLeadMs), stage -> stage);
+                old.replaceStages(old.spec().completeSwitch(watermark, timeMs, maxLeadMs), stage -> stage);
         if (decoding.updates().awaitsLiveStart()) {
             long startMs = Math.max(watermark, old.startMs());
             definition = resolveFinalSwitch(definition, startMs)
@@ -232,20 +232,12 @@ public final class JobSwitches {
     }
 
     /** Whether the job may have answered lookups, which the updated settings must not contradict. */
-    private static boolean mayHaveAnswered(Job job) {
-        return mayHaveRows(job)
+    public static boolean mayHaveAnswered(Metadata metadata, Job job) {
+        return metadata.servesLookups()
+                && mayHaveRows(job)
                 && job.spec().corrections() != null
                 && job.spec().source().mode() != JobSpec.Mode.BACKFILL
                 && !job.spec().source().decoding().updates().awaitsLiveStart();
-    }
-
-    /** The attempt that a recent failure has ended may be cut off and still running. Its lookups stop {@code maxLeadMs} after its last commit. */
-    private static long findLastReadMs(List<Job> copies, long timeMs, long maxLeadMs) {
-        return copies.stream()
-                .flatMap(copy -> copy.history().recentRestarts().stream())
-                .filter(restart -> !restart.planned())
-                .mapToLong(restart -> Math.min(restart.timeMs(), timeMs) + maxLeadMs)
-                .reduce(timeMs, Math::max);
     }
 
     /**

@@ -19,14 +19,17 @@ import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.coordinator.shard.ShardHealth;
 import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.cluster.LookupRoute;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.ShardReport;
+import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.UpdateHistory;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -178,7 +181,8 @@ public final class SwitchSupervisor {
         boolean committed = endWatermark != null
                 && job.findCommittedEpoch().watermark() >= endWatermark
                 && !hasUnfinishedStage(job)
-                && !awaitsLogTime(job);
+                && !awaitsLogTime(job)
+                && !awaitsFormerLookups(job, pending);
         boolean running = store.getProposed().findActiveCopy(job) != null;
         JobState stopState = pending.stopState();
         if (stopState != null) {
@@ -224,6 +228,28 @@ public final class SwitchSupervisor {
         return job.spec().source().decoding().updates().outOfOrderness().stream()
                         .anyMatch(value -> value.untilMs() == UpdateHistory.PENDING)
                 && membership.estimateLogTimeMs().isEmpty();
+    }
+
+    /**
+     * Whether an unbounded attempt may still read input and answer lookups by settings that the switch replaces. It has ended once
+     * its workers have prepared the next. If they are cut off, its answers end {@link LookupRoute#MAX_LEAD_MS} after its last epoch.
+     */
+    private boolean awaitsFormerLookups(Job job, Fence.Switch pending) {
+        JobSpec former = pending.definition().spec();
+        if (!JobSwitches.mayHaveAnswered(store.getProposed(), job)
+                || (former.source().equals(job.spec().source())
+                        && Objects.equals(former.deduplicate(), job.spec().deduplicate()))) {
+            return false;
+        }
+        LongPredicate isRecent = timeMs -> Math.abs(clock.getWallClockMs() - timeMs) < LookupRoute.MAX_LEAD_MS;
+        return store.getProposed().listCopies(job).stream().anyMatch(copy -> {
+            Execution execution = executor.findExecution(copy);
+            return (copy.state().occupiesSlots()
+                            ? execution == null || !execution.getDriver().isStarted()
+                            : isRecent.test(pending.timeMs()))
+                    || copy.history().recentRestarts().stream()
+                            .anyMatch(restart -> !restart.planned() && isRecent.test(restart.timeMs()));
+        });
     }
 
     /** Whether a removed stage still has rows to emit below the committed watermark. */

@@ -25,8 +25,8 @@ public record LookupRoute(
         boolean retriable) {
 
     /**
-     * A key group answers only for window ends up to this far above a watermark that it knows to be committed. That bounds
-     * the answers of a lost worker, so an update can leave them valid. See journal/decisions/lookups.md.
+     * A key group answers only for window ends up to this far above a watermark that it knows to be committed, and only if it has reached them
+     * within this time after a request for an epoch. That bounds the answers of a lost worker, so an update can leave them valid. See journal/decisions/lookups.md.
      */
     public static final long MAX_LEAD_MS = 5_000;
 

@@ -91,11 +91,8 @@ public final class LookupRouter {
     public void updateRoutes(List<LookupRoute> routes) {
         routesByTopic = routes.stream().collect(Collectors.toMap(LookupRoute::outputTopic, route -> route));
         for (LookupStage stage : List.copyOf(stagesByTopic.values())) {
-            LookupRoute former = stage.getRoute();
-            if (!stage.tryUpdateRoute(routesByTopic.get(former.outputTopic()))) {
-                stagesByTopic.remove(former.outputTopic());
-                formerWindowEndsByTopicId.put(
-                        former.outputTopicId(), stage.getRecentAnswers().getMaxWindowEnd());
+            if (!stage.tryUpdateRoute(routesByTopic.get(stage.getRoute().outputTopic()))) {
+                removeStage(stage);
             }
         }
         Set<Address> unusedAddresses = new LinkedHashSet<>(linksByAddress.keySet());
@@ -108,11 +105,16 @@ public final class LookupRouter {
         }
     }
 
-    /** Forgets the routes and the earlier answers, after the cluster has gone back to an older state. */
+    /** Forgets the routes and all of the earlier answers but their window ends, after the cluster has gone back to an older state. */
     public void discardHistory() {
         routesByTopic = null;
-        stagesByTopic.clear();
-        formerWindowEndsByTopicId.clear();
+        List.copyOf(stagesByTopic.values()).forEach(this::removeStage);
+    }
+
+    private void removeStage(LookupStage stage) {
+        stagesByTopic.remove(stage.getRoute().outputTopic());
+        formerWindowEndsByTopicId.put(
+                stage.getRoute().outputTopicId(), stage.getRecentAnswers().getMaxWindowEnd());
     }
 
     void releaseKeys(int keyCount) {

@@ -5,6 +5,7 @@ import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.StateLimitException;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.EpochStep;
+import dev.gangway.protocol.cluster.LookupRoute;
 import dev.gangway.protocol.cluster.MemberMetrics;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
@@ -69,7 +70,8 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     private final long epochIntervalNs;
     private final Runnable quantumTask = this::runSlices;
     private State state = State.PREPARED;
-    private boolean failedPermanently;
+    private boolean forbidsLookups;
+    private long epochRequestNs;
     private long lastProgressNs;
 
     /** The durable watermark of the last progress report, and the time of the first report that had it. */
@@ -147,6 +149,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     public void start() {
         if (state == State.PREPARED) {
             state = State.RUNNING;
+            epochRequestNs = services.loop().getNanoTime();
             advanceTimeNs = services.loop().getNanoTime();
             stages.start();
             source.start();
@@ -169,6 +172,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
                     null,
                     false));
         } else if (state == State.RUNNING) {
+            epochRequestNs = services.loop().getNanoTime();
             reports.accept(epochs.prepareEpoch(request));
             source.advanceInputWatermark(request.inputWatermark());
         }
@@ -188,6 +192,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     /** Stops all tasks. The replicas keep their uncommitted changes until the next attempt undoes them. */
     public void close() {
         if (state != State.CLOSED) {
+            forbidsLookups = !permitsLookups();
             state = State.CLOSED;
             registration.cancel();
             shuffle.close();
@@ -198,9 +203,12 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         }
     }
 
-    /** If so, a limit may have interrupted an update of its state. */
-    public boolean hasFailedPermanently() {
-        return failedPermanently;
+    /** False if a limit may have interrupted an update of its state, or if it has run for so long without the coordinator that its settings may be outdated. */
+    public boolean permitsLookups() {
+        return !forbidsLookups
+                && (state != State.RUNNING
+                        || services.loop().getNanoTime() - epochRequestNs
+                                < TimeUnit.MILLISECONDS.toNanos(LookupRoute.MAX_LEAD_MS));
     }
 
     public boolean isRunning() {
@@ -328,7 +336,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
 
     @Override
     public void failPermanently(String reason) {
-        failedPermanently = true;
+        forbidsLookups = true;
         failAttempt(new NodeMessage.AttemptFailed(deployment.attempt(), reason, null, true));
     }
 
