@@ -66,6 +66,7 @@ class AdminClientTest {
                 new AdminRequest.AlterTopic("request", "topic", null, null, null),
                 new AdminRequest.DeleteTopic("request", "topic"),
                 new AdminRequest.AcceptDataLoss("request"),
+                new AdminRequest.FinalizeUpgrade("request"),
                 new AdminRequest.ChangeNode("request", "worker-0"));
         for (Method method : AdminService.class.getMethods()) {
             if (method.getName().endsWith("Version")) {
