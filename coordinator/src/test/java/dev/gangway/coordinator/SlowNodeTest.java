@@ -219,6 +219,22 @@ class SlowNodeTest {
     }
 
     @Test
+    void saturatedLeaderWithALongQueueStaysOnlyWhileItsShardsCommit() {
+        SimulatedCluster cluster = startJob();
+        FakeLogNode node = cluster.logNodes.get("log-1");
+        node.reportsCommits = true;
+        cluster.runForMs(20_000);
+        long leaderEpochSum = sumLeaderEpochs(cluster);
+        node.bytesPerHeartbeat *= 3;
+        node.stalledMs = 900;
+        cluster.runForMs(8_000);
+        assertThat(sumLeaderEpochs(cluster)).isEqualTo(leaderEpochSum);
+
+        node.reportsCommits = false;
+        waitUntilLeadersLeave(cluster, "log-1", 2);
+    }
+
+    @Test
     void logNodeWhoseDelayOutlastsItsSaturationIsExcluded() {
         SimulatedCluster cluster = startJob();
         FakeLogNode node = cluster.logNodes.get("log-1");

@@ -56,9 +56,12 @@ final class PathMonitor {
         long nowNs = environment.loop().getNanoTime();
         Stall stall = stallsByAttempt.get(progress.attempt());
         if (stall == null || stall.watermark != progress.durableWatermark()) {
-            long delayNs = MIN_DELAY_NS + TimeUnit.MILLISECONDS.toNanos(deployment.barrierIntervalMs());
+            // A changelog is sent once per commit, so a healthy watermark stands for that long.
+            long delayNs =
+                    Math.max(MIN_DELAY_NS, TimeUnit.MILLISECONDS.toNanos(3L * deployment.computeEpochIntervalMs() / 2))
+                            + TimeUnit.MILLISECONDS.toNanos(deployment.barrierIntervalMs());
             stallsByAttempt.put(progress.attempt(), new Stall(progress.durableWatermark(), nowNs + delayNs));
-        } else if (nowNs - stall.nextCheckNs >= 0) {
+        } else if (nowNs - stall.nextCheckNs >= 0 && !progress.waitingFor().isEmpty()) {
             stall.delayNs = Math.min(MAX_DELAY_NS, 2 * stall.delayNs);
             stall.nextCheckNs = nowNs + stall.delayNs;
             progress.waitingFor().forEach(nodeId -> checkPath(deployment, nodeId, stall));

@@ -13,6 +13,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 
 /** The socket implementation. Timers have microsecond resolution with epoll, and millisecond resolution with NIO. */
 public enum Transport {
@@ -21,6 +22,10 @@ public enum Transport {
 
     private static final int KEEPALIVE_IDLE_SECONDS = 30;
     private static final int KEEPALIVE_INTERVAL_SECONDS = 5;
+
+    /** TCP_THIN_LINEAR_TIMEOUTS: a connection with few packets in flight retransmits six times before it backs off. */
+    private static final ChannelOption<Integer> THIN_LINEAR_TIMEOUTS =
+            new IntegerUnixChannelOption("TCP_THIN_LINEAR_TIMEOUTS", 6, 16);
 
     public static Transport selectAvailable() {
         return Epoll.isAvailable() ? EPOLL : NIO;
@@ -52,6 +57,7 @@ public enum Transport {
         if (this == EPOLL) {
             config.setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
             config.setOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_INTERVAL_SECONDS);
+            config.setOption(THIN_LINEAR_TIMEOUTS, 1);
         }
     }
 }

@@ -12,6 +12,7 @@ import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.EventLoop;
 import dev.gangway.runtime.MalformedFrameException;
 import dev.gangway.runtime.Network;
+import dev.gangway.runtime.ReachabilityCheck;
 import dev.gangway.testsupport.TestPorts;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -20,6 +21,8 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
@@ -141,6 +144,23 @@ class NettyRuntimeTest {
         server.closed.get();
 
         assertThat(callOnLoop(environment, acknowledged::isDone)).isFalse();
+    }
+
+    @Test
+    void addressIsReachableWithoutItsProcessAndNotOnceItsPortIsClosed() throws Exception {
+        Environment environment = runtime.createEnvironment("test", 0);
+        Address address;
+        try (ServerSocket neverAccepting = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            address = new Address("127.0.0.1", neverAccepting.getLocalPort());
+            assertThat(checkReachability(environment, address)).isTrue();
+        }
+        assertThat(checkReachability(environment, address)).isFalse();
+    }
+
+    private static boolean checkReachability(Environment environment, Address address) throws Exception {
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        environment.loop().executeTask(() -> ReachabilityCheck.checkAddress(environment, address, result::complete));
+        return result.get();
     }
 
     @Test

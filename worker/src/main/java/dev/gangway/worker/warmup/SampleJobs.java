@@ -33,6 +33,9 @@ final class SampleJobs {
     private static final TopicInfo INPUT_TOPIC = createTopic(1, TopicKind.INPUT, PARTITION_COUNT, List.of(1, 2));
     private static final TopicInfo EXCEPTIONS_TOPIC = createTopic(2, TopicKind.OUTPUT, KEY_GROUP_COUNT, List.of(3));
 
+    private static final TopicInfo CORRECTIONS_TOPIC =
+            createTopic(3, TopicKind.OUTPUT, KEY_GROUP_COUNT, EXCEPTIONS_TOPIC.shardIds());
+
     private static final String DEFAULT_SCHEMA = """
             {"type": "record", "name": "Sample", "fields": [
               {"name": "id", "type": {"type": "fixed", "name": "Id", "size": 16}},
@@ -98,7 +101,7 @@ final class SampleJobs {
                         .toList(),
                 INPUT_TOPIC.id(),
                 EXCEPTIONS_TOPIC.id(),
-                Deployment.NO_TOPIC,
+                job.windows().isEmpty() ? Deployment.NO_TOPIC : CORRECTIONS_TOPIC.id(),
                 assignOwners(PARTITION_COUNT),
                 owners,
                 IntStream.range(0, stageIds.size())
@@ -119,7 +122,7 @@ final class SampleJobs {
 
     static LogTopology createTopology() {
         LogNodeInfo node = new LogNodeInfo("log", 0, LOG_ADDRESS, LOG_ADDRESS, true);
-        List<TopicInfo> topics = new ArrayList<>(List.of(INPUT_TOPIC, EXCEPTIONS_TOPIC));
+        List<TopicInfo> topics = new ArrayList<>(List.of(INPUT_TOPIC, EXCEPTIONS_TOPIC, CORRECTIONS_TOPIC));
         for (int index = 0; index <= MAX_WINDOW_COUNT; index++) {
             topics.addAll(List.of(createOutputTopic(index), createChangelogTopic(index)));
         }
@@ -164,11 +167,11 @@ final class SampleJobs {
     }
 
     private static TopicInfo createOutputTopic(int stageIndex) {
-        return createTopic(3 + 2 * stageIndex, TopicKind.OUTPUT, KEY_GROUP_COUNT, EXCEPTIONS_TOPIC.shardIds());
+        return createTopic(4 + 2 * stageIndex, TopicKind.OUTPUT, KEY_GROUP_COUNT, EXCEPTIONS_TOPIC.shardIds());
     }
 
     private static TopicInfo createChangelogTopic(int stageIndex) {
-        return createTopic(4 + 2 * stageIndex, TopicKind.CHANGELOG, KEY_GROUP_COUNT, List.of(CHANGELOG_SHARD_ID));
+        return createTopic(5 + 2 * stageIndex, TopicKind.CHANGELOG, KEY_GROUP_COUNT, List.of(CHANGELOG_SHARD_ID));
     }
 
     private static TopicInfo createTopic(int id, TopicKind kind, int partitionCount, List<Integer> shardIds) {

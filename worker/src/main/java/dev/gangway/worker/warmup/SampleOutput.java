@@ -14,7 +14,7 @@ import java.util.Map;
 
 /** What a restart in a {@link WarmUpRun} needs of the log: each partition's position, and the recent changelog batches. */
 final class SampleOutput {
-    private final Map<Long, Partition> partitionsByKey = new HashMap<>();
+    private final Map<List<Integer>, Partition> partitionsByKey = new HashMap<>();
 
     private static final class Partition {
         final ArrayDeque<byte[]> changelogBatches = new ArrayDeque<>();
@@ -37,7 +37,7 @@ final class SampleOutput {
         List<LogResponse.Refusal> refusals = new ArrayList<>();
         for (int index = 0; index < request.ranges().size(); index++) {
             LogRequest.Range range = request.ranges().get(index);
-            Partition partition = getOrCreatePartition(range.topicId(), range.partition());
+            Partition partition = getOrCreatePartition(range.topicId(), range.partition(), range.stream());
             ByteBuf batches = payload.readSlice(range.byteCount());
             if (!range.continuesAt(partition.position)) {
                 refusals.add(new LogResponse.Refusal(index, partition.position));
@@ -53,7 +53,8 @@ final class SampleOutput {
 
     /** Appends the batches to {@code payload}. */
     LogResponse readChangelog(LogRequest.FetchChangelog request, ByteBuf payload) {
-        for (byte[] batch : getOrCreatePartition(request.topicId(), request.partition()).changelogBatches) {
+        for (byte[] batch : getOrCreatePartition(request.topicId(), request.partition(), LogRequest.Range.MAIN_STREAM)
+                .changelogBatches) {
             if (ChangelogBatches.getTimestamp(batch) > request.afterTimestampMs()) {
                 payload.writeBytes(batch);
             }
@@ -61,7 +62,7 @@ final class SampleOutput {
         return new LogResponse.Changelog(request.requestId(), true);
     }
 
-    private Partition getOrCreatePartition(int topicId, int partition) {
-        return partitionsByKey.computeIfAbsent((long) topicId << Integer.SIZE | partition, key -> new Partition());
+    private Partition getOrCreatePartition(int topicId, int partition, int stream) {
+        return partitionsByKey.computeIfAbsent(List.of(topicId, partition, stream), key -> new Partition());
     }
 }

@@ -28,7 +28,7 @@ import java.util.function.LongConsumer;
  */
 final class WarmUpRun {
     private static final int MAX_EPOCH_COUNT = 600;
-    private static final int EPOCHS_PER_ATTEMPT = 60;
+    private static final int EPOCHS_PER_ATTEMPT = 20;
     private static final long MAX_RECORD_COUNT = 300_000;
     private static final long EPOCH_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
