@@ -3,7 +3,6 @@ package dev.gangway.operators.deduplicate;
 import dev.gangway.operators.BatchSink;
 import dev.gangway.operators.StartCheck;
 import dev.gangway.operators.StepCounts;
-import dev.gangway.operators.event.EventEdge;
 import dev.gangway.operators.event.EventRecords;
 import dev.gangway.operators.format.bytes.Bytes;
 import dev.gangway.operators.format.encoder.RecordBatchWriter;
@@ -12,13 +11,14 @@ import dev.gangway.operators.stage.StageOperator;
 import dev.gangway.operators.state.ChangelogWriter;
 import dev.gangway.operators.state.ReleasedRecords;
 import dev.gangway.operators.state.StageInput;
+import dev.gangway.operators.window.WindowEdges;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** For each canonical copy it writes a changelog entry and a unique row, and passes the event to its outgoing edge. */
 final class DeduplicateOperator implements StageOperator {
     private final boolean writesUniqueRows;
-    private final EventEdge edge;
+    private final WindowEdges edge;
     private final StepCounts counts;
     private final StartCheck startCheck;
     private final ReleasedRecords released = new ReleasedRecords();
@@ -28,7 +28,7 @@ final class DeduplicateOperator implements StageOperator {
     private long uniqueCount;
 
     /** {@code counts} receives the late canonical copies and the dropped copies. */
-    DeduplicateOperator(boolean writesUniqueRows, EventEdge edge, StepCounts counts, StartCheck startCheck) {
+    DeduplicateOperator(boolean writesUniqueRows, WindowEdges edge, StepCounts counts, StartCheck startCheck) {
         this.startCheck = startCheck;
         this.writesUniqueRows = writesUniqueRows;
         this.edge = edge;

@@ -22,15 +22,24 @@ final class IdBatch {
     byte[] array = new byte[0];
     int idCount;
 
-    /** Half the work of {@link Key#computeHash}, which cannot change. */
+    /** Unlike {@link Key#computeHash}, which cannot change, it mixes three words at a time, which may overlap. */
     static int computeHash(byte[] array, int offset, int length) {
-        long hash = length;
-        int end = offset + length;
-        for (; end - offset > Long.BYTES; offset += Long.BYTES) {
-            hash = mixBits(hash ^ Bytes.getLong(array, offset));
+        long hash = 0;
+        int lastWord = offset + length - Long.BYTES;
+        if (length <= Long.BYTES) {
+            hash = Bytes.getPartialWord(array, offset, length);
+        } else {
+            // Entering a loop costs more than the rest of a UUID's hash.
+            if (length > 3 * Long.BYTES) {
+                for (; lastWord - offset > 2 * Long.BYTES; offset += Long.BYTES) {
+                    hash = mixBits(hash ^ Bytes.getLong(array, offset));
+                }
+            }
+            hash = mixBits(hash ^ Bytes.getLong(array, offset))
+                    + 3 * mixBits(~Bytes.getLong(array, (offset + lastWord) >>> 1))
+                    + Bytes.getLong(array, lastWord);
         }
-        hash = mixBits(hash ^ Bytes.getPartialWord(array, offset, end - offset));
-        return IdTable.truncateHash((hash * HASH_MULTIPLIER) >>> Integer.SIZE);
+        return IdTable.truncateHash((mixBits(hash) * HASH_MULTIPLIER) >>> Integer.SIZE);
     }
 
     private static long mixBits(long value) {

@@ -52,6 +52,13 @@ final class IdIndex {
         return (hash & 0xFFFFFFFFL) < movedEndHash ? table : formerTable;
     }
 
+    /** See {@link IdTable#addUnseenIds}. */
+    int addUnseenIds(IdBatch batch, int startIndex) {
+        return (batch.hashes[startIndex] & 0xFFFFFFFFL) < movedEndHash
+                ? table.addUnseenIds(batch, startIndex, 0, movedEndHash, log)
+                : formerTable.addUnseenIds(batch, startIndex, movedEndHash, HASH_COUNT, log);
+    }
+
     /** Overlaps the cache misses of the following operations on these hashes. */
     void prefetchBuckets(int[] hashes, int count) {
         long sum = 0;

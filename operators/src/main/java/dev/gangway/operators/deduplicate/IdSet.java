@@ -134,20 +134,28 @@ final class IdSet {
         completeIndex();
         index.prepareForIds(batch.idCount);
         index.prefetchBuckets(batch.hashes, batch.idCount);
-        for (int idIndex = 0; idIndex < batch.idCount; idIndex++) {
-            int hash = batch.hashes[idIndex];
-            IdTable table = index.selectTable(hash);
-            long previousPosition = table.mayContainHash(hash) ? findPreviousEntry(table, batch, idIndex) : 0;
-            if (batch.canonicalTimes[idIndex] == IdBatch.NEW) {
-                table.addPosition(
-                        hash,
-                        log.appendEntry(
-                                batch.times[idIndex],
-                                previousPosition,
-                                batch.array,
-                                batch.offsets[idIndex],
-                                batch.lengths[idIndex]));
+        for (int idIndex = 0; idIndex < batch.idCount; ) {
+            int nextIndex = index.addUnseenIds(batch, idIndex);
+            if (nextIndex == idIndex) {
+                addId(batch, nextIndex++);
             }
+            idIndex = nextIndex;
+        }
+    }
+
+    private void addId(IdBatch batch, int idIndex) {
+        int hash = batch.hashes[idIndex];
+        IdTable table = index.selectTable(hash);
+        long previousPosition = findPreviousEntry(table, batch, idIndex);
+        if (batch.canonicalTimes[idIndex] == IdBatch.NEW) {
+            table.addPosition(
+                    hash,
+                    log.appendEntry(
+                            batch.times[idIndex],
+                            previousPosition,
+                            batch.array,
+                            batch.offsets[idIndex],
+                            batch.lengths[idIndex]));
         }
     }
 

@@ -108,11 +108,35 @@ final class IdTable {
         return page[bucket] + page[bucket + BUCKET_WORDS] + page[bucket + BUCKET_WORDS + SLOT_COUNT];
     }
 
-    /** Whether a slot may have {@code hash}. It reads one bucket, and has no unpredictable branch. */
-    boolean mayContainHash(int hash) {
-        long scaledHash = scaleHash(hash);
-        long[] page = pages[(int) (scaledHash >>> Integer.SIZE)];
-        int bucket = findBucket(scaledHash);
+    /**
+     * Adds the ids of {@code batch} from {@code startIndex} on to {@code log} and this table, and returns the index of the
+     * first that needs a lookup, has a canonical time, or has a hash outside the unsigned range.
+     */
+    int addUnseenIds(IdBatch batch, int startIndex, long firstHash, long endHash, IdLog log) {
+        int[] hashes = batch.hashes;
+        int index = startIndex;
+        for (; index < batch.idCount && batch.canonicalTimes[index] == IdBatch.NEW; index++) {
+            int hash = hashes[index];
+            if ((hash & 0xFFFFFFFFL) < firstHash || (hash & 0xFFFFFFFFL) >= endHash) {
+                break;
+            }
+            long scaledHash = scaleHash(hash);
+            long[] page = pages[(int) (scaledHash >>> Integer.SIZE)];
+            int bucket = findBucket(scaledHash);
+            if (mayContainHash(page, bucket, hash)) {
+                break;
+            }
+            long position =
+                    log.appendEntry(batch.times[index], 0, batch.array, batch.offsets[index], batch.lengths[index]);
+            long slot = (long) hash << Integer.SIZE | (position - basePosition);
+            if (!replaceNextSlot(page, bucket, slot)) {
+                searchDeadSlot((int) (scaledHash >>> Integer.SIZE), bucket, slot);
+            }
+        }
+        return index;
+    }
+
+    private boolean mayContainHash(long[] page, int bucket, int hash) {
         long control = page[bucket + SLOT_COUNT];
         return hasHash(page[bucket], hash)
                 || hasHash(page[bucket + 1], hash)

@@ -2,12 +2,8 @@ package dev.gangway.operators.event;
 
 /** The outgoing edges of a producer of events. They derive each receiver's record and key group from the event. */
 public interface EventEdge {
-    /**
-     * {@code array} has a record of {@link EventRecords} from {@code record} to {@code end}.
-     *
-     * @return the offset of the record's part that the edges did not use, which is the event's value or nothing
-     */
-    int routeEvent(byte[] array, int record, int end);
+    /** {@code array} has consecutive {@link EventRecords}. Record i starts at {@code offsets[i]}, and ends where the next starts. */
+    void routeEvents(byte[] array, int[] offsets, int recordCount);
 
     /** Routes the buffered records. Call it before each barrier. */
     default void flushRecords() {}

@@ -19,15 +19,14 @@ public final class EventRecords {
 
     private EventRecords() {}
 
-    /** Replaces the content of {@code record} with the fields up to the status, and returns the offset of that. */
-    static int encodeHeader(ByteWriter record, DecodedEvent event, long effectiveTime, long sequence) {
-        record.clear();
-        record.reserveBytes(ID_OFFSET + Key.MAX_WORDS * Long.BYTES + Bytes.MAX_VARINT_BYTES);
-        byte[] array = record.getArray();
-        Bytes.putLong(array, 0, effectiveTime);
-        Bytes.putLong(array, Long.BYTES, sequence);
-        int statusOffset = event.getId().copyTo(array, ID_OFFSET);
-        record.truncate(Bytes.putVarint(array, statusOffset, (effectiveTime - event.getEventTimeMs()) << 1));
+    /** Appends the fields up to the status, and returns the offset of that. */
+    static int encodeHeader(ByteWriter records, DecodedEvent event, long effectiveTime, long sequence) {
+        int start = records.reserveBytes(ID_OFFSET + Key.MAX_WORDS * Long.BYTES + Bytes.MAX_VARINT_BYTES);
+        byte[] array = records.getArray();
+        Bytes.putLong(array, start, effectiveTime);
+        Bytes.putLong(array, start + Long.BYTES, sequence);
+        int statusOffset = event.getId().copyTo(array, start + ID_OFFSET);
+        records.truncate(Bytes.putVarint(array, statusOffset, (effectiveTime - event.getEventTimeMs()) << 1));
         return statusOffset;
     }
 

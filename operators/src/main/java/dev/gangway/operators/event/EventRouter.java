@@ -14,13 +14,20 @@ import org.jspecify.annotations.Nullable;
 /** Encodes the source's events for its outgoing edge, and routes its exceptions. */
 public final class EventRouter implements EventSink {
 
+    public static final int MAX_RECORD_COUNT = 128;
+
+    /** Stays in the first-level cache. */
+    private static final int MAX_BUFFERED_BYTES = 8 << 10;
+
     private final boolean includesValue;
     private final EventProjection[] projections;
     private final EventProblems problems = new EventProblems();
     private final AbsentFields absentFields;
     private final EventEdge edge;
     private final ExceptionRouter exceptions;
-    private final ByteWriter record = new ByteWriter(256);
+    private final ByteWriter records = new ByteWriter(256);
+    private final int[] offsets = new int[MAX_RECORD_COUNT + 1];
+    private int recordCount;
 
     public EventRouter(JobSpec job, List<EventProjection> projections, EventEdge edge, RecordRouter router) {
         JobSpec.Deduplicate deduplicate = job.deduplicate();
@@ -47,17 +54,27 @@ public final class EventRouter implements EventSink {
 
         absentFields.observeEvent(event);
         int statusOffset = EventRecords.encodeHeader(
-                record, event, effectiveTime, CanonicalPosition.encodeSequence(late, partition, offset));
+                records, event, effectiveTime, CanonicalPosition.encodeSequence(late, partition, offset));
         for (EventProjection projection : projections) {
-            projection.projectEvent(event, record, problems);
+            projection.projectEvent(event, records, problems);
         }
         if (!problems.isEmpty()) {
-            EventRecords.appendProblems(record, statusOffset, event.getWatermark(), problems);
+            EventRecords.appendProblems(records, statusOffset, event.getWatermark(), problems);
         }
         if (includesValue) {
-            record.writeBytes(event.getValueArray(), event.getValueOffset(), event.getValueLength());
+            records.writeBytes(event.getValueArray(), event.getValueOffset(), event.getValueLength());
         }
-        edge.routeEvent(record.getArray(), 0, record.getLength());
+        offsets[++recordCount] = records.getLength();
+        if (recordCount == MAX_RECORD_COUNT || records.getLength() >= MAX_BUFFERED_BYTES) {
+            finishSlice();
+        }
+    }
+
+    @Override
+    public void finishSlice() {
+        edge.routeEvents(records.getArray(), offsets, recordCount);
+        records.clear();
+        recordCount = 0;
     }
 
     @Override
@@ -67,6 +84,7 @@ public final class EventRouter implements EventSink {
 
     /** Routes the buffered records. Call it before each barrier. */
     public void flushRecords() {
+        finishSlice();
         edge.flushRecords();
     }
 }

@@ -18,4 +18,7 @@ public interface EventSink {
      * @param row the JSON value for the exceptions topic
      */
     void onException(@Nullable Key id, long effectiveTime, int partition, long offset, ByteWriter row);
+
+    /** Follows the records of each call of a reader, so that none waits for further input. */
+    default void finishSlice() {}
 }

@@ -59,6 +59,7 @@ public abstract sealed class PartitionCursor permits PartitionReader, RangeReade
             }
         } finally {
             batches.readerIndex(index);
+            source.sink.finishSlice();
         }
         batches.skipBytes(batches.readableBytes());
         advanceClock(events, eventIndex, clockMs, readClockMs);

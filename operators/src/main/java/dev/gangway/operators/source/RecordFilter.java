@@ -22,6 +22,7 @@ final class RecordFilter {
     private CanonicalPosition start = CanonicalPosition.MIN;
     private CanonicalPosition end = CanonicalPosition.MAX;
     private CanonicalPosition outlierStart = CanonicalPosition.MAX;
+    private long startTime = start.time();
     private boolean scanning;
 
     /** Null if nothing is deferred. */
@@ -38,7 +39,12 @@ final class RecordFilter {
 
     /** Begins the first read of a batch, which defers all of its records to {@code range}, or none if that is null. */
     void startScan(long committedWatermark, @Nullable DeferredRange range) {
-        startReread(CanonicalPosition.atTime(committedWatermark), CanonicalPosition.MAX, CanonicalPosition.MIN, range);
+        // Storing a reference needs a write barrier, so the usual scan stores none.
+        if (!scanning || committedWatermark != startTime || range != null || this.range != null) {
+            startReread(
+                    CanonicalPosition.atTime(committedWatermark), CanonicalPosition.MAX, CanonicalPosition.MIN, range);
+        }
+        maxTime = Long.MIN_VALUE;
         scanning = true;
     }
 
@@ -49,6 +55,7 @@ final class RecordFilter {
             CanonicalPosition end,
             @Nullable DeferredRange range) {
         this.start = start;
+        startTime = start.time();
         this.outlierStart = outlierStart;
         this.end = end;
         this.range = range;
@@ -58,7 +65,7 @@ final class RecordFilter {
 
     /** Accounts for a record, and returns whether it is pushed now. */
     boolean admitRecord(long effectiveTime, long sequence, int valueBytes) {
-        if (start.isAfter(effectiveTime, sequence)) {
+        if (effectiveTime <= startTime && start.isAfter(effectiveTime, sequence)) {
             return false;
         }
         int byteCount = RECORD_OVERHEAD_BYTES
@@ -72,7 +79,7 @@ final class RecordFilter {
             range.addRecord(effectiveTime, sequence, byteCount);
             return false;
         }
-        if (!outlierStart.isAfter(effectiveTime, sequence)) {
+        if (!scanning && !outlierStart.isAfter(effectiveTime, sequence)) {
             outliers.addRecord(effectiveTime, sequence, byteCount);
         }
         return true;

@@ -22,6 +22,7 @@ public final class SourceOperator {
     private static final long MAX_SAMPLE_BYTES = 16 << 10;
     private static final long MAX_RANGE_BYTES = 256 << 10;
 
+    final EventSink sink;
     final RecordFilter filter;
     final InputBatch inputBatch = new InputBatch();
     final BatchReader batchReader;
@@ -47,6 +48,7 @@ public final class SourceOperator {
      *     range readers, and half as much again in outliers. Only one batch can exceed it
      */
     public SourceOperator(JobSpec job, EventSink sink, long budgetBytes) {
+        this.sink = sink;
         this.budgetBytes = budgetBytes;
         source = job.source();
         long sampleBytes = Math.max(1, Math.min(MAX_SAMPLE_BYTES, budgetBytes / 256));

@@ -68,6 +68,13 @@ public final class WindowEdges implements EventEdge {
     }
 
     @Override
+    public void routeEvents(byte[] array, int[] offsets, int recordCount) {
+        for (int index = 0; index < recordCount; index++) {
+            routeEvent(array, offsets[index], offsets[index + 1]);
+        }
+    }
+
+    /** Routes one of the {@link EventRecords}, and returns the offset of its value, or {@code end} without one. */
     public int routeEvent(byte[] array, int record, int end) {
         long effectiveTime = Bytes.getLong(array, record);
         int offset = EventRecords.findStatusOffset(array, record);

@@ -144,7 +144,7 @@ class ColdIdsTest {
         idsByTime.clear();
         timesById.clear();
         log = new MemoryLog(random);
-        retentionMs = 20 + random.nextInt(3_000);
+        retentionMs = 20L + random.nextInt(3_000);
         int idCount = 10 + random.nextInt(3_000);
         Replica[] replicas = {new Replica(0), new Replica(0)};
         long[] budgets = {1L << random.nextInt(7, 15), 1L << random.nextInt(7, 15)};

@@ -24,6 +24,20 @@ class IdSetTest {
     private final IdBatch batch = new IdBatch();
     private final Key id = new Key();
 
+    /** A byte that the hash ignored would put all ids that differ only there into one bucket. */
+    @Test
+    void hashDependsOnEveryByteOfAnId() {
+        for (int length = 1; length <= Key.MAX_ENCODED_BYTES; length++) {
+            byte[] bytes = new byte[length];
+            int hash = IdBatch.computeHash(bytes, 0, length);
+            for (int index = 0; index < length; index++) {
+                bytes[index]++;
+                assertThat(IdBatch.computeHash(bytes, 0, length)).isNotEqualTo(hash);
+                bytes[index]--;
+            }
+        }
+    }
+
     @Test
     void idsWithEqualHashesAreDistinct() {
         Map<Integer, Long> valuesByHash = new HashMap<>();

@@ -208,7 +208,8 @@ class OperatorLimitsTest {
     void callsBehindTheWatermarkAreRefused() {
         Pipeline pipeline = new Pipeline(Jobs.createJob(1, 10, Jobs.createWindow(1, ON_EVENT, 1, 10L)));
         pipeline.completeBarrier(100);
-        assertThatThrownBy(() -> pipeline.sendEvent(Event.createOnTime("id", "key", 99)))
+        pipeline.sendEvent(Event.createOnTime("id", "key", 99));
+        assertThatThrownBy(() -> pipeline.executor.getSourceEdges().flushRecords())
                 .hasMessageContaining("effectiveTime=99");
         assertThatThrownBy(() -> pipeline.deduplicateGroups[0].undoToWatermark(99, 99))
                 .hasMessageContaining("watermark=99");

@@ -14,9 +14,11 @@ public final class AsciiWords {
 
     /** The value of the first {@code digitCount} characters, 1 to 8, or -1 if one is not a decimal digit. */
     public static long parseDigits(long word, int digitCount) {
-        if (countLeadingDigits(word) < digitCount) {
-            return -1;
-        }
+        return countLeadingDigits(word) < digitCount ? -1 : convertDigits(word, digitCount);
+    }
+
+    /** Like {@link #parseDigits}, for characters that are known to be digits. */
+    public static long convertDigits(long word, int digitCount) {
         long lanes = (word & (0x0F * ONES)) << (Long.SIZE - Byte.SIZE * digitCount);
         lanes = (lanes * 10 + (lanes >>> 8)) & 0x00FF00FF00FF00FFL;
         lanes = (lanes * 100 + (lanes >>> 16)) & 0x0000FFFF0000FFFFL;

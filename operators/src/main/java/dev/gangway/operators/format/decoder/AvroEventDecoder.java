@@ -72,6 +72,8 @@ final class AvroEventDecoder implements EventDecoder {
     private static final int UNUSED_INTEGER = 2;
     private static final int INTEGER_KEY = 3;
     private static final int TIME_IN_MS = 4;
+    private static final int OTHER_INTEGER = 5;
+    private static final int UUID_TEXT_KEY = 6;
 
     private final DecodedEvent event;
     private final AvroType.Compiler typeCompiler = new AvroType.Compiler();
@@ -83,11 +85,12 @@ final class AvroEventDecoder implements EventDecoder {
     /** The first field of the current value that is required and null. */
     private @Nullable String nullField;
 
-    /** {@code schemaText} is the job's schema or a former one, which may lack some of {@code usages}. They are bound to {@code event}. */
-    AvroEventDecoder(String schemaText, DecodedEvent event, List<EventField> usages) {
+    /** {@code schemaText} is the job's schema or a former one, which may lack some of {@code usages}. They are bound to {@code event}. With
+     * {@code acceptsShortValues}, a value may end before the last fields that have defaults. */
+    AvroEventDecoder(String schemaText, DecodedEvent event, List<EventField> usages, boolean acceptsShortValues) {
         this.event = event;
         Schema schema = AvroSchemas.parseSchema(schemaText);
-        int requiredFieldCount = AvroSchemas.countRequiredFields(schema);
+        int requiredFieldCount = acceptsShortValues ? AvroSchemas.countRequiredFields(schema) : Integer.MAX_VALUE;
         List<Operation> operationList = new ArrayList<>();
         for (Schema.Field field : schema.getFields()) {
             Step step = compileStep("", field, usages, field.pos() >= requiredFieldCount);
@@ -151,15 +154,17 @@ final class AvroEventDecoder implements EventDecoder {
     private static int selectKind(Step step, Schema valueSchema) {
         Schema.Type type = valueSchema.getType();
         EventField usage = step.usage;
-        if (step.valueReader != null) {
-            return NOT_PLAIN;
+        boolean isOnlyKey = step.onlyKey != null && step.valueReader == null;
+        if (type == Schema.Type.STRING && isOnlyKey) {
+            return UUID_TEXT_KEY;
         } else if (type != Schema.Type.INT && type != Schema.Type.LONG) {
             boolean isUuid = type == Schema.Type.FIXED && valueSchema.getFixedSize() == KeyText.UUID_BYTES;
-            return isUuid && step.onlyKey != null ? UUID_KEY : NOT_PLAIN;
-        } else if (usage == null || step.onlyKey != null) {
+            return isUuid && isOnlyKey ? UUID_KEY : NOT_PLAIN;
+        } else if (usage == null || isOnlyKey) {
             return usage == null ? UNUSED_INTEGER : INTEGER_KEY;
         }
-        return usage.eventTime() && usage.keys().length == 0 && step.timeUnitsPerMs == 1 ? TIME_IN_MS : NOT_PLAIN;
+        boolean isOnlyTime = usage.eventTime() && usage.keys().length == 0 && step.valueReader == null;
+        return isOnlyTime && step.timeUnitsPerMs == 1 ? TIME_IN_MS : OTHER_INTEGER;
     }
 
     @Override
@@ -188,6 +193,15 @@ final class AvroEventDecoder implements EventDecoder {
                 position = readOperation(operation, value, position, limit);
                 continue;
             }
+            if (kind == UUID_TEXT_KEY) {
+                int end = start + 1 + KeyText.UUID_TEXT_BYTES;
+                boolean isUuid = end <= limit
+                        && value[start] == 2 * KeyText.UUID_TEXT_BYTES
+                        && KeyText.parseUuid(value, start + 1, operation.key);
+                position = isUuid ? end : readOperation(operation, value, position, limit);
+                idReadable |= isUuid && operation.isId;
+                continue;
+            }
             long word = Bytes.getLong(value, start);
             long terminators = ~word & operation.terminatorMask;
             int end = start + (kind == UUID_KEY ? KeyText.UUID_BYTES : Bits.countTrailingZeroBytes(terminators) + 1);
@@ -201,12 +215,23 @@ final class AvroEventDecoder implements EventDecoder {
                 operation.key.setZigzag(Bytes.decodeVarint(word, terminators));
             } else if (kind == TIME_IN_MS) {
                 event.setEventTimeMs(Bytes.decodeZigzag(Bytes.decodeVarint(word, terminators)));
+            } else if (kind == OTHER_INTEGER) {
+                readInteger(
+                        operation.step, Bytes.decodeZigzag(Bytes.decodeVarint(word, terminators)), value, start, end);
             }
             idReadable |= operation.isId;
             position = end;
         }
         if (nullField != null || position < limit) {
             throw describeInvalidDatum(limit - position);
+        }
+    }
+
+    private void readInteger(Step step, long integer, byte[] value, int start, int end) {
+        EventField usage = Objects.requireNonNull(step.usage);
+        assignInteger(step, usage, integer);
+        if (usage.value() != null) {
+            usage.value().setNumber(integer, 0).setEncoding(value, start, end - start);
         }
     }
 

@@ -14,7 +14,7 @@ public interface EventDecoder {
             case AVRO -> {
                 DecodedEvent event = new DecodedEvent(job);
                 yield new AvroEventDecoder(
-                        Objects.requireNonNull(job.source().schema()), event, EventField.bindFields(job, event));
+                        Objects.requireNonNull(job.source().schema()), event, EventField.bindFields(job, event), true);
             }
             case JSON -> new JsonEventDecoder(job);
         };

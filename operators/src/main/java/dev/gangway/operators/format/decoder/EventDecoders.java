@@ -87,7 +87,7 @@ public final class EventDecoders {
             List<EventField> fields,
             @Nullable WriterSchemas schemas) {
         return schemas == null
-                ? new AvroEventDecoder(schemaText, event, fields)
+                ? new AvroEventDecoder(schemaText, event, fields, true)
                 : new PrefixedEventDecoder(job, schemaText, event, fields, schemas);
     }
 

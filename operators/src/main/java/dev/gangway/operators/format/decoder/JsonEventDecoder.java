@@ -18,7 +18,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.util.Arrays;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes one JSON object. Unknown members are validated and ignored; of two with one name, the last counts.
@@ -27,11 +26,20 @@ final class JsonEventDecoder implements EventDecoder {
     private static final JsonFactory JSON = new JsonFactory();
     private static final Token[] TOKENS = Token.values();
     private static final int MISSING = -1;
+    /** Two quotes and a colon. */
+    private static final int NAME_SYNTAX_BYTES = 3;
 
     /** A member that the job reads, or an object that contains one, and where its value lies in the current record. */
     private static final class Member {
         final byte[] name;
+        /** The name with its quotes and colon. */
+        final long[] nameWords;
+
         Member[] children = new Member[0];
+        /** The index of the child that came first in the last object, or -1. Producers keep the order of their members. */
+        int firstChildIndex = -1;
+        /** The index of the sibling that followed it last. */
+        int nextIndex = -1;
 
         /** The ordinal of its {@link Token}, or {@link #MISSING}. Storing a reference would need a write barrier. */
         int tokenOrdinal;
@@ -40,18 +48,21 @@ final class JsonEventDecoder implements EventDecoder {
         int start;
 
         int end;
+        /** The result of {@link JsonScanner#scanShortInteger}. */
+        long integer;
 
         Member(String name) {
             this.name = name.getBytes(UTF_8);
+            nameWords = JsonScanner.convertToWords('"' + name + "\":");
         }
 
         Member getOrAddChild(String childName) {
             byte[] bytes = childName.getBytes(UTF_8);
-            if (findMember(children, bytes, 0, bytes.length) == null) {
+            if (findMember(children, bytes, 0, bytes.length) < 0) {
                 children = Arrays.copyOf(children, children.length + 1);
                 children[children.length - 1] = new Member(childName);
             }
-            return Objects.requireNonNull(findMember(children, bytes, 0, bytes.length));
+            return children[findMember(children, bytes, 0, bytes.length)];
         }
 
         void markChildrenMissing() {
@@ -123,21 +134,54 @@ final class JsonEventDecoder implements EventDecoder {
         if (scanner.consumeIfPresent('}')) {
             return;
         }
+        Member[] members = parent.children;
+        int previousIndex = -1;
         do {
-            Member member = findMember(parent.children, scanner.scanName());
-            if (member == null) {
+            int index = previousIndex < 0 ? parent.firstChildIndex : members[previousIndex].nextIndex;
+            if (index < 0
+                    || !scanner.consumeIfPresent(
+                            members[index].nameWords, members[index].name.length + NAME_SYNTAX_BYTES)) {
+                index = scanName(parent, previousIndex);
+            }
+            if (index < 0) {
                 scanner.scanValue(depth);
             } else {
-                scanMember(member, depth);
+                scanMember(members[index], depth);
+                previousIndex = index;
             }
         } while (scanner.consumeSeparator('}'));
     }
 
+    /** Returns the index of the child with the next name, or -1. Only a name without escapes is expected the next time. */
+    private int scanName(Member parent, int previousIndex) {
+        Token token = scanner.scanName();
+        if (token != Token.STRING) {
+            byte[] name = unescapeString(scanner.getTokenStart(), scanner.getTokenEnd());
+            return name == null ? -1 : findMember(parent.children, name, 0, name.length);
+        }
+        int index = findMember(parent.children, text, scanner.getTokenStart(), scanner.getTokenEnd());
+        if (index >= 0 && previousIndex < 0) {
+            parent.firstChildIndex = index;
+        } else if (index >= 0) {
+            parent.children[previousIndex].nextIndex = index;
+        }
+        return index;
+    }
+
     @SuppressWarnings("EnumOrdinal")
     private void scanMember(Member member, int depth) {
-        try {
-            int valueStart = scanner.findNextOffset();
+        int valueStart = scanner.findNextOffset();
+        if (member.children.length > 0) {
             member.markChildrenMissing();
+        }
+        member.integer = scanner.scanShortInteger();
+        if (member.integer >= 0) {
+            member.start = valueStart;
+            member.end = scanner.getOffset();
+            member.tokenOrdinal = Token.INTEGER.ordinal();
+            return;
+        }
+        try {
             Token token = Token.OTHER;
             if (member.children.length > 0 && scanner.consumeIfPresent('{')) {
                 scanMembers(member, depth + 1);
@@ -153,23 +197,14 @@ final class JsonEventDecoder implements EventDecoder {
         }
     }
 
-    private @Nullable Member findMember(Member[] members, Token nameToken) {
-        int start = scanner.getTokenStart();
-        int end = scanner.getTokenEnd();
-        if (nameToken == Token.STRING) {
-            return findMember(members, text, start, end);
-        }
-        byte[] name = unescapeString(start, end);
-        return name == null ? null : findMember(members, name, 0, name.length);
-    }
-
-    private static @Nullable Member findMember(Member[] members, byte[] name, int start, int end) {
-        for (Member member : members) {
-            if (member.name.length == end - start && Arrays.equals(name, start, end, member.name, 0, end - start)) {
-                return member;
+    private static int findMember(Member[] members, byte[] name, int start, int end) {
+        for (int index = 0; index < members.length; index++) {
+            byte[] candidate = members[index].name;
+            if (candidate.length == end - start && Arrays.equals(name, start, end, candidate, 0, end - start)) {
+                return index;
             }
         }
-        return null;
+        return -1;
     }
 
     private void convertField(Binding binding) {
@@ -181,6 +216,8 @@ final class JsonEventDecoder implements EventDecoder {
         }
         if (token == null || token == Token.NULL) {
             rejectValue(field, token == null ? MissingKeyCause.ABSENT : MissingKeyCause.NULL);
+        } else if (member.integer >= 0) {
+            assignInteger(field, member.integer);
         } else if (token == Token.OTHER) {
             if (field.eventTime()) {
                 throw new MalformedDataException("expected a number or a string");
@@ -227,6 +264,15 @@ final class JsonEventDecoder implements EventDecoder {
             throw new MalformedDataException(cause.getDetail());
         }
         field.markKeysMissing(cause);
+    }
+
+    private void assignInteger(EventField field, long integer) {
+        for (Key key : field.keys()) {
+            key.setLong(integer);
+        }
+        if (field.eventTime()) {
+            event.setEventTimeMs(integer);
+        }
     }
 
     private void assignField(EventField field, Token token, byte[] content, int offset, int length) {

@@ -12,6 +12,7 @@ import dev.gangway.operators.format.bytes.MalformedDataException;
 import dev.gangway.operators.format.bytes.Utf8;
 import dev.gangway.operators.format.value.Key;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 
 /**
  * Validates RFC 8259 JSON in place and reports where each value lies, without allocation. It replaces a streaming
@@ -33,6 +34,8 @@ public final class JsonScanner {
 
     private static final int END = -1;
     private static final int MAX_DEPTH = 200;
+    private static final long[] POWERS_OF_TEN =
+            LongStream.iterate(1, power -> 10 * power).limit(Long.BYTES + 1).toArray();
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
     private static final byte[] TRUE = "true".getBytes(US_ASCII);
     private static final byte[] FALSE = "false".getBytes(US_ASCII);
@@ -100,6 +103,13 @@ public final class JsonScanner {
         int end = offset + length;
         if (end > limit) {
             return false;
+        }
+        if (length > Long.BYTES && length <= 2 * Long.BYTES) {
+            // Entering the loop costs as much as the comparison.
+            boolean matches = Bytes.getLong(text, offset) == words[0]
+                    && Bytes.getPartialWord(text, offset + Long.BYTES, length - Long.BYTES) == words[1];
+            position = matches ? end : offset;
+            return matches;
         }
         int index = 0;
         for (; end - offset > Long.BYTES; offset += Long.BYTES) {
@@ -188,6 +198,15 @@ public final class JsonScanner {
 
     private Token scanString() {
         tokenStart = position;
+        skipPlainCharacters();
+        if (peekByte() != '"') {
+            return scanRemainingCharacters();
+        }
+        tokenEnd = position++;
+        return Token.STRING;
+    }
+
+    private Token scanRemainingCharacters() {
         Token token = Token.STRING;
         boolean ascii = true;
         while (true) {
@@ -245,7 +264,43 @@ public final class JsonScanner {
         }
     }
 
+    /**
+     * Consumes and returns an integer of up to 15 digits without a sign, if it comes next and a comma or a closing brace
+     * follows it. Otherwise it consumes nothing, and returns -1.
+     */
+    public long scanShortInteger() {
+        int start = position;
+        if (start > text.length - 2 * Long.BYTES) {
+            return -1;
+        }
+        long first = Bytes.getLong(text, start);
+        int firstCount = AsciiWords.countLeadingDigits(first);
+        if (firstCount == 0 || (firstCount > 1 && (byte) first == '0')) {
+            return -1;
+        }
+        long value = AsciiWords.convertDigits(first, firstCount);
+        int end = start + firstCount;
+        if (firstCount == Long.BYTES) {
+            long second = Bytes.getLong(text, end);
+            int secondCount = AsciiWords.countLeadingDigits(second);
+            value = secondCount == 0
+                    ? value
+                    : value * POWERS_OF_TEN[secondCount] + AsciiWords.convertDigits(second, secondCount);
+            end += secondCount;
+        }
+        if (end >= limit || end - start == 2 * Long.BYTES || (text[end] != ',' && text[end] != '}')) {
+            return -1;
+        }
+        tokenStart = start;
+        tokenEnd = end;
+        position = end;
+        return value;
+    }
+
     private Token scanNumber() {
+        if (scanShortInteger() >= 0) {
+            return Token.INTEGER;
+        }
         tokenStart = position;
         if (peekByte() == '-') {
             position++;
@@ -296,6 +351,11 @@ public final class JsonScanner {
     }
 
     private int peekToken() {
+        int next = peekByte();
+        return next > ' ' ? next : skipWhitespace();
+    }
+
+    private int skipWhitespace() {
         int next = peekByte();
         while (next <= ' ' && (next == ' ' || next == '\n' || next == '\r' || next == '\t')) {
             position++;

@@ -146,11 +146,11 @@ public final class Key {
 
     /** Copies the encoding in whole words, so {@code target} needs {@link #MAX_WORDS}. Returns the offset after it. */
     public int copyTo(byte[] target, int offset) {
-        int index = 0;
-        do {
-            Bytes.putLong(target, offset + index, Bytes.getLong(bytes, index));
-            index += Long.BYTES;
-        } while (index < length);
+        if (length <= Long.BYTES) {
+            Bytes.putLong(target, offset, Bytes.getLong(bytes, 0));
+        } else {
+            Bytes.copyPadded(bytes, 0, target, offset, length);
+        }
         return offset + length;
     }
 
@@ -248,6 +248,11 @@ public final class Key {
     public static long computeHash(byte[] source, int offset, int encodedLength) {
         long hash = encodedLength * HASH_MULTIPLIER;
         int end = offset + encodedLength;
+        if (encodedLength == 1 + KeyText.UUID_BYTES) {
+            // Entering the loop costs as much as the rest.
+            hash = mixBits(mixBits(hash ^ Bytes.getLong(source, offset)) ^ Bytes.getLong(source, offset + Long.BYTES));
+            return mixBits(hash ^ (source[end - 1] & 0xFF));
+        }
         for (; end - offset > Long.BYTES; offset += Long.BYTES) {
             hash = mixBits(hash ^ Bytes.getLong(source, offset));
         }

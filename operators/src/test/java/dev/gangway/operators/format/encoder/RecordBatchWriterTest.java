@@ -75,6 +75,32 @@ class RecordBatchWriterTest {
         assertThat(rows).isEqualTo(expectedRows);
     }
 
+    /** Lengths, time deltas and offset deltas cross the sizes at which their varints grow. */
+    @Test
+    void keylessRowsWithTheirOwnTimestampsEqualOtherRows() {
+        Random random = new Random(1);
+        List<byte[]> expected = new ArrayList<>();
+        List<byte[]> actual = new ArrayList<>();
+        RecordBatchWriter expectedWriter = new RecordBatchWriter();
+        RecordBatchWriter writer = new RecordBatchWriter();
+        expectedWriter.start(BatchSink.collectInto(expected), 0, 0);
+        writer.start(BatchSink.collectInto(actual), 0, 0);
+        byte[] value = new byte[10_000];
+        random.nextBytes(value);
+        long timestampMs = -100;
+        for (int index = 0; index < 40_000; index++) {
+            timestampMs += random.nextInt(index < 20_000 ? 2 : 40);
+            int length = random.nextInt(index < 20_000 ? 30 : random.nextInt(10) == 0 ? 9000 : 80);
+            expectedWriter.setTimestampMs(timestampMs);
+            expectedWriter.appendRow(null, value, 1, length);
+            writer.appendKeylessRow(timestampMs, value, 1, length);
+        }
+        expectedWriter.finishBatch();
+        writer.finishBatch();
+
+        assertThat(Arrays.deepEquals(actual.toArray(), expected.toArray())).isTrue();
+    }
+
     @Test
     void kafkaClientsReadsSplitBatches() {
         List<RecordBatch> batches = new ArrayList<>();
