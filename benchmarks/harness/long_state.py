@@ -1,7 +1,6 @@
 """A job with 30 days of history: its bootstrap, its live latency, and its restart."""
 
 import argparse
-import json
 import os
 import shlex
 import shutil
@@ -13,42 +12,20 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any, Callable
 
-from .benchmark import LATENCY_JAVA_OPTIONS, RECOUNT_JAVA_OPTIONS, run_in_temporary_directory
+from .benchmark import LATENCY_JAVA_OPTIONS, run_in_temporary_directory
 from .cluster import Cluster, request_job_status
+from .job_file import replace_field
 from .options import REPOSITORY
-from .summary import format_mismatches
 from .tools import Tools
 from .usage import compute_usage, measure_directory_bytes, take_snapshot
 
-JOB_NAME = "long-state"
+JOB_NAME = "card-month"
 TOPIC = "authorizations"
 DAY_S = 86_400
 HISTORY_DAYS = 30
 # The live load repeats the ids of this day of the history, with new event times.
 REPEATED_DAY = 25
 WARM_UP_S = 10
-JOB_TEXT = """\
-name: {name}
-parallelism: {workers}
-source:
-  topic: {topic}
-  schema: authorization.avsc
-  event_time: event_time
-  max_out_of_orderness: 50ms
-  mode: {mode}
-  start_from: {start_ms}
-deduplicate:
-  key: event_id
-  retention: 7d
-  output: unique-authorizations
-windows:
-  - key: card_id
-    sizes: [10s, 1h, 24h, 30d]
-    slide: 1ms
-    aggregates:
-      - {{name: spent, function: sum, field: amount_cents}}
-    output: card-counts
-"""
 
 
 def parse_options() -> argparse.Namespace:
@@ -63,7 +40,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--workers", type=int, default=3, help="worker processes, each with one data loop")
     parser.add_argument("--worker-heap", default="1g")
     parser.add_argument("--log-nodes", type=int, default=3)
-    parser.add_argument("--recount-heap", default="12g", help="0 skips the recount")
+    parser.add_argument("--recount-memory", default="8GB", help="of DuckDB (pip install duckdb); 0 skips the recount")
     parser.add_argument("--base-port", type=int, default=19000, help="first of 1,000 ports")
     parser.add_argument("--checkout", type=Path, default=REPOSITORY, help="checkout or release of the engine")
     parser.add_argument("--data-parent", type=Path, help="directory in which the cluster's directory is created")
@@ -101,7 +78,7 @@ class LongStateBenchmark:
         threading.Thread(target=self.drop_page_cache, daemon=True).start()
         self.measure_live_load()
         self.has_ended.set()
-        self.recount_rows()
+        self.recount_rows(end_ms - 60_000)
         return self.result
 
     def record_results(self, **values: Any) -> None:
@@ -121,7 +98,9 @@ class LongStateBenchmark:
 
     def write_job(self, mode: str, start_ms: int) -> None:
         shutil.copy(REPOSITORY / "examples/authorization.avsc", self.directory)
-        text = JOB_TEXT.format(name=JOB_NAME, workers=self.options.workers, topic=TOPIC, mode=mode, start_ms=start_ms)
+        text = (REPOSITORY / f"examples/{JOB_NAME}.yaml").read_text(encoding="utf-8")
+        text = replace_field(text, "parallelism", self.options.workers)
+        text = replace_field(text, "topic", f"{TOPIC}\n  mode: {mode}\n  start_from: {start_ms}")
         self.job_file.write_text(text, encoding="utf-8")
 
     def wait_for_job(self, condition: Callable[[dict[str, Any]], bool]) -> dict[str, Any]:
@@ -208,19 +187,18 @@ class LongStateBenchmark:
             process_start_s=round(started_s - kill_s, 1), restart_s=round(resumed_s - kill_s, 1), catch_up_s=round(time.time() - kill_s, 1)
         )
 
-    def recount_rows(self) -> None:
-        if self.options.recount_heap == "0":
+    def recount_rows(self, start_ms: int) -> None:
+        if self.options.recount_memory == "0":
             self.record_results(verdict="UNCHECKED")
             return
-        status_file = self.directory / "status.json"
-        status_file.write_text(json.dumps(self.cluster.fetch_job_status(JOB_NAME)), encoding="utf-8")
-        self.tools.start_tool("recount", [
-            "verify", self.job_file, "--mode", "recount", "--job-status", status_file, "--request-timeout", "30s",
-            *(f"--load-report={self.tools.get_report_path(name)}" for name in ("repeats", "live")),
-        ], f"{RECOUNT_JAVA_OPTIONS} -Xmx{self.options.recount_heap}", niceness=0)
-        report = self.tools.await_report("recount")
-        print(*format_mismatches(report), sep="\n")
-        self.record_results(verdict=report["verdict"])
+        from .long_state_recount import Recount  # Only the recount needs DuckDB.
+
+        end_s = time.time()
+        self.wait_for_job(lambda status: status["committed_watermark"] > end_s * 1000)
+        self.cluster.run_command("job", "cancel", JOB_NAME)
+        recount = Recount(self.cluster, self.directory, self.options.recount_memory)
+        recount.load_events(TOPIC, f"{JOB_NAME}-exceptions")
+        self.record_results(**recount.compare_rows("card-counts", start_ms))
 
 
 def main() -> int:
@@ -229,4 +207,4 @@ def main() -> int:
         options.data_parent, lambda directory, cleanup: LongStateBenchmark(options, directory, cleanup).run_benchmark()
     )
     print(*(f"{name}={value}" for name, value in result.items()))
-    return 0 if result["verdict"] in ("EXACT", "LATE_EXPLAINED", "UNCHECKED") else 1
+    return 0 if result["verdict"] in ("EXACT", "UNCHECKED") else 1

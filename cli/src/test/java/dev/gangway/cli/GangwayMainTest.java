@@ -2,7 +2,10 @@ package dev.gangway.cli;
 
 import static dev.gangway.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.gangway.protocol.admin.AdminJson;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,6 +48,8 @@ class GangwayMainTest {
             job list --connect localhost                    | 2 | HOST:PORT
             job status --dir DIR name                       | 1 | holds no cluster
             job validate DIR/missing.yaml                   | 2 | missing.yaml
+            job validate DIR/missing.yaml --keys 5          | 2 | needs --rate
+            job validate DIR/missing.yaml --rate 0          | 2 | --rate=0
             cluster stop --dir DIR                          | 1 | holds no cluster
             cluster start --dir DIR --workers 0             | 2 | --workers=0 must be from 1 to
             cluster start --dir DIR --base-port 65000       | 2 | --base-port=65000
@@ -67,6 +72,27 @@ class GangwayMainTest {
         assertThat(runCommand("job", "validate", "../examples/card-velocity.yaml")
                         .stdout())
                 .contains("600 slots");
+    }
+
+    /** 7 days have 2.4 billion ids. The totals depend on the keys, and the log on the events. */
+    @Test
+    void validateEstimatesTheState() throws IOException {
+        JsonNode stages = estimateStages(4_000);
+        assertThat(stages.at("/0/min_memory_bytes").asLong()).isBetween(3 * 2_419_200_000L, 4 * 2_419_200_000L);
+        assertThat(stages.at("/1/min_memory_bytes").asLong()).isBetween(100 * 500_000_000L, 200 * 500_000_000L);
+
+        JsonNode faster = estimateStages(40_000);
+        assertThat(faster.at("/1/min_memory_bytes").asDouble())
+                .isCloseTo(stages.at("/1/min_memory_bytes").asDouble(), withinPercentage(1));
+        assertThat(faster.at("/1/log_bytes").asLong())
+                .isGreaterThan(2 * stages.at("/1/log_bytes").asLong());
+    }
+
+    private static JsonNode estimateStages(int rate) throws IOException {
+        String command = "gangway job validate ../examples/card-month.yaml --json --keys 500000000 --rate " + rate;
+        return AdminJson.createMapper()
+                .readTree(runCommand(splitArguments(command)).stdout())
+                .at("/estimate/stages");
     }
 
     @Test

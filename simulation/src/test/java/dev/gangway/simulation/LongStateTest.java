@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 class LongStateTest {
     private static final long MEMORY_LIMIT_BYTES = 1 << 20;
     private static final long RETENTION_MS = Duration.ofDays(20).toMillis();
-    private static final long WINDOW_MS = 4_000;
+    private static final long WINDOW_MS = Duration.ofDays(30).toMillis();
     private static final int EVENT_COUNT = 100_000;
     private static final long INTERVAL_MS = Duration.ofDays(45).toMillis() / EVENT_COUNT;
     private static final int BATCH_SIZE = 200;

@@ -6,6 +6,7 @@ import static dev.gangway.protocol.admin.AdminClient.createRequestId;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.gangway.cli.cluster.ClusterTarget;
 import dev.gangway.cli.command.Output;
+import dev.gangway.commandsupport.CommandException;
 import dev.gangway.protocol.admin.AdminClient;
 import dev.gangway.protocol.admin.AdminJson;
 import dev.gangway.protocol.admin.AdminRequest;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -59,11 +61,32 @@ public final class JobCommand {
 
     @Command(
             name = "validate",
-            description = "Check a job file without a cluster, and show its stages.",
-            footer = EXAMPLE + "job validate examples/card-velocity.yaml")
-    void validateJob(@Mixin JobFile file, @Mixin Output output) throws JobFileException {
+            description = "Check a job file without a cluster, and show its stages. With --rate, estimate its state.",
+            footer = EXAMPLE + "job validate examples/card-month.yaml --rate 4000 --keys 500000000")
+    void validateJob(
+            @Mixin JobFile file,
+            @Option(names = "--rate", paramLabel = "N", description = "Events per second.") @Nullable Long rate,
+            @Option(
+                            names = "--keys",
+                            paramLabel = "N",
+                            description = "Distinct keys of each window stage (default: one for each event).")
+                    @Nullable
+                    Long keyCount,
+            @Mixin Output output)
+            throws JobFileException {
+        if (rate == null ? keyCount != null : rate < 1 || (keyCount != null && keyCount < 1)) {
+            throw CommandException.createUsageError(
+                    "an estimate needs --rate, and --rate=" + rate + " and --keys=" + keyCount + " must be positive");
+        }
         JobSpec spec = file.parseSpec();
-        output.printResult(spec, () -> JobText.formatSpec(spec));
+        if (rate == null) {
+            output.printResult(spec, () -> JobText.formatSpec(spec));
+            return;
+        }
+        StateEstimate estimate = StateEstimate.estimateState(spec, rate, keyCount);
+        ObjectNode result = AdminJson.createMapper().valueToTree(spec);
+        output.printResult(
+                result.putPOJO("estimate", estimate), () -> JobText.formatSpec(spec) + "\n\n" + estimate.formatText());
     }
 
     @Command(

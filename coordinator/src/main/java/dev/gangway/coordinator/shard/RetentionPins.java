@@ -56,6 +56,6 @@ public final class RetentionPins {
         JobSpec.Window window = definition.findWindow(stage.stageId());
         return Math.min(
                 job.spec().findCorrectableMs(window, watermark),
-                watermark - Math.floorMod(watermark, window.slideMs()));
+                watermark - Math.floorMod(watermark, window.slideMs()) - window.computeMaxSnapshotAgeMs());
     }
 }

@@ -19,6 +19,11 @@ public interface DeferredState extends KeyGroupState {
      */
     boolean emitRows(long watermark, int maxWork, BatchSink rows);
 
+    /** Whether {@link #emitRows} must not be called until the {@link #createColdTier cold tier} reports progress. */
+    default boolean isWaiting() {
+        return false;
+    }
+
     /** The work that this object has done, in the unit of {@code maxWork}. */
     long countWork();
 

@@ -47,6 +47,11 @@ public interface KeyGroupState {
      */
     void undoToWatermark(long watermark, long rowTime);
 
+    /** False if {@link #undoToWatermark} would need entries that have left memory. */
+    default boolean canUndoTo(long watermark, long rowTime) {
+        return true;
+    }
+
     /** Declares that no undo will go below {@code watermark}. Call it regularly: each call frees some memory. */
     void releaseUndoHistory(long watermark);
 

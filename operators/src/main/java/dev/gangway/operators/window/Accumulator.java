@@ -1,5 +1,7 @@
 package dev.gangway.operators.window;
 
+import dev.gangway.operators.format.bytes.ByteReader;
+import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.format.encoder.RowResults;
 
 /**
@@ -31,6 +33,20 @@ interface Accumulator {
 
     /** Stores the result of each size, from the index {@code firstResult} on. */
     void readResults(long[] words, int offset, long windowEnd, RowResults results, int firstResult);
+
+    /** Appends the key's state to a snapshot. */
+    default void writeWords(long[] words, int offset, ByteWriter output) {
+        for (int index = offset; index < offset + getWordCount(); index++) {
+            output.writeZigzag(words[index]);
+        }
+    }
+
+    /** The inverse of {@link #writeWords}, for a new record. */
+    default void readWords(long[] words, int offset, ByteReader input) {
+        for (int index = offset; index < offset + getWordCount(); index++) {
+            words[index] = input.readZigzag();
+        }
+    }
 
     default boolean isInvertible() {
         return true;

@@ -1,5 +1,7 @@
 package dev.gangway.operators.window;
 
+import dev.gangway.operators.format.bytes.ByteReader;
+import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.format.encoder.RowResults;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.job.JobSpec;
@@ -106,6 +108,28 @@ final class AggregateTable {
     void releaseMemory() {
         for (Accumulator accumulator : accumulators) {
             accumulator.releaseMemory();
+        }
+    }
+
+    List<DistinctAccumulator> listDistinctCounts() {
+        return Arrays.stream(accumulators)
+                .filter(DistinctAccumulator.class::isInstance)
+                .map(DistinctAccumulator.class::cast)
+                .toList();
+    }
+
+    /** See {@link Accumulator#writeWords}. */
+    void writeWords(int address, ByteWriter output) {
+        for (int index = 0; index < accumulators.length; index++) {
+            accumulators[index].writeWords(
+                    records.getWords(address), RecordPages.getOffset(address) + wordIndexes[index], output);
+        }
+    }
+
+    void readWords(int address, ByteReader input) {
+        for (int index = 0; index < accumulators.length; index++) {
+            accumulators[index].readWords(
+                    records.getWords(address), RecordPages.getOffset(address) + wordIndexes[index], input);
         }
     }
 }

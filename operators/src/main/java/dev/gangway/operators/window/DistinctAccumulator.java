@@ -11,8 +11,8 @@ import dev.gangway.operators.state.MemoryAccount;
  * <p>Invariant: a key's result for a size is the number of its pairs that have an entry in that window.
  */
 final class DistinctAccumulator implements Accumulator {
-    private static final int ADDRESS_FIELD = 1;
-    private static final int FIRST_COUNT_FIELD = 2;
+    static final int ADDRESS_FIELD = 1;
+    static final int FIRST_COUNT_FIELD = 2;
 
     private final long[] prefetchWords = WindowScratch.getCurrent().prefetchWords;
     private final KeyTable pairs;
@@ -36,16 +36,8 @@ final class DistinctAccumulator implements Accumulator {
             return;
         }
         long word = computePairWord(array, valueOffset, change.slotWord);
-        int address = KeyWords.getAddress(change.slotWord);
         long[] segment = pairs.reserveSegment(word);
-        int index = pairs.findSlot(segment, pairs.getHomeIndex(segment, word), word, array, valueOffset);
-        while (segment[index] != 0 && segment[index + ADDRESS_FIELD] != address) {
-            index = pairs.findSlot(segment, pairs.getNextIndex(segment, index), word, array, valueOffset);
-        }
-        if (segment[index] == 0) {
-            pairs.insertKey(segment, index, word, array, valueOffset);
-            segment[index + ADDRESS_FIELD] = address;
-        }
+        int index = findOrInsertPair(segment, word, change.slotWord, array, valueOffset);
         int counts = index + FIRST_COUNT_FIELD;
         for (int mask = change.sizeMask, sizeIndex = 0; mask != 0; mask >>>= 1, sizeIndex++) {
             long oldCount = segment[counts + sizeIndex];
@@ -56,6 +48,31 @@ final class DistinctAccumulator implements Accumulator {
         if (change.factor < 0 && segment[counts + largestSizeIndex] == 0) {
             pairs.removeSlot(segment, index);
         }
+    }
+
+    private int findOrInsertPair(long[] segment, long word, long slotWord, byte[] array, int valueOffset) {
+        int address = KeyWords.getAddress(slotWord);
+        int index = pairs.findSlot(segment, pairs.getHomeIndex(segment, word), word, array, valueOffset);
+        while (segment[index] != 0 && segment[index + ADDRESS_FIELD] != address) {
+            index = pairs.findSlot(segment, pairs.getNextIndex(segment, index), word, array, valueOffset);
+        }
+        if (segment[index] == 0) {
+            pairs.insertKey(segment, index, word, array, valueOffset);
+            segment[index + ADDRESS_FIELD] = address;
+        }
+        return index;
+    }
+
+    KeyTable getPairs() {
+        return pairs;
+    }
+
+    /** Inserts the pair of a snapshot. {@code countLoader} gets the index of its first count. */
+    void loadPair(long slotWord, byte[] array, int valueOffset, KeyTable.SlotVisitor countLoader) {
+        long word = computePairWord(array, valueOffset, slotWord);
+        long[] segment = pairs.reserveSegment(word);
+        countLoader.visitSlot(
+                segment, findOrInsertPair(segment, word, slotWord, array, valueOffset) + FIRST_COUNT_FIELD);
     }
 
     private static long computePairWord(byte[] array, int valueOffset, long keyWord) {

@@ -1,5 +1,7 @@
 package dev.gangway.operators.window;
 
+import dev.gangway.operators.format.bytes.ByteWriter;
+import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.state.MemoryAccount;
 import java.util.Arrays;
 
@@ -204,13 +206,57 @@ final class KeyTable {
 
     void visitSlots(SlotVisitor visitor) {
         for (int directoryIndex = 0; directoryIndex < directory.length; ) {
-            long[] segment = directory[directoryIndex];
-            for (int index = FIRST_SLOT_INDEX; index < segment.length; index += slotWords) {
-                if (segment[index] != 0) {
-                    visitor.visitSlot(segment, index);
-                }
+            directoryIndex = visitSegment(directoryIndex, visitor);
+        }
+    }
+
+    /** Visits the slots of one segment. Returns the index of the next one; after the last, that is {@code directoryIndex}. */
+    int visitSegment(int directoryIndex, SlotVisitor visitor) {
+        if (directoryIndex == directory.length) {
+            return directoryIndex;
+        }
+        long[] segment = directory[directoryIndex];
+        for (int index = FIRST_SLOT_INDEX; index < segment.length; index += slotWords) {
+            if (segment[index] != 0) {
+                visitor.visitSlot(segment, index);
             }
-            directoryIndex += countDirectoryEntries(segment);
+        }
+        return directoryIndex + countDirectoryEntries(segment);
+    }
+
+    /** Appends the encoding of the key that {@code slotWord} stands for. */
+    void writeKey(long slotWord, ByteWriter output) {
+        int start = output.getLength();
+        if (KeyWords.isInline(slotWord)) {
+            output.writeLong(KeyWords.decodeInline(slotWord));
+        } else {
+            int address = KeyWords.getAddress(slotWord);
+            long[] words = records.getWords(address);
+            int index = records.getKeyOffset(address);
+            do {
+                output.writeLong(words[index++]);
+            } while (output.getLength() - start < Key.getEncodedLength(output.getArray(), start));
+        }
+        output.truncate(start + Key.getEncodedLength(output.getArray(), start));
+    }
+
+    /** Sizes a table without segments for {@code expectedCount} keys. Keys in hash order would cluster in a growing table. */
+    void reserveKeys(long expectedCount) {
+        if (directory[0] != emptySegment || expectedCount == 0) {
+            return;
+        }
+        while (RESIZED_SLOTS_PER_KEY * (expectedCount >> directoryDepth) * slotWords > MAX_SEGMENT_WORDS
+                && directoryDepth < MAX_DEPTH) {
+            directoryDepth++;
+        }
+        directory = new long[1 << directoryDepth][];
+        for (int index = 0; index < directory.length; index++) {
+            long prefix = (long) index << (Integer.SIZE - directoryDepth) << Integer.SIZE;
+            installSegment(
+                    prefix | KeyWords.encodeInline(index) >>> MAX_DEPTH,
+                    directoryDepth,
+                    expectedCount >> directoryDepth);
+            directory[index][KEY_COUNT_INDEX] = 0;
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.gangway.operators.window;
 
+import dev.gangway.operators.format.bytes.ByteReader;
+import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.format.bytes.Bytes;
 import dev.gangway.operators.format.encoder.RowResults;
 import dev.gangway.operators.format.value.FieldValue;
@@ -129,6 +131,25 @@ final class MaximumAccumulator implements Accumulator {
             int index = findFirstAt(queue, header, start, end, windowEnd - sizesMs[sizeIndex]);
             results.lowWords[firstResult + sizeIndex] =
                     index < end ? sign * getValue(queue, header, index) : FieldValue.NO_NUMBER;
+        }
+    }
+
+    /** Writes the number of elements, and the time and value of each. */
+    @Override
+    public void writeWords(long[] words, int offset, ByteWriter output) {
+        long[] queue = getArray(words[offset + 1], words);
+        int header = getHeaderOffset(words[offset + 1], offset);
+        output.writeZigzag(getEnd(queue, header) - getStart(queue, header));
+        for (int index = getStart(queue, header); index < getEnd(queue, header); index++) {
+            output.writeZigzag(getTime(queue, header, index));
+            output.writeZigzag(getValue(queue, header, index));
+        }
+    }
+
+    @Override
+    public void readWords(long[] words, int offset, ByteReader input) {
+        for (long count = input.readZigzag(); count > 0; count--) {
+            observeValue(words, offset, input.readZigzag(), input.readZigzag(), Long.MIN_VALUE);
         }
     }
 

@@ -40,6 +40,10 @@ final class SlidingWindow {
     /** For each size, the lowest event time of a late entry that it counts. */
     private final long[] earliestLateTimes;
 
+    /** Null unless entries may leave memory. Each size then gets those below {@link #residentFrom} from a cursor of its own. */
+    private WindowLog.Cursor @Nullable [] evictedCursors;
+
+    private long residentFrom = Long.MIN_VALUE;
     private long windowEnd;
     private long horizon;
     private long work;
@@ -93,6 +97,9 @@ final class SlidingWindow {
         long expiryTime = EntryCursor.END_TIME;
         for (int sizeIndex = 0; sizeIndex < expiryCursors.length; sizeIndex++) {
             long time = expiryCursors[sizeIndex].getTime();
+            if (evictedCursors != null) {
+                time = Math.min(time, evictedCursors[sizeIndex].getTime());
+            }
             long earliestTime = Math.min(time < windowEnd ? time : EntryCursor.END_TIME, earliestLateTimes[sizeIndex]);
             expiryTime = Math.min(expiryTime, earliestTime + sizes.sizesMs[sizeIndex]);
         }
@@ -109,15 +116,22 @@ final class SlidingWindow {
         totals.setMinEventTime(horizon - sizes.largestMs);
         for (int sizeIndex : sizes.sortedIndexes) {
             long sizeMs = sizes.sizesMs[sizeIndex];
-            WindowLog.Cursor cursor = expiryCursors[sizeIndex];
             long toTime = Math.min(horizon - sizeMs, windowEnd);
-            while (cursor.getTime() < toTime) {
-                loadBlock(cursor, Math.min(prefetchHorizon - sizeMs, windowEnd), false);
-                expireBlock(cursor, toTime, 1 << sizeIndex);
+            long prefetchTime = Math.min(prefetchHorizon - sizeMs, windowEnd);
+            if (evictedCursors != null) {
+                expireBefore(evictedCursors[sizeIndex], toTime, prefetchTime, sizeIndex);
             }
+            expireBefore(expiryCursors[sizeIndex], toTime, prefetchTime, sizeIndex);
             if (earliestLateTimes[sizeIndex] < horizon - sizeMs) {
                 expireLateEntries(sizeIndex);
             }
+        }
+    }
+
+    private void expireBefore(WindowLog.Cursor cursor, long toTime, long prefetchTime, int sizeIndex) {
+        while (cursor.getTime() < toTime) {
+            loadBlock(cursor, prefetchTime, false);
+            expireBlock(cursor, toTime, 1 << sizeIndex);
         }
     }
 
@@ -255,6 +269,9 @@ final class SlidingWindow {
         for (WindowLog.Cursor cursor : expiryCursors) {
             cursor.unloadBlock();
         }
+        for (int sizeIndex = 0; evictedCursors != null && sizeIndex < evictedCursors.length; sizeIndex++) {
+            evictedCursors[sizeIndex].unloadBlock();
+        }
         if (eventCursor != null) {
             eventCursor.unloadBlock();
         }
@@ -282,6 +299,9 @@ final class SlidingWindow {
         totals.setMinEventTime(newHorizon - sizes.largestMs);
         for (int sizeIndex = 0; sizeIndex < expiryCursors.length && newHorizon < horizon; sizeIndex++) {
             long sizeMs = sizes.sizesMs[sizeIndex];
+            if (evictedCursors != null) {
+                addOnTimeAgain(evictedCursors[sizeIndex], newHorizon - sizeMs, horizon - sizeMs, 1 << sizeIndex, null);
+            }
             addAgain(expiryCursors[sizeIndex], newHorizon - sizeMs, horizon - sizeMs, 1 << sizeIndex, null);
         }
         horizon = newHorizon;
@@ -321,6 +341,20 @@ final class SlidingWindow {
 
     /** Adds the entries below the window end with an event time in {@code [fromTime, toTime)} to some sizes. */
     private void addAgain(WindowLog.Cursor cursor, long fromTime, long toTime, int sizeMask, @Nullable BitSet keys) {
+        addOnTimeAgain(cursor, Math.max(fromTime, residentFrom), toTime, sizeMask, keys);
+        lateEntries.visitSums(fromTime, Math.max(fromTime, toTime), (block, array, eventTime) -> {
+            for (int index = 0; index < block.entryCount; index++) {
+                long word = block.keyWords[index];
+                long count = block.increments[index];
+                if (keys == null || keys.get(findFilterBit(word))) {
+                    totals.addEntry(word, array, block.offsets[index], eventTime, sizeMask, count, count, false);
+                }
+            }
+        });
+    }
+
+    private void addOnTimeAgain(
+            WindowLog.Cursor cursor, long fromTime, long toTime, int sizeMask, @Nullable BitSet keys) {
         long endTime = Math.min(toTime, windowEnd);
         EntryBlock onTime = cursor.block;
         for (cursor.seekTime(fromTime); cursor.getTime() < endTime; cursor.index = onTime.entryCount) {
@@ -334,15 +368,6 @@ final class SlidingWindow {
                 }
             }
         }
-        lateEntries.visitSums(fromTime, Math.max(fromTime, toTime), (block, array, eventTime) -> {
-            for (int index = 0; index < block.entryCount; index++) {
-                long word = block.keyWords[index];
-                long count = block.increments[index];
-                if (keys == null || keys.get(findFilterBit(word))) {
-                    totals.addEntry(word, array, block.offsets[index], eventTime, sizeMask, count, count, false);
-                }
-            }
-        });
     }
 
     /** Call it after the logs were truncated at or after the window end. */
@@ -354,8 +379,45 @@ final class SlidingWindow {
         }
         for (int sizeIndex = 0; sizeIndex < expiryCursors.length; sizeIndex++) {
             long windowStart = horizon - sizes.sizesMs[sizeIndex];
-            expiryCursors[sizeIndex].seekTime(Math.min(windowStart, windowEnd));
+            expiryCursors[sizeIndex].seekTime(Math.max(residentFrom, Math.min(windowStart, windowEnd)));
+            if (evictedCursors != null) {
+                evictedCursors[sizeIndex].seekTime(windowStart);
+            }
             earliestLateTimes[sizeIndex] = lateEntries.findEventTime(windowStart);
         }
+    }
+
+    /** A size consumes its evicted entries before the others, so both of its cursors can use one block. */
+    EntryBlock getExpiryBlock(int sizeIndex) {
+        return expiryCursors[sizeIndex].block;
+    }
+
+    void setEvictedCursors(WindowLog.Cursor[] cursors) {
+        evictedCursors = cursors;
+    }
+
+    long getResidentFrom() {
+        return residentFrom;
+    }
+
+    /** Frees the on-time entries below {@code time}, which is a multiple of the slide and at most the window end. */
+    void evictBefore(long time) {
+        residentFrom = time;
+        entries.onTimeLog.releaseBefore(time);
+        for (WindowLog.Cursor cursor : expiryCursors) {
+            cursor.skipTo(time);
+        }
+    }
+
+    LateEntryIndex getLateEntries() {
+        return lateEntries;
+    }
+
+    /** Continues from a snapshot that has been loaded into the totals and the late entries. */
+    void resumeAt(long newWindowEnd, long newHorizon) {
+        windowEnd = newWindowEnd;
+        horizon = newHorizon;
+        totals.setMinEventTime(horizon - sizes.largestMs);
+        seekCursors();
     }
 }

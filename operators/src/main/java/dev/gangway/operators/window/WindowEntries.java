@@ -43,10 +43,20 @@ final class WindowEntries {
         if (eventLog != null) {
             copyEntries(batch, reader, eventLog);
         }
+        distributeEntries(batch, reader, onTimeLog, lateLog);
+    }
+
+    /** Appends to {@code log} what {@link #appendBatch} appends to {@link #onTimeLog}. */
+    void copyOnTimeEntries(byte[] batch, WindowLog log) {
+        scratch.reader.wrapBatch(batch, 0, batch.length, Long.MIN_VALUE);
+        distributeEntries(batch, scratch.reader, log, null);
+    }
+
+    private void distributeEntries(byte[] batch, ChangelogReader reader, WindowLog onTime, @Nullable WindowLog late) {
         if (eventLog == null && reader.hasOnlyEvenValues()) {
-            copyEntries(batch, reader, onTimeLog);
+            copyEntries(batch, reader, onTime);
         } else {
-            splitEntries(batch, reader);
+            splitEntries(batch, reader, onTime, late);
         }
     }
 
@@ -55,7 +65,7 @@ final class WindowEntries {
                 batch, reader.getNextOffset(), reader.getLimit(), reader.getBaseTime(), reader.getTimestamp());
     }
 
-    private void splitEntries(byte[] batch, ChangelogReader reader) {
+    private void splitEntries(byte[] batch, ChangelogReader reader, WindowLog onTime, @Nullable WindowLog late) {
         ByteWriter onTimeEntries = scratch.onTimeEntries;
         ByteWriter lateEntries = scratch.lateEntries;
         ByteWriter tuple = scratch.tuple;
@@ -72,9 +82,10 @@ final class WindowEntries {
                         target, reader.getTime() - baseTime, increment, tuple.getArray(), 0, tuple.getLength());
             }
         }
-        onTimeLog.appendEntries(
-                onTimeEntries.getArray(), 0, onTimeEntries.getLength(), baseTime, reader.getTimestamp());
-        lateLog.appendEntries(lateEntries.getArray(), 0, lateEntries.getLength(), baseTime, reader.getTimestamp());
+        onTime.appendEntries(onTimeEntries.getArray(), 0, onTimeEntries.getLength(), baseTime, reader.getTimestamp());
+        if (late != null) {
+            late.appendEntries(lateEntries.getArray(), 0, lateEntries.getLength(), baseTime, reader.getTimestamp());
+        }
     }
 
     /** Whether no window counts an entry. Only corrections need it. */

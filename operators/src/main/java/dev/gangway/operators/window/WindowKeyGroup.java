@@ -1,6 +1,7 @@
 package dev.gangway.operators.window;
 
 import dev.gangway.operators.BatchSink;
+import dev.gangway.operators.cold.ColdTier;
 import dev.gangway.operators.format.encoder.RowEncoder;
 import dev.gangway.operators.format.encoder.RowResults;
 import dev.gangway.operators.format.value.Key;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class WindowKeyGroup implements DeferredState {
     /** Without rows to write, the window moves in steps of about this size instead of one slide. */
     private static final long SUPPRESSED_STEP_MS = 64;
+
+    private static final int COPY_SLICE_WORK = 1 << 13;
 
     private static final long MAX_PROMOTED_BYTES = 4 << 20;
     private static final BatchSink NO_ROWS = (partition, batch, offset, length) -> {
@@ -42,6 +45,12 @@ public final class WindowKeyGroup implements DeferredState {
 
     /** The source whose schema and output ids the row encoder has. */
     private JobSpec.@Nullable Source encodingSource;
+
+    /** Null while all entries stay in memory. */
+    private @Nullable ColdWindow cold;
+
+    /** A copy has the entries below it. */
+    private long followedThrough = Watermarks.MIN;
 
     private long emittedThrough = Watermarks.MIN;
     /** The entries that a window below this end would need may have been freed. */
@@ -93,6 +102,9 @@ public final class WindowKeyGroup implements DeferredState {
     @Override
     public void applyChangelog(byte[] batch, int offset, int length) {
         entries.appendBatch(batch, offset, length, slidingWindow.getWindowEnd());
+        if (cold != null) {
+            cold.countChangelog(length);
+        }
     }
 
     @Override
@@ -107,7 +119,10 @@ public final class WindowKeyGroup implements DeferredState {
     @Override
     public void followAsCopy(long watermark, int maxWork) {
         emittedThrough = Math.max(emittedThrough, watermark);
-        if (maxWork == 0) {
+        followedThrough = watermark;
+        if (cold != null && cold.hasColdState()) {
+            emitRows(watermark, Math.max(maxWork, COPY_SLICE_WORK), NO_ROWS);
+        } else if (maxWork == 0) {
             expireThrough(slide.findStart(watermark), Long.MAX_VALUE);
         } else {
             emitRows(watermark, maxWork, NO_ROWS);
@@ -116,16 +131,38 @@ public final class WindowKeyGroup implements DeferredState {
 
     @Override
     public boolean emitRows(long watermark, int maxWork, BatchSink rows) {
+        if (cold != null && watermark == Watermarks.MAX && findNextRowEnd() > Watermarks.MAX) {
+            // A backfill has ended, and no row depends on the entries that would be read back to expire them.
+            emittedThrough = watermark;
+            return true;
+        }
         long workLimit = countWork() + maxWork;
-        long targetEnd = slide.findStart(watermark);
-        long suppressedEnd = slide.findStart(Math.max(emittedThrough, incompleteThrough));
-        boolean isComplete = expireThrough(suppressedEnd, workLimit)
-                && addThrough(Math.min(targetEnd, suppressedEnd), workLimit)
-                && (targetEnd <= suppressedEnd || writeRows(targetEnd, workLimit, rows));
+        long maxHorizon = cold == null ? Long.MAX_VALUE : cold.findMaxHorizon();
+        long targetEnd = Math.min(slide.findStart(watermark), maxHorizon);
+        long suppressedEnd = findHorizon(emittedThrough);
+        boolean isComplete = expireThrough(Math.min(suppressedEnd, maxHorizon), workLimit)
+                && (suppressedEnd > maxHorizon
+                        || (addThrough(Math.min(targetEnd, suppressedEnd), workLimit)
+                                && (targetEnd <= suppressedEnd || writeRows(targetEnd, workLimit, rows))));
         slidingWindow.unloadBlocks();
+        if (cold != null) {
+            boolean isLimited = isComplete && Math.max(suppressedEnd, slide.findStart(watermark)) > maxHorizon;
+            cold.handleAdvance(isLimited);
+            isComplete &= !isLimited;
+        }
         settledBytes = isComplete && entries.getEndTime() <= watermark ? slidingWindow.countUnaddedBytes() : 0;
         emittedThrough = Math.max(emittedThrough, isComplete ? watermark : slidingWindow.getWindowEnd());
         return isComplete;
+    }
+
+    /** The last window end without rows, if they begin at {@code rowTime}. */
+    private long findHorizon(long rowTime) {
+        return slide.findStart(Math.max(rowTime, incompleteThrough));
+    }
+
+    @Override
+    public boolean isWaiting() {
+        return cold != null && cold.isWaiting();
     }
 
     /** Moves the horizon to at least {@code targetHorizon}, or returns false after some work. */
@@ -209,13 +246,56 @@ public final class WindowKeyGroup implements DeferredState {
             throw new IllegalArgumentException("cannot rewind to emittedThrough=" + rowTime
                     + " after the release of the windows below windowEnd=" + minWindowEnd);
         }
-        slidingWindow.rewindTo(
-                Math.min(slidingWindow.getWindowEnd(), slide.findStart(Math.min(rowTime, watermark))),
-                Math.min(slidingWindow.getHorizon(), horizon));
+        slidingWindow.rewindTo(findUndoEnd(watermark, rowTime), findUndoHorizon(rowTime));
+        followedThrough = Math.min(followedThrough, watermark);
         entries.truncateFrom(watermark);
         slidingWindow.seekCursors();
         emittedThrough = rowTime;
         settledBytes = 0;
+    }
+
+    private long findUndoEnd(long watermark, long rowTime) {
+        return Math.min(slidingWindow.getWindowEnd(), slide.findStart(Math.min(rowTime, watermark)));
+    }
+
+    private long findUndoHorizon(long rowTime) {
+        return Math.min(slidingWindow.getHorizon(), findHorizon(rowTime));
+    }
+
+    @Override
+    public boolean canUndoTo(long watermark, long rowTime) {
+        long windowEnd = findUndoEnd(watermark, rowTime);
+        boolean rescansWindow =
+                !totals.isInvertible() && windowEnd < Math.min(slidingWindow.getWindowEnd(), entries.getEndTime());
+        return cold == null || cold.canUndo(windowEnd, findUndoHorizon(rowTime), rowTime, rescansWindow);
+    }
+
+    @Override
+    public ColdTier createColdTier() {
+        cold = new ColdWindow(new TierOwner(), window, keyGroup, slidingWindow, totals, entries, memory);
+        return cold;
+    }
+
+    private final class TierOwner implements ColdWindow.Owner {
+        @Override
+        public long findHorizon(long rowTime) {
+            return WindowKeyGroup.this.findHorizon(rowTime);
+        }
+
+        @Override
+        public long findHistoryStart(long position) {
+            return WindowKeyGroup.this.findHistoryStart(position);
+        }
+
+        @Override
+        public long getEmittedThrough() {
+            return emittedThrough;
+        }
+
+        @Override
+        public boolean continueCopy() {
+            return !emitRows(followedThrough, COPY_SLICE_WORK, NO_ROWS) && !isWaiting();
+        }
     }
 
     @Override
@@ -224,6 +304,9 @@ public final class WindowKeyGroup implements DeferredState {
         slidingWindow.releaseBefore(minWindowEnd);
         entries.releaseBefore(minWindowEnd, slidingWindow.getWindowEnd());
         totals.releaseMemory();
+        if (cold != null) {
+            cold.markCommitted(watermark);
+        }
     }
 
     /** Includes the last window that has ended: no row needs it, but lookups do. */

@@ -209,6 +209,19 @@ final class WindowLog {
         return endTime;
     }
 
+    long getByteCount() {
+        return getTailPosition() - head.position;
+    }
+
+    /** The time before which a release leaves at most about {@code byteCount} bytes. Requires an entry. */
+    long findTimeOfTail(long byteCount) {
+        Chunk chunk = head;
+        while (chunk.next != null && getTailPosition() - chunk.next.position > byteCount) {
+            chunk = chunk.next;
+        }
+        return chunk.endTime;
+    }
+
     private long getTailPosition() {
         return tail.position + tail.length;
     }

@@ -39,6 +39,15 @@ final class WindowTotals {
         return aggregates == null;
     }
 
+    KeyTable getTable() {
+        return table;
+    }
+
+    @Nullable
+    AggregateTable getAggregates() {
+        return aggregates;
+    }
+
     long getKeyCount() {
         return table.getKeyCount();
     }

@@ -384,6 +384,7 @@ public record JobSpec(
             Emit emit,
             String outputTopic,
             WindowRules rules) {
+        private static final int SNAPSHOT_AGE_DIVISOR = 8;
         private static final long MIN_CORRECTION_INTERVAL_MS = 1_000;
 
         /** A request may omit the rules. */
@@ -442,6 +443,11 @@ public record JobSpec(
         /** The rows from a time on depend on the stage's changelog from this much earlier. */
         public long computeHistoryMs() {
             return findLargestSizeMs();
+        }
+
+        /** How far a snapshot of the totals may be behind the rows. The changelog keeps this much more than the history. */
+        public long computeMaxSnapshotAgeMs() {
+            return computeHistoryMs() / SNAPSHOT_AGE_DIVISOR;
         }
 
         /** The earliest start of a window whose row has a time ({@code window_end - 1}) of at least {@code rowTime}. */

@@ -194,7 +194,8 @@ public final class VersionedKeyGroup {
         long watermark = Math.min(base.watermark(), appliedThrough);
         if (position < startPosition
                 || Math.min(watermark, position) < releasedThrough
-                || watermark < state.findHistoryStart(position)) {
+                || watermark < state.findHistoryStart(position)
+                || !state.canUndoTo(watermark, position)) {
             return false;
         }
         jobWatermark = base.watermark();

@@ -200,6 +200,9 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
 
     /** Whether {@link #emitRows} could do anything now. */
     private boolean hasWork() {
+        if (state.isWaiting() || !replica.acceptsEntries()) {
+            return false;
+        }
         return finishedWatermark < replica.getAppliedThrough()
                 || (!fetching && replica.getAppliedThrough() < inputWatermark);
     }

@@ -1,0 +1,223 @@
+package dev.gangway.operators.window;
+
+import dev.gangway.operators.cold.ChunkFetcher;
+import dev.gangway.operators.cold.ChunkList;
+import dev.gangway.operators.cold.ColdStore;
+import dev.gangway.operators.format.bytes.ByteReader;
+import dev.gangway.operators.format.bytes.ByteWriter;
+import dev.gangway.operators.state.MemoryAccount;
+import dev.gangway.protocol.job.JobSpec;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes and loads the snapshots of one window key group. A snapshot has all totals at one window end and horizon, and the
+ * changelog is its delta. The next is due when a restore would read a few times more changelog than snapshot. So snapshots
+ * cost in proportion to change, and a restore in proportion to keys.
+ *
+ * <p>A manifest's time is the window end. Its value is the horizon, the number of tables and the size of each (zigzag
+ * varints), and a {@link ChunkList}.
+ */
+final class WindowSnapshots {
+    private static final int MAX_REQUEST_COUNT = 2;
+    private static final long FIRST_SEARCH_MS = 60_000;
+    private static final int SEARCH_GROWTH = 16;
+
+    /** The changelog that a restore reads is at most 3 to 5 times the snapshot. It varies, so that key groups take turns. */
+    private static final double MIN_REPLAY_FACTOR = 3;
+
+    private static final double GOLDEN_RATIO = 0.618;
+
+    /** A stored snapshot, with the chunks that are not loaded yet. */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    record Snapshot(long windowEnd, long horizon, long[] tableSizes, Set<Long> missingAddresses) {
+        static Snapshot decodeManifest(ColdStore.Manifest manifest) {
+            ByteReader input = new ByteReader().wrapArray(manifest.value(), 0, manifest.value().length);
+            long horizon = input.readZigzag();
+            long[] tableSizes = new long[(int) input.readZigzag()];
+            Arrays.setAll(tableSizes, index -> input.readZigzag());
+            List<Long> addresses =
+                    LongStream.of(ChunkList.readAddresses(input)).boxed().toList();
+            return new Snapshot(manifest.time(), horizon, tableSizes, new LinkedHashSet<>(addresses));
+        }
+    }
+
+    private final SnapshotCodec codec;
+    private final JobSpec.Window window;
+    private final double replayFactor;
+    private final MemoryAccount memory;
+
+    /** The chunks that are encoded and not sent. */
+    private final ArrayDeque<byte[]> chunks = new ArrayDeque<>();
+
+    private final ByteWriter manifest = new ByteWriter(64);
+    private State state = State.IDLE;
+
+    /** Of the last snapshot that was started or loaded. */
+    private long windowEnd = Long.MIN_VALUE;
+
+    private long horizon = Long.MIN_VALUE;
+    private long byteCount;
+    private long itemCount;
+
+    /** The changelog that has been applied or read back since then. */
+    private long replayBytes;
+
+    /** Each follows the previous one, and the end of an attempt returns to the first. */
+    private enum State {
+        IDLE,
+        /** The totals must not change. */
+        ENCODING,
+        AWAITING_COMMIT,
+        APPENDING
+    }
+
+    WindowSnapshots(SnapshotCodec codec, JobSpec.Window window, int keyGroup, MemoryAccount memory) {
+        this.codec = codec;
+        this.window = window;
+        this.memory = memory;
+        replayFactor = MIN_REPLAY_FACTOR + 2 * (keyGroup * GOLDEN_RATIO % 1);
+    }
+
+    void countChangelog(long changelogBytes) {
+        replayBytes += changelogBytes;
+    }
+
+    boolean isEncoding() {
+        return state == State.ENCODING;
+    }
+
+    /** Abandons the unfinished snapshot. Another is then due. */
+    void cancelSnapshot() {
+        if (state != State.IDLE) {
+            state = State.IDLE;
+            windowEnd = Long.MIN_VALUE;
+            horizon = Long.MIN_VALUE;
+        }
+        while (!chunks.isEmpty()) {
+            removeChunk();
+        }
+    }
+
+    private byte[] removeChunk() {
+        memory.addBytes(-chunks.element().length);
+        return chunks.remove();
+    }
+
+    boolean isDue(long newWindowEnd, long newHorizon, long minReplayBytes) {
+        if (state != State.IDLE || newWindowEnd <= windowEnd) {
+            return false;
+        }
+        double expectedBytes = (double) byteCount * (double) countItems() / (double) Math.max(1, itemCount);
+        return horizon < newHorizon - window.computeMaxSnapshotAgeMs() / 2
+                || (replayBytes > minReplayBytes && (double) replayBytes > replayFactor * expectedBytes);
+    }
+
+    private long countItems() {
+        return LongStream.of(codec.listTableSizes()).sum();
+    }
+
+    /** Encodes the state in slices. {@code resumeTask} runs when it may change again. */
+    void startSnapshot(ColdStore store, long newWindowEnd, long newHorizon, Runnable resumeTask) {
+        state = State.ENCODING;
+        windowEnd = newWindowEnd;
+        horizon = newHorizon;
+        byteCount = 0;
+        itemCount = countItems();
+        replayBytes = 0;
+        long[] tableSizes = codec.listTableSizes();
+        manifest.clear();
+        manifest.writeZigzag(horizon);
+        manifest.writeZigzag(tableSizes.length);
+        LongStream.of(tableSizes).forEach(manifest::writeZigzag);
+        SnapshotCodec.Encoder encoder = codec.new Encoder(horizon - window.findLargestSizeMs());
+        store.executeSlice(() -> encodeChunk(store, encoder, resumeTask));
+    }
+
+    private void encodeChunk(ColdStore store, SnapshotCodec.Encoder encoder, Runnable resumeTask) {
+        byte[] chunk = encoder.encodeChunk();
+        if (chunk == null) {
+            state = State.AWAITING_COMMIT;
+            resumeTask.run();
+            return;
+        }
+        chunks.add(chunk);
+        memory.addBytes(chunk.length);
+        byteCount += chunk.length;
+        store.executeSlice(() -> encodeChunk(store, encoder, resumeTask));
+    }
+
+    /** Appends the encoded snapshot once its entries are committed. */
+    void handleCommit(ColdStore store, long watermark) {
+        if (state == State.AWAITING_COMMIT && watermark >= windowEnd) {
+            state = State.APPENDING;
+            ChunkList.appendChunks(store, chunks.size(), index -> removeChunk(), addresses -> {
+                addresses.writeTo(manifest);
+                store.appendManifest(windowEnd - 1, windowEnd, manifest.toByteArray(), () -> state = State.IDLE);
+            });
+        }
+    }
+
+    /** Yields the newest snapshot with a window end up to {@code position} and a horizon in the given range, or null. */
+    void findSnapshot(
+            ColdStore store, long position, long minHorizon, long maxHorizon, Consumer<@Nullable Snapshot> callback) {
+        searchManifests(store, position, FIRST_SEARCH_MS, minHorizon, maxHorizon, callback);
+    }
+
+    /** A stage with few keys has very many manifests, so the search goes back in growing steps. */
+    private void searchManifests(
+            ColdStore store,
+            long position,
+            long searchMs,
+            long minHorizon,
+            long maxHorizon,
+            Consumer<@Nullable Snapshot> callback) {
+        long earliestTime = minHorizon - window.findLargestSizeMs();
+        long afterTime = Math.max(earliestTime, position - searchMs);
+        store.readManifests(afterTime, manifests -> {
+            for (int index = manifests == null ? -1 : manifests.size() - 1; index >= 0; index--) {
+                Snapshot snapshot = Snapshot.decodeManifest(manifests.get(index));
+                if (snapshot.windowEnd <= position && snapshot.horizon <= maxHorizon) {
+                    callback.accept(snapshot.horizon >= minHorizon ? snapshot : null);
+                    return;
+                }
+            }
+            if (manifests == null || afterTime == earliestTime) {
+                callback.accept(null);
+            } else {
+                searchManifests(store, position, SEARCH_GROWTH * searchMs, minHorizon, maxHorizon, callback);
+            }
+        });
+    }
+
+    /** Loads the missing chunks. */
+    void loadSnapshot(ColdStore store, Snapshot snapshot, Runnable callback) {
+        long[] addresses =
+                snapshot.missingAddresses.stream().mapToLong(Long::longValue).toArray();
+        ChunkFetcher.readChunks(
+                store,
+                addresses,
+                MAX_REQUEST_COUNT,
+                (chunk, index) -> {
+                    codec.loadChunk(chunk, snapshot.tableSizes);
+                    snapshot.missingAddresses.remove(addresses[index]);
+                    byteCount += chunk.length;
+                },
+                isComplete -> {
+                    if (isComplete) {
+                        windowEnd = snapshot.windowEnd;
+                        horizon = snapshot.horizon;
+                        itemCount = countItems();
+                        callback.run();
+                    } else {
+                        store.reportDeletion();
+                    }
+                });
+    }
+}
