@@ -1,11 +1,11 @@
-# K25: healthy log nodes were excluded one after another while a backlog drained (partly open)
+# K25: healthy log nodes were excluded one after another while a backlog drained (fixed)
 
 **Found** in [runs on several hosts](../../measurements/latency-on-hosts.md#backlogs).
 
 **Cause**, by reasoning. A saturated node's delay measures its queue. Its exclusion moves the load to others, which become slow in turn.
 
-**Fix.** During a backlog, no log node is excluded as slow while another is excluded. The cost is that a second node that is really slow keeps its leaders until the backlog ends.
+**First fix.** During a backlog, no log node was excluded as slow while another was. The first exclusion stayed, since a queue and a slow disk give the same delay.
 
-**Open.** The first exclusion stays: a queue and a slow disk give the same delay, and a slow disk that caused the backlog must not protect itself. The drain was not measured again.
+**Fix.** They differ in throughput: [a node that stores more than usual is saturated](../../decisions/saturation-and-failure.md), and is not excluded.
 
-**Tests.** `SlowNodeTest.backlogThatSlowsSeveralLogNodesExcludesOnlyOneUntilItEnds`. `logNodeWhoseQueueEndsWithTheBacklogIsNotExcluded` is the expected failure.
+**Tests.** `SlowNodeTest.logNodesWhoseQueuesEndWithTheBacklogAreNotExcluded`, beside `verySlowLogNodeIsExcludedDuringABacklog`.

@@ -4,16 +4,16 @@
 
 | part | what was tried | state |
 |---|---|---|
-| K35: nodes that register again keep a slow coordinator slow | 0.4.0 has a backoff, with one run and no control. I paused all simulated coordinators ten times for 0.7, 1.3 or 2.5 s, with 30 ms in between, under 30 workers. No job restarted, and 2 s later commits were 250 ms behind | not reproduced. The simulator does not model CPU time, so that proves nothing about 500 workers. `RecoveryStallTest.coordinatorsThatKeepPausingRestartNoJob` keeps one case, and `tools/known-issues/run K35` slows a real coordinator under 32 workers |
+| K35: nodes that register again keep a slow coordinator slow | 0.4.0 has a backoff, with one run and no control. I paused all simulated coordinators ten times for 0.7, 1.3 or 2.5 s, with 30 ms in between, under 30 workers. No job restarted, and 2 s later commits were 250 ms behind | fixed: nodes [keep their connection](../../decisions/saturation-and-failure.md) to a slow coordinator; `CoordinatorClientTest`. The loop itself was never reproduced on one host |
 | K42: a very slow worker keeps its tasks for 12 s | a period of 3 s [was built](../../decisions/fewer-heuristics.md#a-workers-own-work), and excluded healthy workers after cold starts. A worker that is slow for 5 s and one that stays slow look the same for 5 s | [fixed](../../decisions/tail-latency.md#a-slow-worker): it loses them within 2 s, in `RecoveryStallTest.pausedDrainedAndSlowWorkersEachCauseOneShortRestart` |
-| K42: heavy packet loss looks like a broken link | 20 s with a loss of 2, 10 or 30% on all simulated links restarted nothing, but the simulator does not double its retransmission timeout. Three losses in a row block a real link for 1.4 s, and a simulated link that is blocked for that long costs a host after 1.1 s. Until then a broken link looks the same, so a longer timeout only lengthens its stall | open; `RecoveryStallTest.repeatedPacketLossOnOneLinkExcludesNoHost` is the expected failure |
+| K42: heavy packet loss looks like a broken link | 20 s with a loss of 2, 10 or 30% on all simulated links restarted nothing, but the simulator does not double its retransmission timeout. Three losses in a row block a real link for 1.4 s, and a simulated link that is blocked for that long costs a host after 1.1 s. Until then a broken link looks the same, so a longer timeout only lengthens its stall | fixed: [new handshakes](../../decisions/saturation-and-failure.md) tell the two apart; `RecoveryStallTest.repeatedPacketLossOnOneLinkExcludesNoHost`, `benchmarks/packet-loss` |
 | K42: backlog reads delay another job | smaller reads and epochs, below. A rate limit would [slow recovery](../../decisions/backlog-reads.md), and was not built | open; `benchmarks/isolation` measures it |
 
 ## K42 on real processes
 
 All runs had three cores of a shared host. No variant was kept.
 
-**Packet loss.** `tools/known-issues/packet-loss` drops packets between four workers for 30 s. One run at 10% restarted nothing. At 20%, healthy hosts were excluded.
+**Packet loss.** `benchmarks/packet-loss` drops packets between four workers for 30 s. One run at 10% restarted nothing. At 20%, healthy hosts were excluded.
 A longer timeout would break the stall limit of a broken link, so we tried faster retransmission instead:
 
 | socket option | restarts in two runs at 20% |

@@ -233,7 +233,7 @@ public final class Worker implements CoordinatorSession.Listener {
         Runnable reply = () -> session.sendMessage(new NodeMessage.Preloaded(jobId, preload.preloadId()));
         SampleWarmUp awaitedWarmUp = preload.keyGroups().isEmpty() ? null : warmUp;
         if (awaitedWarmUp != null) {
-            awaitedWarmUp.adoptJob(preload.deployment().spec());
+            awaitedWarmUp.adoptAwaitedJob(preload.deployment().spec());
         }
         runOnDataLoops(
                 (dataLoop, completion) -> dataLoop.startPreload(preload, completion),

@@ -33,6 +33,8 @@ public final class SampleWarmUp {
     /** A run's state is at most an eighth of each member's limit. */
     private static final long MAX_MEMBER_MEMORY_BYTES = 128 << 20;
 
+    private static final int AWAITED_DURATION_DIVISOR = 4;
+
     /** Any member of a large group may become a relay in a restart. */
     private static final TaskPolicy RELAY_POLICY = new TaskPolicy() {
         @Override
@@ -65,16 +67,25 @@ public final class SampleWarmUp {
     }
 
     public void start() {
-        loop.executeTask(this::restartRuns);
+        loop.executeTask(() -> restartRuns(duration));
     }
 
     /** Continues with the format and stages of {@code realJob}. Only the first call has an effect. */
     public void adoptJob(JobSpec realJob) {
+        adoptJob(realJob, duration);
+    }
+
+    /** Like {@link #adoptJob}, for a planned move that waits for the completion. The default job has compiled most of the code. */
+    public void adoptAwaitedJob(JobSpec realJob) {
+        adoptJob(realJob, duration.dividedBy(AWAITED_DURATION_DIVISOR));
+    }
+
+    private void adoptJob(JobSpec realJob, Duration minDuration) {
         loop.executeTask(() -> {
             if (!hasRealJob && !stopped) {
                 hasRealJob = true;
                 job = SampleJobs.scaleDownJob(realJob);
-                restartRuns();
+                restartRuns(minDuration);
             }
         });
     }
@@ -83,7 +94,7 @@ public final class SampleWarmUp {
         loop.executeTask(() -> {
             if (!stopped) {
                 stopped = true;
-                restartRuns();
+                restartRuns(Duration.ZERO);
             }
         });
     }
@@ -97,8 +108,9 @@ public final class SampleWarmUp {
         return stopped;
     }
 
-    private void restartRuns() {
-        deadlineNs = loop.getNanoTime() + duration.toNanos();
+    private void restartRuns(Duration minDuration) {
+        long nowNs = loop.getNanoTime();
+        deadlineNs = nowNs + Math.max(minDuration.toNanos(), run == null ? 0 : deadlineNs - nowNs);
         if (run == null) {
             startNextRun();
         } else {

@@ -59,6 +59,18 @@ class SampleWarmUpTest {
     }
 
     @Test
+    void awaitedJobRunsOnlyForTheRemainingDuration() {
+        warmUp.start();
+        simulator.runFor(DURATION.dividedBy(2));
+        warmUp.adoptAwaitedJob(SampleJobs.createDefaultJob());
+        simulator.runFor(DURATION.dividedBy(2).minusMillis(10));
+        assertThat(warmUp.getCompletion()).isNotDone();
+
+        simulator.runFor(Duration.ofMillis(20));
+        assertThat(warmUp.getCompletion()).isDone();
+    }
+
+    @Test
     void stopsAtOnceAndIgnoresLaterCalls() {
         warmUp.start();
         simulator.runFor(Duration.ofMillis(50));
