@@ -37,6 +37,8 @@ Only the chosen ones were built. The numbers of the others are computed.
 - I expected to need pins for the objects. An object is appended after the batches that it describes, and a shard loses only its head.
 - A run that a worker still holds may already be deleted, since the worker learns of a commit one epoch late, and a backfill's commit moves by hours. So a pass probes only the
   runs that are retained at its own start.
+- I took all totals for sums of the entries. A distinct count held the number of a pair's *entries*, and attempts sum a step's events into different entries. So a value that one attempt had added
+  could expire wrongly from another's changelog. 500 simulation seeds passed with that. It now counts events, and `ColdWindowPropertiesTest` expires from a differently summed changelog.
 - A snapshot lists keys in hash order. Loading those into a growing table with linear probing clusters them, so the table is sized first.
 - A 384 KiB limit looked like a fair test of spilling. The fixed buffers alone exceed it.
 - `gangway verify` cannot recount the benchmark: it keeps a list for each millisecond with an event, and did not finish 20M sparse events in 100 s with 8 GiB. DuckDB does the recount.

@@ -20,6 +20,9 @@ interface Accumulator {
         int sizeMask;
         /** How often the value is added. A negative factor removes it. */
         long factor;
+
+        /** The number of events that are added, with the sign of {@link #factor}. */
+        long eventCount;
         /** The start of the slide of the entry's event time. */
         long eventTime;
         /** The start of the largest window. */

@@ -6,7 +6,8 @@ import dev.gangway.operators.state.MemoryAccount;
 
 /**
  * An exact distinct count. A table has a slot for each pair of a key and a value in the largest window. Its key is the
- * value, and its fields are the address of the key's record, and for each size the number of the pair's entries.
+ * value, and its fields are the address of the key's record, and for each size the number of the pair's events.
+ * A number of entries would not do: those that expire may be read back from another attempt, which has summed them differently.
  *
  * <p>Invariant: a key's result for a size is the number of its pairs that have an entry in that window.
  */
@@ -41,7 +42,7 @@ final class DistinctAccumulator implements Accumulator {
         int counts = index + FIRST_COUNT_FIELD;
         for (int mask = change.sizeMask, sizeIndex = 0; mask != 0; mask >>>= 1, sizeIndex++) {
             long oldCount = segment[counts + sizeIndex];
-            long newCount = oldCount + (change.factor & -(mask & 1));
+            long newCount = oldCount + (change.eventCount & -(mask & 1));
             segment[counts + sizeIndex] = newCount;
             words[offset + sizeIndex] += (-newCount >>> (Long.SIZE - 1)) - (-oldCount >>> (Long.SIZE - 1));
         }

@@ -100,7 +100,7 @@ final class WindowTotals {
         addCounts(segment, index, sizeMask, eventCount);
         if (aggregates != null) {
             aggregates.change.eventTime = slide.findStart(eventTime);
-            applyValues(aggregates, segment[index], array, offset, sizeMask, factor);
+            applyValues(aggregates, segment[index], array, offset, sizeMask, eventCount, factor);
         }
         if (marks) {
             markSlot(segment, index);
@@ -118,7 +118,7 @@ final class WindowTotals {
         addCounts(segment, index, sizeMask, -eventCount);
         boolean isEmpty = segment[index + largestCountField] == 0;
         if (aggregates != null) {
-            applyValues(aggregates, segment[index], array, offset, sizeMask, -factor);
+            applyValues(aggregates, segment[index], array, offset, sizeMask, -eventCount, -factor);
             if (isEmpty || isUndo) {
                 aggregates.clearWords(KeyWords.getAddress(segment[index]));
             }
@@ -135,9 +135,16 @@ final class WindowTotals {
     }
 
     private static void applyValues(
-            AggregateTable aggregates, long slotWord, byte[] array, int offset, int sizeMask, long factor) {
+            AggregateTable aggregates,
+            long slotWord,
+            byte[] array,
+            int offset,
+            int sizeMask,
+            long eventCount,
+            long factor) {
         aggregates.change.slotWord = slotWord;
         aggregates.change.sizeMask = sizeMask;
+        aggregates.change.eventCount = eventCount;
         aggregates.change.factor = factor;
         aggregates.applyEntry(array, offset);
     }

@@ -34,11 +34,17 @@ class ColdWindowPropertiesTest {
     private static void verifyWorkload(Workload workload, Random random) {
         long historyStart = workload.chooseHistoryStart(random);
         Pipeline reference = ContractPropertiesTest.verifyWorkload(workload, historyStart, random);
-        for (WindowKeyGroups stage : reference.windowStages) {
+        // Another attempt has written the log, and has summed the entries of a step differently.
+        Pipeline writer = ContractPropertiesTest.verifyWorkload(workload, historyStart, random);
+        for (int index = 0; index < reference.windowStages.size(); index++) {
+            WindowKeyGroups stage = reference.windowStages.get(index);
+            RecordedTopic stored = writer.windowStages.get(index).changelog;
             RecordedTopic rows = new RecordedTopic();
             for (int keyGroup = 0; keyGroup < stage.groups.length; keyGroup++) {
                 new Driver(workload.job(), stage.window, keyGroup, historyStart, rows, random)
-                        .processChangelog(stage.changelog.listBatchesAfter(keyGroup, Long.MIN_VALUE));
+                        .processChangelog(
+                                stage.changelog.listBatchesAfter(keyGroup, Long.MIN_VALUE),
+                                stored.listBatchesAfter(keyGroup, Long.MIN_VALUE));
             }
             assertThat(sortRows(rows)).isEqualTo(sortRows(stage.rows));
         }
@@ -57,6 +63,7 @@ class ColdWindowPropertiesTest {
         private final RecordedTopic rows;
         private final Random random;
         private final MemoryLog log;
+        private final MemoryLog ownLog;
         private final long maxHotBytes;
         private MemoryLog.Store store;
         private WindowKeyGroup state;
@@ -74,13 +81,15 @@ class ColdWindowPropertiesTest {
             this.rows = rows;
             this.random = random;
             log = new MemoryLog(random);
+            ownLog = new MemoryLog(random);
             store = log.new Store(true);
             maxHotBytes = 1L << random.nextInt(2, 13);
         }
 
-        void processChangelog(List<RecordedTopic.Batch> batches) {
+        void processChangelog(List<RecordedTopic.Batch> ownBatches, List<RecordedTopic.Batch> storedBatches) {
+            ownBatches.forEach(batch -> ownLog.appendChangelog(batch.bytes()));
             restoreState();
-            ArrayDeque<RecordedTopic.Batch> remaining = new ArrayDeque<>(batches);
+            ArrayDeque<RecordedTopic.Batch> remaining = new ArrayDeque<>(storedBatches);
             for (int idleCount = 0; position < Watermarks.MAX; ) {
                 if (remaining.isEmpty()) {
                     watermark = Watermarks.MAX;
@@ -107,7 +116,7 @@ class ColdWindowPropertiesTest {
                 return;
             }
             if (appliedThrough < watermark) {
-                ColdStore.Changelog changelog = store.readChangelogNow(appliedThrough, watermark, 1);
+                ColdStore.Changelog changelog = ownLog.new Store(false).readChangelogNow(appliedThrough, watermark, 1);
                 changelog.batches().forEach(batch -> state.applyChangelog(batch, 0, batch.length));
                 appliedThrough = changelog.endTime();
             }
