@@ -10,8 +10,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The expected size of a job's state at a steady rate, for UUID ids and integer keys. The constants are measured; see
- * journal/decisions/long-state.md.
+ * The expected size of a job's state at a steady rate, for UUID ids and integer keys. journal/decisions/long-state.md
+ * compares it with measurements.
  *
  * @param rate events per second
  * @param keyCount of each window stage; null if each event has a new key
@@ -65,7 +65,10 @@ record StateEstimate(long rate, @Nullable Long keyCount, List<Stage> stages) {
             double totalBytes = computeTotalBytes(
                     window, keyCount == null ? eventCount : Math.min((double) keyCount, eventCount), eventCount);
             boolean spills = window.computeHistoryMs() >= SpillPolicy.DEFAULT.minHistoryMs();
-            double snapshotShare = spills ? (1 + window.sizesMs().size()) / SNAPSHOT_INTERVAL_FACTOR : 0;
+            long longSizeCount = window.sizesMs().stream()
+                    .filter(sizeMs -> sizeMs >= SpillPolicy.DEFAULT.minHistoryMs())
+                    .count();
+            double snapshotShare = spills ? (double) (1 + longSizeCount) / SNAPSHOT_INTERVAL_FACTOR : 0;
             double unspilledCount = spills ? Math.min(eventCount, rate * (window.slideMs() / 1000.0)) : eventCount;
             stages.add(new Stage(
                     "window",

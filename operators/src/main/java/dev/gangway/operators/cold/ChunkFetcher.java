@@ -55,6 +55,8 @@ public final class ChunkFetcher {
         }
         if (chunk != null) {
             consumer.accept(chunk, index);
+            // Many reads may take longer than the coordinator waits for a stalled member.
+            store.reportProgress();
         }
         if (++receivedCount == requestedCount) {
             callback.accept(!hasDeletedChunk);

@@ -43,7 +43,7 @@ public interface ColdStore {
     /** Runs {@code slice} after the loop's other work. */
     void executeSlice(Runnable slice);
 
-    /** Wakes the task or the copy that waits for the tier. */
+    /** Wakes the task or the copy that waits for the tier, and shows that it has not stalled. */
     void reportProgress();
 
     /** Ends the use of the replica, because retention has deleted data that it needs. */

@@ -27,6 +27,7 @@ import java.util.List;
  * its end. Its corrections have the row time {@code roundEnd - 1}.
  */
 public final class CorrectionRules {
+    private static final int MIN_ROUNDS_PER_RUN = 32;
     private static final String TOPIC_FIELD = "topic";
     private static final String DELETED_FIELD = "deleted";
 
@@ -70,6 +71,14 @@ public final class CorrectionRules {
 
     long getIntervalMs() {
         return intervalMs;
+    }
+
+    /**
+     * Bounds the work that is wasted if only the first keys' histories fit into memory. A run reads the whole largest window, so
+     * with a long one it must cover many rounds, or it would take longer than they last.
+     */
+    long countRoundsPerRun() {
+        return Math.max(MIN_ROUNDS_PER_RUN, largestSizeMs / intervalMs / 2);
     }
 
     long findRoundStart(long effectiveTime) {

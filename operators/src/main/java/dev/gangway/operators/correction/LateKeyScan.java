@@ -13,9 +13,6 @@ final class LateKeyScan {
     /** A {@link LateKey}, its buffer and its tree node, and the {@link KeyHistory} that it will need. */
     private static final int KEY_OVERHEAD_BYTES = 384;
 
-    /** Bounds the work that is wasted if only the first keys' histories fit into memory. */
-    private static final int MAX_ROUND_COUNT = 32;
-
     private final CorrectionRules rules;
     private final EntrySource entries;
     private final @Nullable LateKey correctedKey;
@@ -83,7 +80,7 @@ final class LateKeyScan {
             return;
         }
         lateKeys.add(found.copyKey());
-        endTime = Math.min(endTime, found.roundEnd() + (MAX_ROUND_COUNT - 1) * rules.getIntervalMs());
+        endTime = Math.min(endTime, found.roundEnd() + (rules.countRoundsPerRun() - 1) * rules.getIntervalMs());
         memory.addBytes(KEY_OVERHEAD_BYTES + found.key().remaining());
         if (memory.getUsedBytes() > maxBytes && lateKeys.size() > 1) {
             omittedKey = lateKeys.last();

@@ -98,6 +98,18 @@ class CorrectionLimitsTest {
         assertThat(correctEntries(createJob(1)).readCount).isEqualTo(2);
     }
 
+    /** A run for each 32 rounds would read the whole window 7 times, and would never catch up if one took over 32 s. */
+    @Test
+    void longWindowIsReadOnceForAllLaggingRounds() {
+        for (long time = 20_000; time < 220_000; time += 1_000) {
+            addEntry("key", time, 500);
+        }
+        JobSpec.Window window = Jobs.createWindow(1, JobSpec.Emit.ON_EVENT, 1, 30 * 86_400_000L);
+
+        assertThat(correctEntries(Jobs.createJob(1, Jobs.NO_DEDUPLICATION, window)).readCount)
+                .isEqualTo(2);
+    }
+
     @Test
     void writesJsonForAvroAndRenamesAKeyFieldThatACorrectionHasToo() {
         JobSpec avroJob = SourceJobs.createAvroJob("""
