@@ -100,6 +100,23 @@ class DiskSpaceTest {
                 .isEqualTo(new DiskForecast(0L, List.of(INPUT_TOPIC), List.of(), 0));
     }
 
+    /** After a restart, the pins reach a node later than its replicas' sizes. */
+    @Test
+    void inputThatBecomesUnprocessedIsNoGrowth() {
+        for (int index = 0; index < 100; index++) {
+            produceBatch(INPUT_TOPIC, 1);
+        }
+        cluster.runForMs(60_000);
+        long forecastMs = cluster.getCoordinator().getHeartbeat("log0").disk().remainingMs();
+
+        cluster.getCoordinator()
+                .setPins(new RetentionPin("job", INPUT_TOPIC, new long[2], 0), FakeCoordinator.createChangelogPin(0));
+        cluster.runForMs(2_000);
+
+        assertThat(cluster.getCoordinator().getHeartbeat("log0").disk().remainingMs())
+                .isGreaterThan(forecastMs / 2);
+    }
+
     @Test
     void pinnedInputLeavesSpaceForItsJobAndForOtherTopics() {
         cluster.getCoordinator()

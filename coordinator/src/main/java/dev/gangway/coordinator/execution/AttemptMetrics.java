@@ -220,7 +220,9 @@ public final class AttemptMetrics {
         slowestMembers.addSample(findSlowMember(reports));
         steps.recordTrace(requireNonNull(slowest.slowestBarrier()), followsWallClock(slowest.watermark()));
         if (followsWallClock(slowest.watermark())) {
-            outputLatenciesMs.addSample(Math.max(0, maxLatencyMs));
+            // The input that a job reads back has no rows.
+            long oldestRowAgeMs = clock.getWallClockMs() - deployment.bounds().startMs();
+            outputLatenciesMs.addSample(Math.max(0, Math.min(maxLatencyMs, oldestRowAgeMs)));
         }
     }
 

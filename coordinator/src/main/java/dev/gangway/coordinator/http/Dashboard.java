@@ -98,12 +98,13 @@ final class Dashboard {
         });
     }
 
-    /** Selects the job {@code jobName}, if it exists. An empty name selects the first job that has not ended. */
+    /** Selects the job {@code jobName}, if it exists. An empty name selects the first job that has not ended, or else the newest. */
     CompletableFuture<Model> readModel(String jobName) {
         return viewReader.readView().thenApply(view -> {
             String selectedJob = view.jobs().stream()
                     .filter(job -> jobName.isEmpty() || job.name().equals(jobName))
-                    .min(Comparator.comparing(job -> job.state().hasEnded()))
+                    .min(Comparator.comparing((JobStatus job) -> job.state().hasEnded())
+                            .thenComparing(job -> job.state().hasEnded() ? -job.submittedAtMs() : 0))
                     .map(JobStatus::name)
                     .orElse(null);
             JobHistory history = histories.get(selectedJob);

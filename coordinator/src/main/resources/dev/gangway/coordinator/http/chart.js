@@ -3,7 +3,7 @@ import {createElement, createSvgElement, createText, formatTime} from './element
 
 const WIDTH = 330;
 const HEIGHT = 150;
-const PLOT = {left: 50, right: WIDTH - 4, top: 14, bottom: HEIGHT - 18};
+const PLOT = {left: 64, right: WIDTH - 4, top: 14, bottom: HEIGHT - 18};
 const MIN_SPAN_MS = 60e3;
 const MAX_SPAN_MS = 600e3;
 // Samples further apart than this are not joined, because the value was unknown in between.

@@ -38,9 +38,9 @@ function renderVerdict(severity, headline, detail, ...extras) {
   updateContent('verdict', createElement('strong', {}, headline), createElement('p', {}, detail), ...extras);
 }
 
-function renderTimeliness(job, ...extras) {
+function renderTimeliness(job, ...warnings) {
   const {state, lag_ms: lagMs, allowed_lag_ms: allowedLagMs, delayed_for_ms: delayedForMs, cause} = job.timeliness;
-  const headline = {
+  const verdict = {
     ON_TIME: 'Results are on time',
     DELAYED: `Results have been delayed for ${formatDuration(delayedForMs)}`,
     UNKNOWN: UNKNOWN_HEADLINE,
@@ -52,14 +52,26 @@ function renderTimeliness(job, ...extras) {
   // A healthy job has short holds all the time.
   const detail = cause === '' ? lag : `Cause: ${cause}. ${lag} ${describeHold(job.watermark_holder)}`;
   const absentFields = job.absent_fields.map(field => createElement('p', {class: 'warning'}, `No record has had a value in ${field}.`));
-  renderVerdict(SEVERITY_BY_TIMELINESS[state], headline, detail, ...coverage, ...absentFields, ...extras);
+  const severity = state === 'ON_TIME' && warnings.length > 0 ? 'warning' : SEVERITY_BY_TIMELINESS[state];
+  renderVerdict(severity, `${job.name}: ${verdict}`, detail, ...coverage, ...absentFields, ...warnings);
 }
 
-/** What is wrong beyond the selected job. */
+/** What leaves results on time now, but would let the next failure stop them. */
+function listRedundancyLosses(cluster, jobs) {
+  const behindIds = cluster.shards.flatMap(shard => shard.replicas.filter(id => !shard.healthy_replicas.includes(id)));
+  const nodes = cluster.nodes.filter(node => node.role === 'coordinator' ? !node.alive : behindIds.includes(node.id))
+    .map(node => `${node.id} ${node.alive ? 'is catching up' : 'is down'}`
+      + (node.role === 'log' ? `; under-replicated shards: ${behindIds.filter(id => id === node.id).length}` : ''));
+  const copies = jobs.filter(job => job.state === 'RUNNING').flatMap(job => job.copies.filter(copy => copy.state !== 'RUNNING')
+    .map(copy => `copy ${copy.index} of ${job.name} is ${formatState(copy.state)}${copy.reason && `: ${copy.reason}`}`));
+  return [...nodes, ...copies];
+}
+
+/** What is wrong beyond the selected job's results. */
 function createWarnings({cluster, jobs}, selectedJob) {
   const delays = jobs.filter(job => job !== selectedJob && job.timeliness.state === 'DELAYED')
     .map(({name, timeliness}) => `the results of ${name} have been delayed for ${formatDuration(timeliness.delayed_for_ms)}`);
-  return [...(cluster.waiting_for === null ? [] : [cluster.waiting_for]), ...cluster.warnings, ...delays]
+  return [...(cluster.waiting_for === null ? [] : [cluster.waiting_for]), ...cluster.warnings, ...listRedundancyLosses(cluster, jobs), ...delays]
     .map(warning => createElement('p', {class: 'warning'}, `Warning: ${warning}`));
 }
 
@@ -76,11 +88,19 @@ function describeHold(holder) {
   return `The watermark is held by partition ${holder.partition}${producer} (${formatState(holder.hold.cause)}).`;
 }
 
+/** RECOVERING is also the state of a new job and of a planned restart. */
+function describeState(job) {
+  if (job.state === 'RECOVERING' && (job.recent_restarts.at(-1)?.planned ?? true)) {
+    return {label: job.restart_count === 0 ? 'STARTING' : 'RESTARTING', severity: ''};
+  }
+  return {label: formatState(job.state), severity: SEVERITY_BY_STATE[job.state]};
+}
+
 function createTiles(job) {
   const {metrics, totals} = job;
   const exceptions = ['late', 'expired', 'future', 'malformed'].filter(name => totals[name] > 0);
-  const stateTile = createTile('State', formatState(job.state),
-    job.reason || `attempt ${job.attempt}, ${job.running_tasks} tasks`, SEVERITY_BY_STATE[job.state]);
+  const {label, severity} = describeState(job);
+  const stateTile = createTile('State', label, job.reason || `attempt ${job.attempt}, ${job.running_tasks} tasks`, severity);
   const totalTiles = [
     createTile('Total records', formatCount(totals.valid + totals.expired + totals.future + totals.malformed),
       `${formatCount(totals.duplicate)} duplicates dropped`),

@@ -53,8 +53,20 @@ class DashboardBrowserTest {
                             "connection closed");
             assertThat(page).contains("class=\"restart\"");
             assertThat(page)
-                    .contains("&lt;img src=x", "<title>Results are on time · Gangway</title>")
+                    .contains("&lt;img src=x", "<title>card-velocity: Results are on time · Gangway</title>")
                     .doesNotContain("<img", "slowest");
+        }
+    }
+
+    @Test
+    void underReplicatedShardMakesTheVerdictAWarningThatNamesTheNode() throws Exception {
+        try (FakeCoordinator coordinator = new FakeCoordinator("coordinator-0", true, null)) {
+            openPage(coordinator, "");
+
+            assertThat(browser.waitForValue(VERDICT, "card-velocity: Results are on time"))
+                    .contains("Warning: log-1 is catching up; under-replicated shards: 1");
+            assertThat(browser.evaluateScript("document.getElementById('verdict').className"))
+                    .isEqualTo("panel warning");
         }
     }
 

@@ -40,7 +40,7 @@ public final class DiskBudget {
 
     private final Disk disk;
     private final long limitBytes;
-    private final GrowthRate growth = new GrowthRate();
+    private final GrowthRate growth = new GrowthRate(OUTPUT_BYTES_PER_INPUT_BYTE);
 
     /** The most space that was ever available, so that the reserve does not shrink as another program fills the disk. */
     private long diskBytes;
@@ -76,7 +76,8 @@ public final class DiskBudget {
             usedBytes += sizeBytes;
             replicaSizes.add(new GrowthRate.ReplicaSize(
                     shard.getInfo().id(),
-                    sizeBytes + promisedBytes,
+                    sizeBytes,
+                    shard.getUnprocessedBytes(),
                     shard.getReplica().isCatchingUp()));
             if (shard.getInfo().kind() != TopicKind.INPUT) {
                 long jobId = shard.getInfo().jobId();

@@ -14,6 +14,7 @@ final class GrowthRate {
     private static final int MIN_SAMPLE_COUNT = 5;
     private static final int MAX_SAMPLE_COUNT = 900;
 
+    private final long outputBytesPerInputByte;
     private final Deque<Sample> samples = new ArrayDeque<>();
 
     private Map<Integer, Baseline> baselinesByShardId = new HashMap<>();
@@ -21,12 +22,20 @@ final class GrowthRate {
     /** The sum of the size changes that count as growth. */
     private long grownBytes;
 
-    record ReplicaSize(int shardId, long bytes, boolean catchingUp) {}
+    record ReplicaSize(int shardId, long bytes, long unprocessedBytes, boolean catchingUp) {}
 
-    /** Changes of {@code bytes} count as growth from {@code countedFromNs} on. */
-    private record Baseline(long bytes, long countedFromNs) {}
+    /**
+     * Changes of {@code bytes} count as growth from {@code countedFromNs} on.
+     *
+     * @param backlogBytes the unprocessed bytes that were appended since then
+     */
+    private record Baseline(long bytes, long backlogBytes, long countedFromNs) {}
 
     private record Sample(long timeNs, long bytes) {}
+
+    GrowthRate(long outputBytesPerInputByte) {
+        this.outputBytesPerInputByte = outputBytesPerInputByte;
+    }
 
     /** What a replica loads or copies is no growth. Its size trails the end of that by under a sample interval. */
     void addSizes(long nowNs, List<ReplicaSize> sizes) {
@@ -34,13 +43,18 @@ final class GrowthRate {
         for (ReplicaSize size : sizes) {
             Baseline previous = baselinesByShardId.remove(size.shardId);
             if (previous == null || size.catchingUp) {
-                baselines.put(size.shardId, new Baseline(size.bytes, nowNs + SAMPLE_INTERVAL_NS));
+                baselines.put(size.shardId, new Baseline(size.bytes, 0, nowNs + SAMPLE_INTERVAL_NS));
             } else {
-                grownBytes += nowNs - previous.countedFromNs >= 0 ? size.bytes - previous.bytes : 0;
-                baselines.put(size.shardId, new Baseline(size.bytes, previous.countedFromNs));
+                long addedBytes = nowNs - previous.countedFromNs >= 0 ? size.bytes - previous.bytes : 0;
+                // The unprocessed bytes include the whole segment in which a job stands, so they rise in steps.
+                long backlogBytes = Math.min(size.unprocessedBytes, previous.backlogBytes + Math.max(0, addedBytes));
+                grownBytes += addedBytes + outputBytesPerInputByte * (backlogBytes - previous.backlogBytes);
+                baselines.put(size.shardId, new Baseline(size.bytes, backlogBytes, previous.countedFromNs));
             }
         }
-        baselinesByShardId.values().forEach(deleted -> grownBytes -= deleted.bytes);
+        baselinesByShardId
+                .values()
+                .forEach(deleted -> grownBytes -= deleted.bytes + outputBytesPerInputByte * deleted.backlogBytes);
         baselinesByShardId = baselines;
         addSample(nowNs, grownBytes);
     }

@@ -16,7 +16,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.zip.Deflater;
@@ -61,7 +61,7 @@ public final class MessageCodec<M> {
 
     private final int version;
     private final List<BinaryFormat<? extends M>> formats;
-    private final Map<Class<?>, VersionedWriter> cborWriters = new IdentityHashMap<>();
+    private final Map<Class<?>, VersionedWriter> cborWriters = new HashMap<>();
 
     /** Builds every serializer now, so that no rare message pays for it later. */
     public MessageCodec(
