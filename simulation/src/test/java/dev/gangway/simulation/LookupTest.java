@@ -231,7 +231,9 @@ class LookupTest {
         var update = new AdminRequest.UpdateJob(
                 "update", job.replaceSource(job.source().replaceTiming(3_000, JobSpec.Mode.LIVE)));
         Endpoint<AdminService> admin = base.cluster.chooseAdminEndpoint();
-        admin.loop().executeTask(() -> admin.service().updateJob(update));
+        admin.loop().executeTask(() -> {
+            var unused = admin.service().updateJob(update);
+        });
         pollCards(8_000);
 
         base.simulator.getNetwork().healAllLinks();
