@@ -3,6 +3,7 @@
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from dataclasses import dataclass
+from itertools import pairwise
 from operator import attrgetter
 from statistics import fmean, mode
 from typing import Any, Optional
@@ -84,6 +85,9 @@ class PathFinder:
         for read in sorted(trace.reads, key=attrgetter("arrival_ms")):
             if read.attempt == attempt:
                 self.reads[read.member_index][read.shard_id].append(read)
+        self.barrier_interval_ms = mode(
+            second.watermark - first.watermark for index in self.reads for first, second in pairwise(self.steps["SOURCE"][index])
+        )
         self.first_watermark = max(steps[0].watermark for steps in self.steps["APPEND"].values())
         self.last_watermark = min(steps[-1].watermark for steps in self.steps["APPEND"].values())
         # The first reads of an attempt have its committed watermark, whatever their clock is.
@@ -110,7 +114,7 @@ class PathFinder:
         return path
 
     def find_input_path(self, watermark: int, sent: Step) -> list[Segment]:
-        barrier = watermark - watermark % -10
+        barrier = min(sent.watermark, watermark - watermark % -self.barrier_interval_ms)
         candidates = [(reads, min(find_index(reads, barrier), len(reads) - 1)) for reads in self.reads[sent.member_index].values()]
         reads, index = max(candidates, key=lambda candidate: candidate[0][candidate[1]].arrival_ms)
         read, previous = reads[index], reads[max(index - 1, 0)]
