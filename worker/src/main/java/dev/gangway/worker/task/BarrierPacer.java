@@ -20,11 +20,7 @@ final class BarrierPacer {
     /** Keeps a job with steady input from becoming idle between its records. */
     private static final long IDLE_DELAY_MS = 1_000;
 
-    /** All sources of a loaded or large group fetch at the same multiples of this, so that a shard syncs once for all. */
-    private static final int TICK_MS = 20;
-
     private final InputHistogram histogram;
-    private final long outOfOrdernessMs;
     private final int groupIntervalMs;
     private final int idleIntervalMs;
     /** How long after a record's effective time a row can be due between two idle barriers. */
@@ -53,7 +49,6 @@ final class BarrierPacer {
         this.histogram = histogram;
         this.barrierBytes = barrierBytes;
         this.maxLeadBytes = maxLeadBytes;
-        outOfOrdernessMs = deployment.spec().source().maxOutOfOrdernessMs();
         groupIntervalMs = deployment.barrierIntervalMs();
         activeIntervalMs = groupIntervalMs;
         idleIntervalMs = Math.max(IDLE_INTERVAL_MS, activeIntervalMs);
@@ -111,17 +106,6 @@ final class BarrierPacer {
 
     boolean isAtEnd() {
         return sentBarrier.getWatermark() >= endWatermark;
-    }
-
-    /**
-     * The time of the log's clock that a fetch waits for. That is the next tick, if the interval consists of ticks. Otherwise
-     * it is when the watermark reaches its next barrier, if it keeps its distance to the read clock.
-     */
-    long chooseFetchClockMs(long readClockMs, long inputWatermark, long minWaitMs) {
-        if (!jobIdle && activeIntervalMs % TICK_MS == 0) {
-            return readClockMs + TICK_MS - Math.floorMod(readClockMs - outOfOrdernessMs, TICK_MS);
-        }
-        return readClockMs + Math.max(minWaitMs, getIntervalMs() - Math.floorMod(inputWatermark, getIntervalMs()));
     }
 
     void setMinIntervalMs(int minIntervalMs) {

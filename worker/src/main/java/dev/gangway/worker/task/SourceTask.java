@@ -30,7 +30,7 @@ import java.util.function.LongFunction;
 /**
  * Reads a member's input partitions and pushes their records into shuffle round 0.
  *
- * <p>It keeps one request at each shard. Without a backlog, the log answers it at the time that the {@link BarrierPacer}
+ * <p>It keeps one request at each shard. Without a backlog, the log answers it at the time that the {@link FetchSchedule}
  * chooses. So input arrives as it commits, and a barrier waits for no request and no coordinator.
  * In an idle job, the log also answers at the first record, and the coordinator then ends all members' long requests.
  */
@@ -347,6 +347,8 @@ final class SourceTask {
     private final class ShardFetcher {
         final int shardId;
         final Map<Integer, InputPartition> partitionsByIndex = new TreeMap<>();
+        final FetchSchedule schedule =
+                new FetchSchedule(deployment.spec().source().maxOutOfOrdernessMs());
         boolean fetching;
         /** Whether the response has arrived, while {@link #fetching}. */
         boolean decoding;
@@ -355,9 +357,6 @@ final class SourceTask {
 
         TraceEvents.InputRead inputEvent = new TraceEvents.InputRead();
         long progressNs;
-        long requestWatermark = Watermarks.MIN;
-        /** Doubles while the watermark stands still, so that a hold does not cost a request for each millisecond. */
-        long minWaitMs = 1;
 
         ShardFetcher(int shardId) {
             this.shardId = shardId;
@@ -440,13 +439,11 @@ final class SourceTask {
 
         private long chooseMinClockMs(SourcePacer.FetchPlan plan) {
             long watermark = findPushedPosition(partitionsByIndex.values()).time();
-            minWaitMs = watermark > requestWatermark ? 1 : Math.min(2 * minWaitMs, barriers.getIntervalMs());
-            requestWatermark = watermark;
             long clockMs = Watermarks.MAX;
             for (PartitionCursor cursor : plan.cursors()) {
                 clockMs = Math.min(clockMs, cursor.getReadClockMs());
             }
-            return barriers.chooseFetchClockMs(clockMs, watermark, minWaitMs);
+            return schedule.chooseTickMs(clockMs, watermark, barriers.getIntervalMs(), barriers.isJobIdle());
         }
 
         private void addPartition(PartitionReader reader) {

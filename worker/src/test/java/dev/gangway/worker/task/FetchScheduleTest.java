@@ -1,0 +1,71 @@
+package dev.gangway.worker.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FetchScheduleTest {
+    private static final long OUT_OF_ORDERNESS_MS = 50;
+
+    private final FetchSchedule schedule = new FetchSchedule(OUT_OF_ORDERNESS_MS);
+    private long clockMs = 1_050;
+
+    /** Returns the tick that follows each hold. */
+    private List<Long> listTicksMs(int barrierIntervalMs, long... holdsMs) {
+        List<Long> ticksMs = new ArrayList<>();
+        for (long holdMs : holdsMs) {
+            clockMs = schedule.chooseTickMs(clockMs, clockMs - OUT_OF_ORDERNESS_MS - holdMs, barrierIntervalMs, false);
+            ticksMs.add(clockMs);
+        }
+        return ticksMs;
+    }
+
+    @ParameterizedTest(name = "barrierIntervalMs={0} holdMs={1}")
+    @CsvSource({
+        "20, 0, 1070, 1090",
+        "20, 6, 1060, 1080",
+        "20, 15, 1070, 1090",
+        "20, 25, 1060, 1080",
+        "60, 15, 1070, 1090",
+        "10, 15, 1060, 1070",
+        "30, 15, 1060, 1090"
+    })
+    void constantHoldNeedsOneFetchForEachInterval(int barrierIntervalMs, long holdMs, long firstMs, long secondMs) {
+        assertThat(listTicksMs(barrierIntervalMs, holdMs, holdMs)).containsExactly(firstMs, secondMs);
+    }
+
+    @Test
+    void missedBarrierIsFetchedOneStepLater() {
+        assertThat(listTicksMs(20, 15, 22, 14, 15)).containsExactly(1_070L, 1_080L, 1_090L, 1_110L);
+    }
+
+    @Test
+    void shortHoldChangesTheTicksOnlyOnceItLasts() {
+        assertThat(listTicksMs(20, 15, 8, 15, 8)).containsExactly(1_070L, 1_090L, 1_110L, 1_130L);
+        for (int index = 0; index < 60; index++) {
+            listTicksMs(20, 8);
+        }
+        assertThat(clockMs % 20).isZero();
+    }
+
+    /** A job without {@code event_time} keeps the default of that field, which has no effect. */
+    @Test
+    void watermarkAtTheClockIsFetchedAtEachBarrier() {
+        assertThat(listTicksMs(20, -50, -50)).containsExactly(1_060L, 1_080L);
+    }
+
+    @ParameterizedTest(name = "barrierIntervalMs={0}")
+    @CsvSource({"20, false", "250, true"})
+    void stoppedWatermarkIsSoonFetchedOncePerInterval(int barrierIntervalMs, boolean isJobIdle) {
+        long previousMs = clockMs;
+        for (int index = 0; index < 10; index++) {
+            previousMs = clockMs;
+            clockMs = schedule.chooseTickMs(clockMs, 999, barrierIntervalMs, isJobIdle);
+        }
+        assertThat(clockMs - previousMs).isEqualTo(barrierIntervalMs);
+    }
+}
