@@ -20,7 +20,10 @@ final class KeyTable {
     private static final int DEPTH_INDEX = 1;
     private static final int KEY_COUNT_INDEX = 2;
     private static final int MAX_KEY_COUNT_INDEX = 3;
-    private static final int FIRST_SLOT_INDEX = 4;
+    /** The number of slots with a record, less the number of their different hashes. */
+    private static final int COLLISION_COUNT_INDEX = 4;
+
+    private static final int FIRST_SLOT_INDEX = 5;
     private static final int ARRAY_HEADER_BYTES = 24;
 
     /** Just under 256 KiB: few segment headers to cache, and no humongous object for the garbage collector. */
@@ -104,6 +107,32 @@ final class KeyTable {
         return index;
     }
 
+    /** Like {@link #findSlot}, for a key that exists. It reads no record unless two keys of the segment have one hash. */
+    int findExistingSlot(long[] segment, long word, byte[] array, int keyOffset) {
+        int index = getHomeIndex(segment, word);
+        return KeyWords.isInline(word) || segment[COLLISION_COUNT_INDEX] > 0
+                ? findSlot(segment, index, word, array, keyOffset)
+                : findHash(segment, index, word);
+    }
+
+    /** Returns the first slot from {@code index} on that is empty or has a record with the hash of {@code word}. */
+    private int findHash(long[] segment, int index, long word) {
+        while (segment[index] != 0 && !KeyWords.hasSameHash(segment[index], word)) {
+            index = getNextIndex(segment, index);
+        }
+        return index;
+    }
+
+    /** Whether a slot other than the one at {@code index} has a record with the hash of {@code slotWord}. */
+    private boolean hasCollision(long[] segment, int index, long slotWord) {
+        long word = KeyWords.removeAddress(slotWord);
+        int found = findHash(segment, getHomeIndex(segment, word), word);
+        if (found == index && segment[found] != 0) {
+            found = findHash(segment, getNextIndex(segment, found), word);
+        }
+        return segment[found] != 0;
+    }
+
     /** Returns the first slot from {@code index} on that is empty or has {@code slotWord}. */
     int findWord(long[] segment, int index, long slotWord) {
         for (long found = segment[index]; found != slotWord && found != 0; found = segment[index]) {
@@ -121,8 +150,12 @@ final class KeyTable {
 
     /** Stores a key in the empty slot that {@link #findSlot} has returned for a reserved segment. */
     void insertKey(long[] segment, int index, long word, byte[] array, int keyOffset) {
-        segment[index] =
-                KeyWords.isInline(word) ? word : KeyWords.addAddress(word, records.createRecord(array, keyOffset));
+        if (KeyWords.isInline(word)) {
+            segment[index] = word;
+        } else {
+            segment[COLLISION_COUNT_INDEX] += hasCollision(segment, index, word) ? 1 : 0;
+            segment[index] = KeyWords.addAddress(word, records.createRecord(array, keyOffset));
+        }
         segment[KEY_COUNT_INDEX]++;
         keyCount++;
     }
@@ -132,6 +165,9 @@ final class KeyTable {
         long word = segment[index];
         if (!KeyWords.isInline(word)) {
             records.freeRecord(KeyWords.getAddress(word));
+            if (segment[COLLISION_COUNT_INDEX] > 0 && hasCollision(segment, index, word)) {
+                segment[COLLISION_COUNT_INDEX]--;
+            }
         }
         int emptyIndex = index;
         for (int next = getNextIndex(segment, index); segment[next] != 0; next = getNextIndex(segment, next)) {
@@ -184,18 +220,17 @@ final class KeyTable {
     /**
      * Loads the first record with the hash of each word, which is almost always the key's, after {@link #prefetchSlots}.
      * Returns the number of records, whose addresses it leaves in {@link WindowScratch#prefetchTargets}.
+     *
+     * @param onlyCollisions whether to load only the records that {@link #findExistingSlot} reads
      */
-    int prefetchRecords(long[] words, int wordCount) {
+    int prefetchRecords(long[] words, int wordCount, boolean onlyCollisions) {
         int[] addresses = scratch.prefetchTargets;
         int addressCount = 0;
         for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
             long word = words[wordIndex];
-            if (!KeyWords.isInline(word)) {
-                long[] segment = getSegment(word);
-                int index = getHomeIndex(segment, word);
-                while (segment[index] != 0 && !KeyWords.hasSameHash(segment[index], word)) {
-                    index = getNextIndex(segment, index);
-                }
+            long[] segment = getSegment(word);
+            if (!KeyWords.isInline(word) && (!onlyCollisions || segment[COLLISION_COUNT_INDEX] > 0)) {
+                int index = findHash(segment, getHomeIndex(segment, word), word);
                 addresses[addressCount] = KeyWords.getAddress(segment[index]);
                 addressCount += segment[index] == 0 ? 0 : 1;
             }
@@ -310,7 +345,13 @@ final class KeyTable {
             long word = source[index];
             if (word != 0) {
                 long[] target = getSegment(word);
-                copySlot(source, index, target, findWord(target, getHomeIndex(target, word), 0));
+                int targetIndex = findWord(target, getHomeIndex(target, word), 0);
+                if (source[COLLISION_COUNT_INDEX] > 0
+                        && !KeyWords.isInline(word)
+                        && hasCollision(target, targetIndex, word)) {
+                    target[COLLISION_COUNT_INDEX]++;
+                }
+                copySlot(source, index, target, targetIndex);
             }
         }
     }

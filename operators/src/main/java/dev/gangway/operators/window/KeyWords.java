@@ -21,9 +21,20 @@ final class KeyWords {
     /** The word of the key at {@code offset}, without an address. */
     static long computeWord(byte[] array, int offset, boolean mayInline) {
         int length = Key.getEncodedLength(array, offset);
-        return mayInline && length <= Long.BYTES
-                ? encodeInline(Bytes.getPartialWord(array, offset, length))
-                : (Key.computeHash(array, offset, length) | 1) << Integer.SIZE;
+        if (length <= Long.BYTES) {
+            long word = encodeInline(Bytes.getPartialWord(array, offset, length));
+            return mayInline ? word : keepHash(word);
+        }
+        long hash = 0;
+        int lastOffset = offset + length - Long.BYTES;
+        for (; offset < lastOffset; offset += Long.BYTES) {
+            hash = foldHalves((hash ^ Bytes.getLong(array, offset)) * MULTIPLIER);
+        }
+        return keepHash(foldHalves((hash ^ Bytes.getLong(array, lastOffset)) * MULTIPLIER) * MULTIPLIER);
+    }
+
+    private static long keepHash(long word) {
+        return (word >>> Integer.SIZE | 1) << Integer.SIZE;
     }
 
     /** The tag of such a short encoding is below 128, so doubling it frees the lowest bit. */
@@ -57,6 +68,10 @@ final class KeyWords {
 
     static long addAddress(long word, int address) {
         return word | (long) address << 1;
+    }
+
+    static long removeAddress(long slotWord) {
+        return slotWord & -1L << Integer.SIZE;
     }
 
     static int getAddress(long slotWord) {

@@ -68,7 +68,7 @@ final class WindowTotals {
     void prefetchEntries(EntryBlock block, byte[] array, boolean isAddition) {
         table.prefetchSlots(block.keyWords, block.entryCount);
         if (block.hasRecords) {
-            int addressCount = table.prefetchRecords(block.keyWords, block.entryCount);
+            int addressCount = table.prefetchRecords(block.keyWords, block.entryCount, !isAddition && aggregates == null);
             if (aggregates != null) {
                 aggregates.prefetchWords(scratch.prefetchTargets, isAddition ? addressCount : 0);
                 aggregates.prefetchValues(block, array);
@@ -111,7 +111,7 @@ final class WindowTotals {
     void removeEntry(long word, byte[] array, int offset, int sizeMask, long eventCount, long factor, boolean isUndo) {
         int keyOffset = aggregates == null ? offset : offset + Key.TUPLE_HEADER_BYTES;
         long[] segment = table.getSegment(word);
-        int index = table.findSlot(segment, table.getHomeIndex(segment, word), word, array, keyOffset);
+        int index = table.findExistingSlot(segment, word, array, keyOffset);
         if (segment[index] == 0) {
             throw new IllegalStateException("an entry leaves sizeMask=" + sizeMask + ", but its key has no counts");
         }
@@ -180,8 +180,7 @@ final class WindowTotals {
     /** Writes the row of the key at {@code keyOffset}, which exists. */
     void writeKeyRow(long word, byte[] array, int keyOffset, long windowEnd, RowWriter rows) {
         long[] segment = table.getSegment(word);
-        int index = table.findSlot(segment, table.getHomeIndex(segment, word), word, array, keyOffset);
-        writeRow(segment, index, windowEnd, rows);
+        writeRow(segment, table.findExistingSlot(segment, word, array, keyOffset), windowEnd, rows);
     }
 
     private void writeRow(long[] segment, int index, long windowEnd, RowWriter rows) {
