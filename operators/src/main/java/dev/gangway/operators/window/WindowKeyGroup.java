@@ -22,6 +22,9 @@ public final class WindowKeyGroup implements DeferredState {
 
     private static final int COPY_SLICE_WORK = 1 << 13;
 
+    /** Only a mass expiry stops a call before the next row, so that small slices of work still write rows. */
+    private static final int MAX_EXTRA_EXPIRY_WORK = 64;
+
     private static final long MAX_PROMOTED_BYTES = 4 << 20;
     private static final BatchSink NO_ROWS = (partition, batch, offset, length) -> {
         throw new IllegalStateException("a copy of keyGroup=" + partition + " wrote rows");
@@ -217,7 +220,7 @@ public final class WindowKeyGroup implements DeferredState {
     private long writeWindowEnds(long windowEnd, long targetEnd, long workLimit) {
         do {
             if (windowEnd - slidingWindow.getHorizon() > SUPPRESSED_STEP_MS
-                    && !expireThrough(windowEnd - window.slideMs(), workLimit)) {
+                    && !expireThrough(windowEnd - window.slideMs(), workLimit + MAX_EXTRA_EXPIRY_WORK)) {
                 break;
             }
             slidingWindow.expireEntries(windowEnd, targetEnd);
