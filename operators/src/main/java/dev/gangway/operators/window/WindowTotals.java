@@ -68,7 +68,8 @@ final class WindowTotals {
     void prefetchEntries(EntryBlock block, byte[] array, boolean isAddition) {
         table.prefetchSlots(block.keyWords, block.entryCount);
         if (block.hasRecords) {
-            int addressCount = table.prefetchRecords(block.keyWords, block.entryCount, !isAddition && aggregates == null);
+            int addressCount =
+                    table.prefetchRecords(block.keyWords, block.entryCount, !isAddition && aggregates == null);
             if (aggregates != null) {
                 aggregates.prefetchWords(scratch.prefetchTargets, isAddition ? addressCount : 0);
                 aggregates.prefetchValues(block, array);
