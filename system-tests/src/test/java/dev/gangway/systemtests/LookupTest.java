@@ -17,7 +17,9 @@ import io.lettuce.core.RedisFuture;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -51,6 +53,7 @@ class LookupTest {
         checkLettuce();
         checkHttp();
         checkBadRedisInput();
+        checkFlood();
         assertThat(cluster.runSuccessfully("job query --json", "clients", job.getTopic(CARD_COUNTS), CARD_ID, 5))
                 .matches("\\{\"card_id\":" + CARD_ID
                         + ",.*:2}\n\\{\"card_id\":5,\"window_end\":\\d+,\"count_10s\":0,\"count_60s\":0}\n");
@@ -198,6 +201,35 @@ class LookupTest {
             assertThat(exchangeBytes("PING\r\n" + input))
                     .startsWith("+PONG\r\n-ERR Protocol error")
                     .hasLineCount(2);
+        }
+    }
+
+    /** The server reads the connections in turns. Each request gets its answer or a refusal, in order, and before the close. */
+    private void checkFlood() throws IOException {
+        HostAndPort server = HostAndPort.from(servers.get(0));
+        String requests = IntStream.range(0, 300)
+                .mapToObj(card -> "HGET " + job.getTopic(CARD_COUNTS) + ":" + card + " card_id\r\n")
+                .collect(Collectors.joining());
+        List<Socket> sockets = new ArrayList<>();
+        while (sockets.size() < 200) {
+            sockets.add(new Socket(server.getHost(), server.getPort()));
+        }
+        for (Socket socket : sockets) {
+            socket.setSoTimeout((int) Waiting.TIMEOUT.toMillis());
+            socket.getOutputStream().write(requests.getBytes(UTF_8));
+            socket.shutdownOutput();
+        }
+        for (Socket socket : sockets) {
+            try (socket) {
+                List<String> replies = new String(socket.getInputStream().readAllBytes(), UTF_8)
+                        .lines()
+                        .filter(line -> !line.startsWith("$"))
+                        .toList();
+                assertThat(replies).hasSize(300);
+                assertThat(IntStream.range(0, 300))
+                        .allMatch(card -> replies.get(card).equals(String.valueOf(card))
+                                || replies.get(card).startsWith("-TRYAGAIN"));
+            }
         }
     }
 

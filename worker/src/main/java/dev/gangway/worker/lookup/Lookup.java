@@ -33,6 +33,7 @@ final class Lookup {
 
     long jobId;
     int keyGroup;
+    long startTick;
     int sendCount;
     long retryNs;
 

@@ -33,6 +33,9 @@ public final class LookupRouter {
     /** The keys of all sessions that are not yet delivered. Further requests are refused. */
     static final int MAX_ADMITTED_KEYS = 1 << 15;
 
+    /** The unanswered keys of the current tick at which the server stops decoding. Older ones wait for a window end or for a fault, and so do not count. */
+    private static final int MAX_RECENT_KEYS = 256;
+
     /** For a request without a timeout of its own. It covers a first connection, a collection, and the detection of a paused worker. */
     static final long DEFAULT_TIMEOUT_MS = 1_000;
 
@@ -68,6 +71,9 @@ public final class LookupRouter {
 
     private long nextId;
     private int admittedKeyCount;
+    private int recentKeyCount;
+    private long tickCount;
+    private Runnable capacityListener = () -> {};
     private boolean tickScheduled;
 
     /** {@code routeSubscriber} runs once, and causes the calls of {@link #updateRoutes}. */
@@ -86,6 +92,15 @@ public final class LookupRouter {
             routeSubscriber = null;
         }
         return new LookupSession(this, permissions);
+    }
+
+    public boolean isSaturated() {
+        return recentKeyCount >= MAX_RECENT_KEYS;
+    }
+
+    /** {@code listener} runs in a task of its own after the end of each saturation. */
+    public void setCapacityListener(Runnable listener) {
+        capacityListener = listener;
     }
 
     public void updateRoutes(List<LookupRoute> routes) {
@@ -134,13 +149,17 @@ public final class LookupRouter {
         lookup.sendCount = 0;
         lookup.id = nextId += ID_INCREMENT;
         pendingById.put(lookup.id, lookup);
+        lookup.startTick = tickCount;
+        recentKeyCount++;
         sendLookup(lookup);
         scheduleTick();
     }
 
     /** Has no effect unless {@code lookup} is pending. */
     void cancelLookup(Lookup lookup) {
-        pendingById.remove(lookup.id);
+        if (pendingById.remove(lookup.id) != null && lookup.startTick == tickCount) {
+            setRecentKeyCount(recentKeyCount - 1);
+        }
         if (lookup.link != null) {
             lookup.link.removeLookup(lookup);
             lookup.link = null;
@@ -267,6 +286,13 @@ public final class LookupRouter {
         return link;
     }
 
+    private void setRecentKeyCount(int count) {
+        if (isSaturated() && count < MAX_RECENT_KEYS) {
+            getLoop().executeTask(capacityListener);
+        }
+        recentKeyCount = count;
+    }
+
     private void scheduleTick() {
         if (!tickScheduled && !pendingById.isEmpty()) {
             tickScheduled = true;
@@ -277,6 +303,8 @@ public final class LookupRouter {
 
     private void checkTimeouts() {
         tickScheduled = false;
+        tickCount++;
+        setRecentKeyCount(0);
         long nowNs = getLoop().getNanoTime();
         List<Lookup> dueLookups = pendingById.values().stream()
                 .filter(lookup -> hasTimedOut(lookup, nowNs) || (lookup.link != null && nowNs >= lookup.retryNs))

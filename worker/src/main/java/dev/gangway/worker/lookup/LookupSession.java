@@ -40,6 +40,7 @@ public final class LookupSession {
     private Runnable deliveryListener = () -> {};
     private int keyCount;
     private boolean deliveryScheduled;
+    private boolean refusing;
 
     LookupSession(LookupRouter router, Permissions permissions) {
         this.router = router;
@@ -66,6 +67,10 @@ public final class LookupSession {
         if (entry.lookups.length == 0) {
             scheduleDelivery();
         }
+    }
+
+    public void setRefusing(boolean refusing) {
+        this.refusing = refusing;
     }
 
     public boolean hasBacklog() {
@@ -95,11 +100,11 @@ public final class LookupSession {
             }
         }
         LookupError error = request.findLimitError();
-        return error != null || router.tryAdmitKeys(request.keys().size())
+        return error != null
+                        || request.keys().isEmpty()
+                        || (!refusing && router.tryAdmitKeys(request.keys().size()))
                 ? error
-                : new LookupError(
-                        LookupError.Kind.OVERLOADED,
-                        "overloaded: this server has " + LookupRouter.MAX_ADMITTED_KEYS + " keys pending");
+                : new LookupError(LookupError.Kind.OVERLOADED, "overloaded: this server has too many pending lookups");
     }
 
     private void deliverAnswers() {

@@ -32,6 +32,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private Runnable outputWriter = () -> {};
     private long requestBytes;
     private boolean closing;
+    private boolean inputWaiting;
 
     ClientConnection(Channel channel, LookupSession session, ConnectionBudget budget) {
         this.channel = channel;
@@ -64,12 +65,22 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         requestBytes = byteCount;
     }
 
+    void setInputWaiting(boolean waiting) {
+        inputWaiting = waiting;
+        updateAutoRead();
+    }
+
+    /** The lookups that {@code decoding} submits are refused as overload. */
+    void refuseRequests(Runnable decoding) {
+        session.setRefusing(true);
+        decoding.run();
+        session.setRefusing(false);
+    }
+
     void submitRequest(LookupRequest request, Consumer<List<byte[]>> onAnswers, Consumer<LookupError> onError) {
         if (!closing) {
             session.submitRequest(request, onAnswers, onError);
-            if (session.hasBacklog()) {
-                channel.config().setAutoRead(false);
-            }
+            updateAutoRead();
         }
     }
 
@@ -124,8 +135,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private void flushResponses() {
         outputWriter.run();
         channel.flush();
-        channel.config().setAutoRead(!session.hasBacklog());
+        updateAutoRead();
         updateAccount();
+    }
+
+    private void updateAutoRead() {
+        channel.config().setAutoRead(!inputWaiting && !session.hasBacklog());
     }
 
     private void updateAccount() {

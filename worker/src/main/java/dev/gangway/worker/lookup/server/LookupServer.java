@@ -56,11 +56,13 @@ public final class LookupServer {
     private final @Nullable SslContext sslContext;
     private final ConnectionBudget budget = new ConnectionBudget(MAX_BUFFERED_BYTES);
     private final Transport transport = Transport.selectAvailable();
+    private final InputGate.Queue inputQueue;
     private int connectionCount;
 
     /** {@code router} runs on an event loop of a {@link NettyRuntime}. With {@code credentials}, clients need a certificate. */
     public LookupServer(LookupRouter router, Address listenAddress, @Nullable TlsCredentials credentials) {
         this.router = router;
+        inputQueue = new InputGate.Queue(router);
         this.listenAddress = listenAddress;
         sslContext = credentials == null ? null : credentials.createListenerContext(credentials.getTrustManager());
     }
@@ -127,6 +129,7 @@ public final class LookupServer {
                     ? PeerIdentity.WITHOUT_TLS
                     : CertificateReader.readPeerIdentity(tls.engine().getSession());
             var client = new ClientConnection(context.channel(), router.openSession(peer.permissions()), budget);
+            context.pipeline().addLast(new InputGate(inputQueue, client));
             if (isHttp) {
                 context.pipeline()
                         .addLast(
