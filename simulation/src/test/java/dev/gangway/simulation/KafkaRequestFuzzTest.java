@@ -4,6 +4,7 @@ import static dev.gangway.simulation.RecoveryFixture.TOPIC;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.Environment;
@@ -63,13 +64,17 @@ class KafkaRequestFuzzTest {
     void noRequestHaltsANode() {
         for (int round = 0; round < Integer.getInteger("fuzzRounds", 10_000); round++) {
             if (round % 100 == 0 && !fixture.listTopicNames().contains(TOPIC)) {
-                fixture.createTopic(TOPIC);
+                // A fuzzed deletion that is still pending may remove the topic before its creation is answered.
+                fixture.callAdmin((service, id) -> service.createTopic(
+                                new AdminRequest.CreateTopic(id, TOPIC, 2, null, null, null))
+                        .handle((topic, error) -> true));
             }
             ApiKeys api = selectValue(advertisedApis.toArray(ApiKeys[]::new));
             sendRequest(api, (short) random.nextInt(api.oldestVersion(), api.latestVersion(false) + 1));
             fixture.simulator.runFor(Duration.ofMillis(5));
         }
         fixture.runForSeconds(5);
+        fixture.createTopic("created-afterwards");
 
         assertThat(answeredApis).contains(ApiKeys.PRODUCE).isEqualTo(advertisedApis);
         assertThat(fixture.getStatus().shards()).allMatch(shard -> shard.available());

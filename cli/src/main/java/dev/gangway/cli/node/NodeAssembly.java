@@ -113,9 +113,9 @@ public final class NodeAssembly {
     }
 
     private void startLogNode() throws IOException {
-        // One thread moves more plain bytes than the event loop handles, and each further one adds wake-ups.
+        // Without TLS, an I/O thread costs more in wake-ups than it takes from the event loop.
         int ioThreadCount =
-                Math.min(Runtime.getRuntime().availableProcessors() / 2, credentials == null ? 1 : MAX_LOG_TLS_THREADS);
+                credentials == null ? 0 : Math.min(Runtime.getRuntime().availableProcessors() / 2, MAX_LOG_TLS_THREADS);
         Environment environment = createEnvironment("log", ioThreadCount);
         var logConfig = new LogNodeConfig(
                         config.id(),

@@ -4,11 +4,11 @@ import dev.gangway.log.replication.ClockReport;
 import dev.gangway.log.replication.LocalNode;
 import dev.gangway.runtime.Disk;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -221,7 +221,7 @@ public final class LogClock {
         }
         readySinceNs = readySinceNs == null ? Long.valueOf(node.getNanoTime()) : readySinceNs;
         long timeMs = getTimeMs();
-        long agreeingCount = streamWallClocksMs()
+        long agreeingCount = Arrays.stream(listWallClocksMs())
                 .filter(wallClockMs -> isWithin(wallClockMs, timeMs, TOLERANCE_MS))
                 .count();
         int nodeCount = node.getTopology().nodes().size();
@@ -302,10 +302,9 @@ public final class LogClock {
 
     private void updatePendingStep() {
         long timeMs = getTimeMs();
-        long[] errorsMs = streamWallClocksMs()
-                .map(wallClockMs -> wallClockMs - timeMs)
-                .sorted()
-                .toArray();
+        long[] errorsMs = listWallClocksMs();
+        Arrays.setAll(errorsMs, index -> errorsMs[index] - timeMs);
+        Arrays.sort(errorsMs);
         long lowerMs = errorsMs[(errorsMs.length - 1) / 2];
         long stepMs = SteadyClock.isStep(lowerMs) && !SteadyClock.isStep(errorsMs[errorsMs.length / 2] - lowerMs)
                 ? lowerMs
@@ -318,11 +317,14 @@ public final class LogClock {
         pendingStepMs = stepMs;
     }
 
-    private LongStream streamWallClocksMs() {
-        return LongStream.concat(
-                LongStream.of(node.getLoop().getCurrentTimeMs()),
-                peerClocks.values().stream()
-                        .mapToLong(peer -> peer.report.wallClockMs() + node.getElapsedMs(peer.receivedNs)));
+    private long[] listWallClocksMs() {
+        long[] clocksMs = new long[1 + peerClocks.size()];
+        int count = 0;
+        clocksMs[count++] = node.getLoop().getCurrentTimeMs();
+        for (PeerClock peer : peerClocks.values()) {
+            clocksMs[count++] = peer.report.wallClockMs() + node.getElapsedMs(peer.receivedNs);
+        }
+        return clocksMs;
     }
 
     private boolean isStepShared() {

@@ -1,8 +1,14 @@
 package dev.gangway.log.fault;
 
-/** What a Produce request reveals about its client. {@code requestTimeoutMs} is the client's own only in Java. */
-public record ProducerClient(Kind kind, int requestTimeoutMs) {
-    public static final ProducerClient UNKNOWN = new ProducerClient(Kind.OTHER, 0);
+/**
+ * What a Produce request reveals about its client.
+ *
+ * @param requestTimeoutMs the client's own only in Java
+ * @param requestLimit how many unanswered requests the client is known to allow; 1 unless it has recently had several
+ * @param throttled whether the request follows a throttle, so that the read clock has waited for it
+ */
+public record ProducerClient(Kind kind, int requestTimeoutMs, int requestLimit, boolean throttled) {
+    public static final ProducerClient UNKNOWN = new ProducerClient(Kind.OTHER, 0, 1, false);
 
     /** How a client leaves a silent node. */
     public enum Kind {

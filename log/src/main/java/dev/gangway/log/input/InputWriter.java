@@ -3,6 +3,7 @@ package dev.gangway.log.input;
 import dev.gangway.log.clock.LogClock;
 import dev.gangway.log.fault.ClientQueueMonitor;
 import dev.gangway.log.fault.FaultReporter;
+import dev.gangway.log.fault.ProducerClient;
 import dev.gangway.log.fault.ProducerMonitor;
 import dev.gangway.log.node.NodeServices;
 import dev.gangway.log.node.PartitionService.ProduceResult;
@@ -12,7 +13,6 @@ import dev.gangway.log.partition.PartitionTable;
 import dev.gangway.log.partition.ProducerTable;
 import dev.gangway.log.partition.ShardState;
 import dev.gangway.log.partition.StoredBatchReader;
-import dev.gangway.log.replication.FlushPolicy;
 import dev.gangway.log.replication.Leader;
 import dev.gangway.log.replication.LocalNode;
 import dev.gangway.log.storage.Buffers;
@@ -24,6 +24,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -43,6 +44,8 @@ public final class InputWriter {
     private final MissingSequences missingSequences;
     private final LogClock clock;
     private final ReadClock readClock;
+    private final ReadTimer readTimer;
+    private final InputCadence cadence;
     private final ClientQueueMonitor clientQueues;
     private final FaultReporter faults;
     private final ReportRepeater repeater;
@@ -64,6 +67,9 @@ public final class InputWriter {
         topicId = topic.id();
         producers = new ProducerMonitor(topic, shardId);
         readClock = new ReadClock(node.getLoop(), leader, services.faults(), producers, topicId, readClockListener);
+        readTimer = new ReadTimer(node.getLoop(), clock::getTimeMs, this::advanceClockTo);
+        cadence = new InputCadence(node.getNanoTime());
+        leader.setFlushListener(() -> cadence.recordFlush(node.getNanoTime()));
         clientQueues = services.faults().getClientQueues();
         long clockAgeMs = state.getClockMs() == 0 ? -1 : Math.max(0, clock.getTimeMs() - state.getClockMs());
         faults = new FaultReporter(services.faults(), leader, topicId, clockAgeMs);
@@ -80,19 +86,22 @@ public final class InputWriter {
     }
 
     /** A batch is checked against the entries before its own, so a repeated partition starts another entry. */
-    public void appendBatches(long connectionId, List<ProducedBatch> batches) {
+    public void appendBatches(long connectionId, ProducerClient client, List<ProducedBatch> batches) {
         BitSet partitions = new BitSet();
         int firstIndex = 0;
         for (int index = 0; index < batches.size(); index++) {
             int partition = batches.get(index).partition();
             if (partitions.get(partition)) {
-                appendEntry(connectionId, batches.subList(firstIndex, index));
+                appendEntry(connectionId, client, batches.subList(firstIndex, index));
                 partitions.clear();
                 firstIndex = index;
             }
             partitions.set(partition);
         }
-        appendEntry(connectionId, batches.subList(firstIndex, batches.size()));
+        appendEntry(connectionId, client, batches.subList(firstIndex, batches.size()));
+        if (client.throttled()) {
+            readClock.retryAdvance();
+        }
     }
 
     public MissingSequences getSequenceGaps() {
@@ -112,7 +121,7 @@ public final class InputWriter {
     }
 
     /** Appends those of {@code batches} that are next in their sequence, and answers all of them. */
-    private void appendEntry(long connectionId, List<ProducedBatch> batches) {
+    private void appendEntry(long connectionId, ProducerClient client, List<ProducedBatch> batches) {
         int bodyBytes = 0;
         for (ProducedBatch batch : batches) {
             bodyBytes += PartitionTable.BATCH_PREFIX_BYTES + batch.data().readableBytes();
@@ -121,6 +130,7 @@ public final class InputWriter {
         long timeMs = advanceClock();
         ByteBuf entry = leader.allocateEntry(EntryType.INPUT_BATCHES, bodyBytes);
         List<Answer> answers = new ArrayList<>(batches.size());
+        long readClockMs = -1;
         for (ProducedBatch batch : batches) {
             int ordinal = state.getPartitions().findOrdinal(topicId, batch.partition());
             ProducerTable.SequenceCheck check = state.getProducers()
@@ -149,17 +159,18 @@ public final class InputWriter {
                     if (expectsOtherOffset(batch.data(), endOffset)) {
                         answers.add(new Answer(batch.callback(), createRefusal(Status.OFFSET_OUT_OF_RANGE)));
                     } else {
-                        writeBatch(entry, connectionId, batch, baseOffset, timeMs);
+                        int index = writeBatch(entry, connectionId, batch, baseOffset, timeMs);
+                        // After the first batch, which ends its producer's silence.
+                        readClockMs = readClockMs < 0 ? readClock.updateTimeMs(timeMs) : readClockMs;
+                        sealBatch(entry, index, readClockMs);
                         answers.add(new Answer(batch.callback(), new ProduceResult(Status.OK, baseOffset, timeMs)));
                     }
                 }
             }
         }
+        long flushDelayNs = cadence.recordEntry(connectionId, client.requestLimit(), node.getNanoTime());
         // Even without a batch, the entry carries the time that advanceClock has accounted for.
-        leader.appendEntry(
-                entry,
-                timeMs,
-                clientQueues.hasLimitedProducer(topicId) ? FlushPolicy.IMMEDIATE : FlushPolicy.AFTER_INTERVAL);
+        leader.appendEntry(entry, timeMs, clientQueues.hasLimitedProducer(topicId) ? 0 : flushDelayNs);
         // A refusal waits too: a deposed leader lacks the batches that its successor has accepted.
         leader.awaitCommit(committed -> answers.forEach(
                 answer -> answer.callback.accept(committed ? answer.result : createRefusal(Status.NOT_LEADER))));
@@ -187,7 +198,8 @@ public final class InputWriter {
                 && batch.getLong(index + RecordBatches.BASE_OFFSET_OFFSET) != endOffset;
     }
 
-    private void writeBatch(ByteBuf entry, long connectionId, ProducedBatch batch, long baseOffset, long timeMs) {
+    /** Returns the index of the batch in {@code entry}. */
+    private int writeBatch(ByteBuf entry, long connectionId, ProducedBatch batch, long baseOffset, long timeMs) {
         int partition = batch.partition();
         int index = entry.writeInt(topicId).writeInt(partition).writerIndex();
         entry.writeBytes(batch.data(), batch.data().readerIndex(), batch.data().readableBytes());
@@ -208,9 +220,13 @@ public final class InputWriter {
         entry.setLong(index + RecordBatches.BASE_OFFSET_OFFSET, baseOffset);
         entry.setInt(index + RecordBatches.LEADER_EPOCH_OFFSET, StoredBatchReader.NO_LEADER_EPOCH);
         entry.setShort(index + RecordBatches.ATTRIBUTES_OFFSET, attributes);
-        // With a log append time, consumers ignore the base timestamp.
-        entry.setLong(index + RecordBatches.BASE_TIMESTAMP_OFFSET, readClock.updateTimeMs(timeMs));
         entry.setLong(index + RecordBatches.MAX_TIMESTAMP_OFFSET, timeMs);
+        return index;
+    }
+
+    private static void sealBatch(ByteBuf entry, int index, long readClockMs) {
+        // With a log append time, consumers ignore the base timestamp.
+        entry.setLong(index + RecordBatches.BASE_TIMESTAMP_OFFSET, readClockMs);
         entry.setInt(index + RecordBatches.CRC_OFFSET, RecordBatches.computeCrc(entry, index));
     }
 
@@ -239,7 +255,7 @@ public final class InputWriter {
             writeLongs(entry, transitions.resumedProducerIds());
             writeLongs(entry, transitions.pausedProducerIds());
             closedProducerIds.clear();
-            leader.appendEntry(entry, timeMs, FlushPolicy.IMMEDIATE);
+            leader.appendEntry(entry, timeMs, cadence.computeDelayNs(true, node.getNanoTime()));
         }
 
         return timeMs;
@@ -260,24 +276,33 @@ public final class InputWriter {
         producers.removeIdleProducers(state.getClockMs());
     }
 
+    /** See {@link InputCadence#findNextFlushDelayNs}. */
+    public long findNextFlushDelayNs() {
+        return cadence.findNextFlushDelayNs(node.getNanoTime());
+    }
+
+    /** Makes {@link #getReadClockMs} reach {@code minClockMs}. See {@link ReadTimer#requestRead}. */
+    public void requestRead(long minClockMs) {
+        readTimer.requestRead(minClockMs);
+    }
+
     /**
-     * Writes a clock entry if the clock has reached {@code minClockMs} and no entry has. So a lightly loaded shard syncs
-     * once for each barrier, and not at all without readers.
-     *
-     * @return the time after which to call again; 0 if the log has such an entry, which the read clock will soon reach
+     * Writes a clock entry unless a batch has carried {@code readMs}. So a shard syncs once for each barrier, and an idle one
+     * not at all without readers.
      */
-    public long advanceClockTo(long minClockMs) {
-        if (state.getClockMs() < minClockMs && clock.getTimeMs() >= minClockMs && leader.isElected()) {
+    private long advanceClockTo(long readMs) {
+        if (!leader.isElected()) {
+            return state.getClockMs();
+        }
+        cadence.recordRead(readMs, node.getNanoTime() - TimeUnit.MILLISECONDS.toNanos(clock.getTimeMs() - readMs));
+        if (state.getClockMs() < readMs) {
             long timeMs = advanceClock();
             if (timeMs > state.getClockMs()) {
-                leader.appendEntry(leader.allocateEntry(EntryType.CLOCK, 0), timeMs, FlushPolicy.AFTER_INTERVAL);
+                leader.appendEntry(leader.allocateEntry(EntryType.CLOCK, 0), timeMs, InputCadence.READ_GRACE_NS);
             }
         }
-        if (state.getClockMs() < minClockMs) {
-            return Math.max(clock.isStorable() ? 1 : NodeServices.TICK_MS, minClockMs - clock.getTimeMs());
-        }
         readClock.requestAdvance();
-        return 0;
+        return state.getClockMs();
     }
 
     /** See {@link ReadClock#getCommittedMs}. */

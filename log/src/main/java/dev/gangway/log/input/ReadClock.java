@@ -7,6 +7,7 @@ import dev.gangway.log.fault.ReadBarrier;
 import dev.gangway.log.replication.Leader;
 import dev.gangway.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The time up to which an input shard's leader has appended every batch that reached its sockets, during one term.
@@ -32,7 +33,7 @@ public final class ReadClock {
     private long requestedMs;
     private long requestedNs;
     private long committedMs;
-    private boolean retryScheduled;
+    private EventLoop.@Nullable Timer retryTimer;
 
     /** {@code commitListener} runs when {@link #getCommittedMs} advances without a commit. */
     ReadClock(
@@ -85,14 +86,21 @@ public final class ReadClock {
             long elapsedMs = TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - startNs);
             long lagMs = Math.min(findClientWaitMs(clockMs + elapsedMs), MAX_LAG_MS) - elapsedMs;
             publishTime(clockMs - Math.max(0, lagMs));
-            if (lagMs > 0 && !retryScheduled) {
-                retryScheduled = true;
-                loop.scheduleTask(RETRY_INTERVAL_NS, () -> {
-                    retryScheduled = false;
-                    awaitReads(requestedMs, requestedNs);
-                });
+            if (lagMs <= 0) {
+                leader.requestFlush();
+            } else if (retryTimer == null) {
+                retryTimer = loop.scheduleTask(RETRY_INTERVAL_NS, this::retryAdvance);
             }
         });
+    }
+
+    /** Repeats a {@link #requestAdvance} that waits for a client. */
+    void retryAdvance() {
+        if (retryTimer != null) {
+            retryTimer.cancel();
+            retryTimer = null;
+            awaitReads(requestedMs, requestedNs);
+        }
     }
 
     private void publishTime(long clockMs) {

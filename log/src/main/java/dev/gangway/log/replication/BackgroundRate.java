@@ -4,28 +4,26 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's limit on the bytes of one kind of background work. Its busy replicas divide a fixed rate equally, and each one also
- * gets a multiple of what is appended to it. So the work outruns retention at any load.
+ * A node's limit on the bytes of one kind of background work. Its busy replicas divide a fixed rate equally, and each one
+ * adds what its own log requires.
  */
 final class BackgroundRate {
     private static final long MAX_CREDIT_BYTES = 16 << 20;
 
     private final long bytesPerSecond;
-    private final int appendFactor;
     private int activeShareCount;
     private boolean suspended;
 
-    private BackgroundRate(long bytesPerSecond, int appendFactor) {
+    private BackgroundRate(long bytesPerSecond) {
         this.bytesPerSecond = bytesPerSecond;
-        this.appendFactor = appendFactor;
     }
 
     static BackgroundRate createCopyRate() {
-        return new BackgroundRate(64 << 20, 2);
+        return new BackgroundRate(64 << 20);
     }
 
     static BackgroundRate createScrubRate() {
-        return new BackgroundRate(4 << 20, 1);
+        return new BackgroundRate(4 << 20);
     }
 
     void setSuspended(boolean isSuspended) {
@@ -41,26 +39,21 @@ final class BackgroundRate {
         private boolean active;
         private long creditBytes;
         private long updateNs;
-        private long logEndPosition;
         private @Nullable Runnable deferredTask;
 
-        /** Called on every tick while the replica has work. */
-        void addCredit(long nowNs, long newLogEndPosition) {
+        /** Called on every tick while the replica has work. {@code extraBytes} is its own addition since the last call. */
+        void addCredit(long nowNs, long extraBytes) {
             if (active) {
                 long elapsedMs = TimeUnit.NANOSECONDS.toMillis(nowNs - updateNs);
-                long appendedBytes = Math.min(MAX_CREDIT_BYTES, newLogEndPosition - logEndPosition);
                 creditBytes = Math.min(
                         MAX_CREDIT_BYTES,
-                        creditBytes
-                                + bytesPerSecond * elapsedMs / 1_000 / activeShareCount
-                                + appendFactor * appendedBytes);
+                        creditBytes + bytesPerSecond * elapsedMs / 1_000 / activeShareCount + extraBytes);
             } else {
                 active = true;
                 activeShareCount++;
                 creditBytes = 1;
             }
             updateNs = nowNs;
-            logEndPosition = newLogEndPosition;
             if (creditBytes > 0 && !suspended) {
                 runDeferredTask();
             }

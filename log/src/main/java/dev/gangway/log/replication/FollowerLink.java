@@ -5,15 +5,17 @@ import dev.gangway.log.storage.ShardLog;
 import dev.gangway.runtime.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's side of its session with one follower.
  *
  * <p>Steps: fence, receive a promise, wait for the election, truncate the follower if its log diverges, then stream
- * entries without waiting for acknowledgements. A closed connection returns to the first step.
+ * entries without waiting for acknowledgements. The end of the session returns to the first step.
  */
-final class FollowerLink implements PeerConnection.Listener {
+final class FollowerLink {
+    static final long NO_SESSION = 0;
     static final int CHUNK_BYTES = 1 << 20;
     static final long MAX_UNSYNCED_BYTES = 16 << 20;
 
@@ -26,17 +28,27 @@ final class FollowerLink implements PeerConnection.Listener {
     /** Above this total for one peer, each shard of this node waits at {@link #CHUNK_BYTES} unsynced. */
     private static final long MAX_PEER_UNSYNCED_BYTES = 2 * MAX_UNSYNCED_BYTES;
 
-    private static final long KEEP_ALIVE_INTERVAL_MS = 250;
+    /** A follower that has refused sessions for this long is asked less often. */
+    private static final long FAST_RETRY_PERIOD_MS = 1_000;
+
+    private static final long SLOW_RETRY_INTERVAL_MS = 200;
 
     private final LocalNode node;
     private final Leader leader;
     private final ShardStore store;
     private final String peerId;
-    private final PeerConnection connection;
+    private final ReplicationChannel channel;
     private final LagTracker lag;
     private PeerMessage.@Nullable Promise promise;
     private @Nullable Progress stream;
-    private long keepAliveNs;
+    private long sessionId = NO_SESSION;
+    private long fenceNs;
+
+    /** Whether the follower has accepted the session, so that any message of its node shows that it is alive. */
+    private boolean accepted;
+
+    /** When it was last known to be alive, while it has accepted none. */
+    private long lastContactNs;
 
     /** The progress of an aligned follower. */
     private static final class Progress {
@@ -45,6 +57,7 @@ final class FollowerLink implements PeerConnection.Listener {
         long syncedPosition;
         long joinPosition;
         long sentCommitPosition;
+        boolean sentSinceTick;
         boolean reading;
         boolean readFailed;
 
@@ -63,48 +76,72 @@ final class FollowerLink implements PeerConnection.Listener {
         this.leader = leader;
         this.store = store;
         this.peerId = peerId;
-        connection = new PeerConnection(node, peerId, this);
+        channel = node.getChannel(peerId, leader.getShard().kind());
+        channel.addLink(this);
+        lastContactNs = node.getNanoTime();
         lag = new LagTracker(node.getNanoTime());
     }
 
     void handleTick() {
-        connection.maintainConnection();
-        if (Math.min(connection.getSilenceMs(), node.getElapsedMs(keepAliveNs)) >= KEEP_ALIVE_INTERVAL_MS) {
-            keepAliveNs = node.getNanoTime();
-            connection.sendMessage(new PeerMessage.KeepAlive());
+        if (sessionId == NO_SESSION
+                && (getSilenceMs() <= FAST_RETRY_PERIOD_MS || node.getElapsedMs(fenceNs) >= SLOW_RETRY_INTERVAL_MS)) {
+            openSession();
         }
-        if (stream != null && stream.sentCommitPosition < leader.getCommitPosition()) {
-            sendEntries(stream, Unpooled.EMPTY_BUFFER);
+        if (stream != null) {
+            // The entries of a busy shard carry the commit position.
+            if (!stream.sentSinceTick && stream.sentCommitPosition < leader.getCommitPosition()) {
+                sendEntries(stream, Unpooled.EMPTY_BUFFER);
+            }
+            stream.sentSinceTick = false;
+            recordLag(stream);
         }
         streamEntries();
     }
 
-    @Override
-    public void onConnect() {
-        keepAliveNs = node.getNanoTime();
-        connection.sendMessage(new PeerMessage.Fence(
-                node.getTopology().clusterId(), leader.getShard().id(), leader.getTerm()));
+    private void openSession() {
+        sessionId = channel.openSession(this);
+        if (sessionId != NO_SESSION) {
+            fenceNs = node.getNanoTime();
+            sendMessage(new PeerMessage.Fence(
+                    sessionId, node.getTopology().clusterId(), leader.getShard().id(), leader.getTerm()));
+        }
     }
 
-    @Override
-    public void onMessage(PeerMessage message, ByteBuf payload) {
+    private void sendMessage(PeerMessage.SessionMessage message) {
+        channel.sendMessage(message, Unpooled.EMPTY_BUFFER);
+    }
+
+    void handleMessage(PeerMessage.SessionMessage message) {
+        accepted = true;
         if (message instanceof PeerMessage.Promise received && promise == null) {
             promise = received;
             leader.handlePromise(this);
         } else if (!(message instanceof PeerMessage.Ack ack)) {
             throw new MalformedFrameException("unexpected " + message.getClass().getSimpleName());
         } else if (stream != null) {
-            stream.syncedPosition = ack.syncedPosition();
+            Progress current = stream;
+            current.syncedPosition = ack.syncedPosition();
             streamEntries();
             leader.advanceCommit();
-            lag.recordPositions(ack.syncedPosition(), leader.getCommitPosition(), node.getNanoTime());
+            recordLag(current);
         }
     }
 
-    @Override
-    public void onDisconnect() {
+    private void recordLag(Progress current) {
+        lag.recordPositions(current.syncedPosition, leader.getCommitPosition(), node.getNanoTime());
+    }
+
+    void handleSessionEnd() {
+        lastContactNs = node.getNanoTime() - TimeUnit.MILLISECONDS.toNanos(getSilenceMs());
+        accepted = false;
+        sessionId = NO_SESSION;
         promise = null;
         stream = null;
+    }
+
+    private void closeSession() {
+        channel.closeSession(sessionId);
+        handleSessionEnd();
     }
 
     /** Truncates the follower, which then promises again, or starts the stream. Called once the leader is elected. */
@@ -116,7 +153,7 @@ final class FollowerLink implements PeerConnection.Listener {
         LogSummary ownLog = LogSummary.summarizeStore(store);
         if (current.log().needsTruncation(ownLog)) {
             promise = null;
-            connection.sendMessage(new PeerMessage.Truncate(current.log().findRetainedEnd(ownLog)));
+            sendMessage(new PeerMessage.Truncate(sessionId, current.log().findRetainedEnd(ownLog)));
             return;
         }
         Progress started = new Progress();
@@ -124,7 +161,7 @@ final class FollowerLink implements PeerConnection.Listener {
         started.nextPosition = started.startPosition;
         started.joinPosition = current.healthy() ? 0 : leader.appendJoin(current.incarnation());
         stream = started;
-        connection.sendMessage(new PeerMessage.KeepAlive());
+        sendMessage(new PeerMessage.RequestAck(sessionId));
     }
 
     /** Sends entries, from the cache or the disk, while the follower has fewer than the limit unsynced. */
@@ -141,7 +178,7 @@ final class FollowerLink implements PeerConnection.Listener {
         if (!log.containsPosition(current.nextPosition)
                 || (current.readFailed && current.nextPosition < store.findTailPosition())) {
             // The next session skips to the tail.
-            connection.closeConnection();
+            closeSession();
             return;
         }
         current.reading = true;
@@ -172,8 +209,11 @@ final class FollowerLink implements PeerConnection.Listener {
     }
 
     private void sendEntries(Progress current, ByteBuf entries) {
+        recordLag(current);
+        current.sentSinceTick = true;
         current.sentCommitPosition = leader.getCommitPosition();
-        connection.sendMessage(new PeerMessage.Replicate(current.sentCommitPosition, current.joinPosition), entries);
+        channel.sendMessage(
+                new PeerMessage.Replicate(sessionId, current.sentCommitPosition, current.joinPosition), entries);
     }
 
     /** Null until the follower has promised. */
@@ -190,7 +230,11 @@ final class FollowerLink implements PeerConnection.Listener {
 
     boolean isInSync() {
         Quorum.Voter voter = getVoter();
-        return stream != null && voter != null && voter.healthy() && lag.isInSync(node.getNanoTime());
+        return stream != null
+                && voter != null
+                && voter.healthy()
+                && getSilenceMs() < LagTracker.MAX_LAG_MS
+                && lag.isInSync(node.getNanoTime());
     }
 
     @Nullable
@@ -203,10 +247,11 @@ final class FollowerLink implements PeerConnection.Listener {
     }
 
     long getSilenceMs() {
-        return connection.getSilenceMs();
+        return accepted ? channel.getSilenceMs() : node.getElapsedMs(lastContactNs);
     }
 
     void close() {
-        connection.closeConnection();
+        closeSession();
+        channel.removeLink(this);
     }
 }

@@ -4,37 +4,37 @@ import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.storage.Entries;
 import dev.gangway.log.storage.EntryType;
 import dev.gangway.log.storage.ShardLog;
-import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 
-/** A replica's side of its session with the leader of one term. It lasts as long as the connection. */
+/** A replica's side of its session with the leader of one term. */
 final class FollowerSession {
     private final LocalNode node;
     private final Replica replica;
-    private final Connection connection;
+    private final PeerHandler handler;
+    private final long id;
     private long commitPosition;
     private long joinPosition = Long.MAX_VALUE;
     private boolean connected = true;
-    private long lastMessageNs;
 
-    FollowerSession(LocalNode node, Replica replica, Connection connection) {
+    FollowerSession(LocalNode node, Replica replica, PeerHandler handler, long id) {
         this.node = node;
         this.replica = replica;
-        this.connection = connection;
-        lastMessageNs = node.getNanoTime();
+        this.handler = handler;
+        this.id = id;
     }
 
     void sendPromise(ShardStore store) {
-        sendMessage(
-                new PeerMessage.Promise(node.getIncarnation(), replica.isHealthy(), LogSummary.summarizeStore(store)));
+        sendMessage(new PeerMessage.Promise(
+                id, node.getIncarnation(), replica.isHealthy(), LogSummary.summarizeStore(store)));
     }
 
     void handleMessage(PeerMessage message, ByteBuf payload) {
-        lastMessageNs = node.getNanoTime();
         ShardStore store = replica.getStore();
-        if (message instanceof PeerMessage.KeepAlive) {
-            sendMessage(new PeerMessage.Ack(store == null ? 0 : store.getLog().getSyncedPosition()));
+        if (message instanceof PeerMessage.RequestAck) {
+            sendMessage(
+                    new PeerMessage.Ack(id, store == null ? 0 : store.getLog().getSyncedPosition()));
         } else if (store != null && message instanceof PeerMessage.Truncate truncate) {
             replica.reloadStore(truncate.position());
         } else if (store != null && message instanceof PeerMessage.Replicate replicate) {
@@ -66,7 +66,7 @@ final class FollowerSession {
     }
 
     void acknowledgeSync(ShardStore store) {
-        sendMessage(new PeerMessage.Ack(store.getLog().getSyncedPosition()));
+        sendMessage(new PeerMessage.Ack(id, store.getLog().getSyncedPosition()));
         checkRecovery(store);
     }
 
@@ -90,14 +90,14 @@ final class FollowerSession {
     }
 
     boolean isLeaderResponsive() {
-        return connected && node.getElapsedMs(lastMessageNs) < Leader.QUORUM_TIMEOUT_MS;
+        return connected && handler.getSilenceMs() < Leader.QUORUM_TIMEOUT_MS;
     }
 
     void close() {
-        connection.close();
+        handler.closeSession(id);
     }
 
     private void sendMessage(PeerMessage message) {
-        connection.sendFrame(PeerMessage.CODEC.encodeMessage(node.getAllocator(), message));
+        handler.sendMessage(message, Unpooled.EMPTY_BUFFER);
     }
 }

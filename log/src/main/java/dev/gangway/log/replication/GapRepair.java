@@ -35,6 +35,7 @@ final class GapRepair implements SegmentRepair.Listener {
     private final long limit;
     private @Nullable SegmentRepair repair;
     private boolean repairedAny;
+    private long creditedPosition;
 
     /** {@code hasWaitingReader} suspends the rate limit. */
     GapRepair(LocalNode node, ShardInfo shard, ShardFiles files, ShardStore store, BooleanSupplier hasWaitingReader) {
@@ -55,7 +56,7 @@ final class GapRepair implements SegmentRepair.Listener {
         for (EntryFetcher listing : List.copyOf(listings)) {
             listing.listSegments(gaps, bases -> addListing(listing, bases));
         }
-        rate.addCredit(node.getNanoTime(), store.getLog().getEndPosition());
+        addCredit();
         if (listings.isEmpty()) {
             repairNextSegment();
         }
@@ -114,7 +115,7 @@ final class GapRepair implements SegmentRepair.Listener {
     void handleTick() {
         List.copyOf(listings).forEach(EntryFetcher::maintainConnection);
         peers.handleTick();
-        rate.addCredit(node.getNanoTime(), store.getLog().getEndPosition());
+        addCredit();
         if (hasWaitingReader.getAsBoolean()) {
             rate.runDeferredTask();
         }
@@ -145,5 +146,12 @@ final class GapRepair implements SegmentRepair.Listener {
         listings.forEach(EntryFetcher::close);
         peers.close();
         rate.release();
+    }
+
+    /** Copies twice what is appended, beside the fixed rate, so that the repair outruns retention at any load. */
+    private void addCredit() {
+        long endPosition = store.getLog().getEndPosition();
+        rate.addCredit(node.getNanoTime(), 2 * (endPosition - creditedPosition));
+        creditedPosition = endPosition;
     }
 }

@@ -4,7 +4,8 @@ import java.util.concurrent.TimeUnit;
 
 /** Measures how long ago the leader committed the oldest entry that one replica has not synced. */
 final class LagTracker {
-    private static final long MAX_LAG_NS = TimeUnit.SECONDS.toNanos(1);
+    static final long MAX_LAG_MS = 1_000;
+    private static final long MAX_LAG_NS = TimeUnit.MILLISECONDS.toNanos(MAX_LAG_MS);
 
     private long sampledCommitPosition = Long.MAX_VALUE;
     private long sampledNs;

@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
@@ -41,6 +42,9 @@ public final class Leader {
     /** The head start of the other replicas over one whose log the previous election could not copy. */
     private static final long FAILED_SOURCE_DELAY_MS = 500;
 
+    /** The longest wait for a flush of a client that may be unable to send meanwhile. A longer one is no stall. */
+    public static final long MAX_BLOCKING_WAIT_NS = 10_000_000;
+
     private enum Phase {
         FENCING,
         ADOPTING,
@@ -54,7 +58,17 @@ public final class Leader {
         void onResult(boolean committed);
     }
 
-    private record CommitWaiter(long position, long sinceNs, CommitCallback callback) {}
+    private static final class CommitWaiter {
+        final long position;
+        final CommitCallback callback;
+        long sinceNs;
+
+        CommitWaiter(long position, long sinceNs, CommitCallback callback) {
+            this.position = position;
+            this.sinceNs = sinceNs;
+            this.callback = callback;
+        }
+    }
 
     private final LocalNode node;
     private final Replica replica;
@@ -67,6 +81,7 @@ public final class Leader {
     private final ClientReads clientReads = new ClientReads();
     private final FlushScheduler flushes;
     private final LagTracker ownLag;
+    private Runnable flushListener = () -> {};
     private Phase phase = Phase.FENCING;
     private @Nullable LogAdoption adoption;
     private @Nullable RecoveryWait loss;
@@ -86,7 +101,7 @@ public final class Leader {
         this.store = store;
         this.term = term;
         createdNs = node.getNanoTime();
-        flushes = new FlushScheduler(node.getLoop(), replica.getShard().kind(), this::flushEntries);
+        flushes = new FlushScheduler(node.getLoop(), this::flushEntries);
         ownLag = new LagTracker(createdNs);
         node.getLeaders().add(this);
         applyReplicaSet();
@@ -238,26 +253,25 @@ public final class Leader {
 
     /** Appends and flushes an entry that leaves the shard's clock as it is. */
     public long appendEntry(ByteBuf entry) {
-        return appendEntry(entry, store.getState().getClockMs(), FlushPolicy.IMMEDIATE);
+        return appendEntry(entry, store.getState().getClockMs(), 0);
     }
 
-    /** Takes ownership of {@code entry}, and returns its end position. */
-    public long appendEntry(ByteBuf entry, long clockMs, FlushPolicy flushPolicy) {
+    /** Takes ownership of {@code entry}, flushes it within {@code maxFlushDelayNs}, and returns its end position. */
+    public long appendEntry(ByteBuf entry, long clockMs, long maxFlushDelayNs) {
         if (store.getLog().getEndPosition() >= rollPosition) {
             rollSegment();
         }
-        return sealAndAppend(entry, clockMs, flushPolicy);
+        return sealAndAppend(entry, clockMs, maxFlushDelayNs);
     }
 
     /** Starts a new segment on every replica. */
     public void rollSegment() {
         ByteBuf entry = allocateEntry(EntryType.SEGMENT_START, 4096);
         store.getState().writeSnapshot(entry);
-        rollPosition =
-                sealAndAppend(entry, store.getState().getClockMs(), FlushPolicy.IMMEDIATE) + replica.getSegmentBytes();
+        rollPosition = sealAndAppend(entry, store.getState().getClockMs(), 0) + replica.getSegmentBytes();
     }
 
-    private long sealAndAppend(ByteBuf entry, long clockMs, FlushPolicy flushPolicy) {
+    private long sealAndAppend(ByteBuf entry, long clockMs, long maxFlushDelayNs) {
         if (phase != Phase.STARTING && phase != Phase.ELECTED) {
             throw new IllegalStateException(
                     "cannot append to shardId=" + getShard().id() + " in phase=" + phase);
@@ -266,14 +280,35 @@ public final class Leader {
         store.appendEntry(entry);
         long unflushedBytes = store.getLog().getEndPosition() - store.getLog().getFlushedPosition();
         // A full chunk gains nothing from waiting, and a backlog's writers wait for its commit.
-        flushes.scheduleFlush(unflushedBytes >= FollowerLink.CHUNK_BYTES ? FlushPolicy.IMMEDIATE : flushPolicy);
+        flushes.scheduleFlush(unflushedBytes >= FollowerLink.CHUNK_BYTES ? 0 : maxFlushDelayNs);
         return store.getLog().getEndPosition();
+    }
+
+    /** Flushes the entries that were appended so far, after the current task. */
+    public void requestFlush() {
+        if (store.getLog().getFlushedPosition() < store.getLog().getEndPosition()) {
+            flushes.scheduleFlush(0);
+        }
+    }
+
+    /** {@code listener} runs with each flush. */
+    public void setFlushListener(Runnable listener) {
+        flushListener = listener;
     }
 
     void flushEntries() {
         if (phase == Phase.CLOSED) {
             return;
         }
+        long earliestStartNs = node.getNanoTime() - MAX_BLOCKING_WAIT_NS;
+        for (Iterator<CommitWaiter> newestFirst = waiters.descendingIterator(); newestFirst.hasNext(); ) {
+            CommitWaiter waiter = newestFirst.next();
+            if (waiter.position <= store.getLog().getFlushedPosition()) {
+                break;
+            }
+            waiter.sinceNs += Math.max(0, earliestStartNs - waiter.sinceNs);
+        }
+        flushListener.run();
         store.getLog().flushEntries();
         // The oldest waiter measures how long replication has stalled.
         awaitCommit(committed -> {});

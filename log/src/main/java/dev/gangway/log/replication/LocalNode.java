@@ -3,12 +3,15 @@ package dev.gangway.log.replication;
 import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.ShardInfo;
+import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.EventLoop;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +25,10 @@ public final class LocalNode {
     private final BackgroundRate scrubRate = BackgroundRate.createScrubRate();
     private final LoadPermits loadPermits;
     private final List<Leader> leaders = new ArrayList<>();
+    private final Map<ChannelKey, ReplicationChannel> channels = new LinkedHashMap<>();
     private LogTopology topology = new LogTopology("", -1, List.of(), List.of(), List.of());
+
+    private record ChannelKey(String peerId, TopicKind kind) {}
 
     public LocalNode(String id, Environment environment) {
         this.id = id;
@@ -87,6 +93,15 @@ public final class LocalNode {
     /** The leaders of this node's shards. Each adds and removes itself. */
     List<Leader> getLeaders() {
         return leaders;
+    }
+
+    ReplicationChannel getChannel(String peerId, TopicKind kind) {
+        return channels.computeIfAbsent(new ChannelKey(peerId, kind), key -> new ReplicationChannel(this, peerId));
+    }
+
+    /** Precedes the ticks of the replicas. */
+    public void maintainChannels() {
+        channels.values().removeIf(channel -> !channel.handleTick());
     }
 
     LoadPermits getLoadPermits() {

@@ -5,17 +5,25 @@ import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Serves one inbound connection of another log node. */
 public final class PeerHandler implements Connection.Listener {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PeerHandler.class);
+
     private final LocalNode node;
     private final Connection connection;
     private final Node owner;
-    private @Nullable FollowerSession session;
+    private final Map<Long, FollowerSession> sessionsById = new LinkedHashMap<>();
+    private long lastMessageNs;
 
     /** What a peer may ask of this node. */
     public interface Node {
@@ -34,16 +42,13 @@ public final class PeerHandler implements Connection.Listener {
     @Override
     public void onFrame(ByteBuf frame) {
         PeerMessage message = PeerMessage.CODEC.decodeMessage(frame);
-        if (session != null) {
-            session.handleMessage(message, frame);
+        lastMessageNs = node.getNanoTime();
+        if (message instanceof PeerMessage.SessionMessage sessionMessage) {
+            handleSessionMessage(sessionMessage, frame);
+        } else if (message instanceof PeerMessage.KeepAlive) {
+            sendMessage(message, Unpooled.EMPTY_BUFFER);
         } else if (message instanceof PeerMessage.Ping ping) {
             sendMessage(owner.answerPing(ping), Unpooled.EMPTY_BUFFER);
-        } else if (message instanceof PeerMessage.Fence fence) {
-            Replica replica = findReplica(fence.clusterId(), fence.shardId());
-            session = replica == null ? null : replica.acceptFence(fence.term(), connection);
-            if (session == null) {
-                connection.close();
-            }
         } else if (message instanceof PeerMessage.ReadEntries request) {
             readEntries(request);
         } else if (message instanceof PeerMessage.ListSegments request) {
@@ -51,6 +56,48 @@ public final class PeerHandler implements Connection.Listener {
         } else {
             throw new MalformedFrameException("unexpected " + message.getClass().getSimpleName());
         }
+    }
+
+    private void handleSessionMessage(PeerMessage.SessionMessage message, ByteBuf payload) {
+        long sessionId = message.sessionId();
+        FollowerSession session = sessionsById.get(sessionId);
+        if (session == null) {
+            if (message instanceof PeerMessage.Fence fence) {
+                openSession(fence);
+            }
+        } else if (message instanceof PeerMessage.EndSession) {
+            sessionsById.remove(sessionId);
+            session.handleDisconnect();
+        } else {
+            try {
+                session.handleMessage(message, payload);
+            } catch (MalformedFrameException e) {
+                LOGGER.warn("Ending the session with a leader: {}", e.getMessage());
+                closeSession(sessionId);
+                session.handleDisconnect();
+            }
+        }
+    }
+
+    private void openSession(PeerMessage.Fence fence) {
+        Replica replica = findReplica(fence.clusterId(), fence.shardId());
+        FollowerSession session = replica == null ? null : replica.acceptFence(fence.term(), this, fence.sessionId());
+        if (session == null) {
+            sendMessage(new PeerMessage.EndSession(fence.sessionId()), Unpooled.EMPTY_BUFFER);
+        } else {
+            sessionsById.put(fence.sessionId(), session);
+        }
+    }
+
+    /** The session receives no further message. */
+    void closeSession(long sessionId) {
+        if (sessionsById.remove(sessionId) != null) {
+            sendMessage(new PeerMessage.EndSession(sessionId), Unpooled.EMPTY_BUFFER);
+        }
+    }
+
+    long getSilenceMs() {
+        return node.getElapsedMs(lastMessageNs);
     }
 
     private void readEntries(PeerMessage.ReadEntries request) {
@@ -106,15 +153,15 @@ public final class PeerHandler implements Connection.Listener {
         return node.getTopology().clusterId().equals(clusterId) ? owner.findReplica(shardId) : null;
     }
 
-    private void sendMessage(PeerMessage message, ByteBuf payload) {
+    void sendMessage(PeerMessage message, ByteBuf payload) {
         connection.sendFrame(PeerMessage.encodeFrame(message, node.getAllocator(), payload));
     }
 
     /** A session outlives its connection, harmlessly, until the next fence replaces it. */
     @Override
     public void onClose() {
-        if (session != null) {
-            session.handleDisconnect();
-        }
+        List<FollowerSession> ended = List.copyOf(sessionsById.values());
+        sessionsById.clear();
+        ended.forEach(FollowerSession::handleDisconnect);
     }
 }

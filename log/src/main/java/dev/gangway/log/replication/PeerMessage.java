@@ -7,48 +7,58 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Messages between log nodes. The first message of a connection gives it one of three purposes: a leader's session with
- * one follower of one shard ({@link Fence}), copying entries ({@link ReadEntries}, {@link ListSegments}), or monitoring ({@link Ping}).
+ * Messages between log nodes. The first message of a connection gives it one of three purposes: the sessions of a node's leaders with
+ * their followers on another node ({@link SessionMessage}), copying entries ({@link ReadEntries}, {@link ListSegments}), or monitoring ({@link Ping}).
  */
 public sealed interface PeerMessage {
     /** Above every version of the workers' protocol, which shares the port. */
-    int VERSION = 133;
+    int VERSION = 134;
 
     MessageCodec<PeerMessage> CODEC = new MessageCodec<>(
             VERSION,
-            List.of(PeerFormats.REPLICATE, PeerFormats.ACK),
+            List.of(PeerFormats.REPLICATE, PeerFormats.ACK, PeerFormats.KEEP_ALIVE, PingFormats.PING, PingFormats.PONG),
             List.of(
                     Fence.class,
                     Promise.class,
                     Truncate.class,
-                    KeepAlive.class,
+                    RequestAck.class,
+                    EndSession.class,
                     ReadEntries.class,
                     EntryData.class,
-                    Ping.class,
-                    Pong.class,
                     ListSegments.class,
                     SegmentList.class));
 
-    /** Opens a session. A replica that is not loaded, or has promised a higher term, closes the connection. */
-    record Fence(String clusterId, int shardId, long term) implements PeerMessage {}
+    /** Belongs to the session of one leader with one follower. The leader's node numbers those of a connection. */
+    sealed interface SessionMessage extends PeerMessage {
+        long sessionId();
+    }
+
+    /** Opens a session. A replica that is not loaded, or has promised a higher term, ends it. */
+    record Fence(long sessionId, String clusterId, int shardId, long term) implements SessionMessage {}
 
     /** The replica accepts no entry of an older leader any more. It ends the session if it stops being healthy. */
-    record Promise(long incarnation, boolean healthy, LogSummary log) implements PeerMessage {}
+    record Promise(long sessionId, long incarnation, boolean healthy, LogSummary log) implements SessionMessage {}
 
     /** Removes the entries from {@code position} on. Answered by another {@link Promise}. */
-    record Truncate(long position) implements PeerMessage {}
+    record Truncate(long sessionId, long position) implements SessionMessage {}
 
     /**
      * The payload holds zero or more entries that continue the follower's log.
      *
      * @param joinPosition a recovering follower is healthy once this position is committed and it has synced it
      */
-    record Replicate(long commitPosition, long joinPosition) implements PeerMessage {}
+    record Replicate(long sessionId, long commitPosition, long joinPosition) implements SessionMessage {}
 
     /** Answered by an {@link Ack}. */
-    record KeepAlive() implements PeerMessage {}
+    record RequestAck(long sessionId) implements SessionMessage {}
 
-    record Ack(long syncedPosition) implements PeerMessage {}
+    record Ack(long sessionId, long syncedPosition) implements SessionMessage {}
+
+    /** From either side. The end of the connection ends all its sessions. */
+    record EndSession(long sessionId) implements SessionMessage {}
+
+    /** The follower's node returns it. It stands for all sessions of the connection. */
+    record KeepAlive() implements PeerMessage {}
 
     /** Reads the files, also those of a replica that is not loaded. A node that cannot tell closes the connection. */
     record ReadEntries(String clusterId, int shardId, long position) implements PeerMessage {}

@@ -2,7 +2,6 @@ package dev.gangway.log.replication;
 
 import dev.gangway.protocol.cluster.ShardInfo;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -17,7 +16,11 @@ final class Quorum {
 
     /** Whether {@code voters} are a majority of healthy replicas, or all replicas that are not abandoned. */
     static boolean canElect(ShardInfo shard, List<Voter> voters) {
-        return voters.stream().filter(Voter::healthy).count() >= shard.countMajority()
+        int healthyCount = 0;
+        for (Voter voter : voters) {
+            healthyCount += voter.healthy ? 1 : 0;
+        }
+        return healthyCount >= shard.countMajority()
                 || findMissingReplicas(shard, voters).isEmpty();
     }
 
@@ -31,7 +34,7 @@ final class Quorum {
     /** The largest position that a majority has synced, and that a quorum which can elect has synced too. */
     static long findSyncedPosition(ShardInfo shard, List<Voter> voters) {
         List<Voter> sorted = new ArrayList<>(voters);
-        sorted.sort(Comparator.comparingLong(Voter::syncedPosition).reversed());
+        sorted.sort((first, second) -> Long.compare(second.syncedPosition, first.syncedPosition));
         for (int voterCount = shard.countCommitQuorum(); voterCount <= sorted.size(); voterCount++) {
             if (canElect(shard, sorted.subList(0, voterCount))) {
                 return sorted.get(voterCount - 1).syncedPosition;

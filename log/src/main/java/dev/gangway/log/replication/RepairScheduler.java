@@ -163,10 +163,11 @@ final class RepairScheduler implements SegmentRepair.Listener {
 
     /** The bytes that the replica lacks: its gaps, and its damaged segments from the first damaged entry on. */
     long getMissingBytes() {
-        return store.getMissingBytes()
-                + failuresByBase.values().stream()
-                        .mapToLong(failed -> failed.failure.end() - failed.failure.position())
-                        .sum();
+        long byteCount = store.getMissingBytes();
+        for (FailedRepair failed : failuresByBase.values()) {
+            byteCount += failed.failure.end() - failed.failure.position();
+        }
+        return byteCount;
     }
 
     /** Null unless readers wait for data that no reachable replica has. */

@@ -12,7 +12,6 @@ import dev.gangway.protocol.cluster.ReplicaProgress;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.protocol.log.LogPosition;
-import dev.gangway.runtime.Connection;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -261,14 +260,14 @@ public final class Replica implements ShardLog.Listener {
 
     /** Returns null if the replica cannot promise {@code term}. */
     @Nullable
-    FollowerSession acceptFence(long term, Connection connection) {
+    FollowerSession acceptFence(long term, PeerHandler handler, long sessionId) {
         ShardStore loadedStore = store;
         if (loadedStore == null || term < promisedTerm) {
             return null;
         }
         promiseTerm(term);
         closeSession();
-        session = new FollowerSession(node, this, connection);
+        session = new FollowerSession(node, this, handler, sessionId);
         session.sendPromise(loadedStore);
         return session;
     }

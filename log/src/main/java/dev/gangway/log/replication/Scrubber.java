@@ -10,10 +10,11 @@ import java.util.function.Consumer;
 
 /**
  * Verifies the checksums of a replica's files, since damage that no read touches would stay unnoticed until the other copies are
- * gone too. A pass runs from the newest segment to the oldest, faster than the log grows, so it reaches every segment.
+ * gone too. A pass runs from the newest segment to the oldest, and takes at most a week, whatever the size of the log.
  */
 final class Scrubber {
     private static final long MIN_PASS_INTERVAL_MS = 60_000;
+    private static final long MAX_PASS_MS = TimeUnit.DAYS.toMillis(7);
     private static final int READ_BYTES = 256 << 10;
 
     private final LocalNode node;
@@ -22,6 +23,8 @@ final class Scrubber {
     private final ShardLog log;
     private final BackgroundRate.Share rate;
     private long passStartNs;
+    private long creditNs;
+    private long passBytesPerMs;
     private boolean running;
 
     Scrubber(LocalNode node, ShardFiles files, ShardStore store) {
@@ -37,11 +40,14 @@ final class Scrubber {
 
     void handleTick() {
         if (running) {
-            rate.addCredit(node.getNanoTime(), log.getEndPosition());
+            rate.addCredit(node.getNanoTime(), passBytesPerMs * node.getElapsedMs(creditNs));
+            creditNs = node.getNanoTime();
         } else if (node.getElapsedMs(passStartNs) >= MIN_PASS_INTERVAL_MS) {
             running = true;
             passStartNs = node.getNanoTime();
-            rate.addCredit(passStartNs, log.getEndPosition());
+            creditNs = passStartNs;
+            passBytesPerMs = log.getSizeBytes() / MAX_PASS_MS;
+            rate.addCredit(passStartNs, 0);
             verifyPreviousSegment(log.getSyncedPosition());
         }
     }

@@ -37,7 +37,7 @@ record AppendRequest(Shard shard, LogRequest.Append request, ByteBuf payload, Re
         } else if (!hasAllPartitions()) {
             responder.sendRetry("shardId=" + request.shardId() + " does not hold every partition of the append");
         } else {
-            answerAfterCommit(leader, writer.appendRanges(request.ranges(), payload));
+            answerAfterCommit(leader, writer.appendRanges(responder.connection(), request.ranges(), payload));
         }
         payload.release();
         return true;

@@ -97,7 +97,7 @@ final class InboundConnection implements Connection.Listener {
                         .allMatch(position -> shard.hasPartition(request.topicId(), position.partition()))) {
             responder.sendNotLeader(request.shardId());
         } else if (shard.getInfo().kind() == TopicKind.INPUT) {
-            shard.getWaitingRequests().submitRequest(new InputFetch(node.getLoop(), shard, request, responder));
+            shard.getWaitingRequests().submitRequest(new InputFetch(shard, request, responder));
         } else if (leader != null) {
             InputRequests.fetchRows(leader, request, responder);
         } else {

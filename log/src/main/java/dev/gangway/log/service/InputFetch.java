@@ -4,20 +4,14 @@ import dev.gangway.log.input.InputWriter;
 import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.replication.Leader;
 import dev.gangway.protocol.log.LogRequest;
-import dev.gangway.runtime.EventLoop;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /** A worker's read of an input shard. It waits while this node is being elected, and until the committed read clock has reached the requested time, or a record has arrived. */
 final class InputFetch implements WaitingRequests.Request {
-    private final EventLoop loop;
     private final Shard shard;
     private final LogRequest.FetchInput request;
     private final Responder responder;
-    private EventLoop.@Nullable Timer clockTimer;
 
-    InputFetch(EventLoop loop, Shard shard, LogRequest.FetchInput request, Responder responder) {
-        this.loop = loop;
+    InputFetch(Shard shard, LogRequest.FetchInput request, Responder responder) {
         this.shard = shard;
         this.request = request;
         this.responder = responder;
@@ -28,17 +22,16 @@ final class InputFetch implements WaitingRequests.Request {
         Leader leader = shard.getServingLeader();
         if (leader == null) {
             if (shard.isBecomingLeader()) {
-                cancelTimer();
                 return false;
             }
             rejectRequest();
         } else if (findReadClockMs(leader) >= request.minClockMs()
                 || (request.untilFirstRecord() && hasUnreadRecord(leader.getStore()))) {
-            cancelTimer();
             InputRequests.fetchInput(leader, request, findReadClockMs(leader), responder);
         } else {
-            if (clockTimer == null) {
-                clockTimer = loop.scheduleTask(0, this::advanceClock);
+            InputWriter writer = shard.getInputWriter();
+            if (writer != null) {
+                writer.requestRead(request.minClockMs());
             }
             return false;
         }
@@ -57,24 +50,8 @@ final class InputFetch implements WaitingRequests.Request {
         });
     }
 
-    private void advanceClock() {
-        InputWriter writer = shard.getInputWriter();
-        long remainingMs = writer == null ? 0 : writer.advanceClockTo(request.minClockMs());
-        if (remainingMs > 0) {
-            clockTimer = loop.scheduleTask(TimeUnit.MILLISECONDS.toNanos(remainingMs), this::advanceClock);
-        }
-    }
-
-    private void cancelTimer() {
-        if (clockTimer != null) {
-            clockTimer.cancel();
-            clockTimer = null;
-        }
-    }
-
     @Override
     public void rejectRequest() {
-        cancelTimer();
         responder.sendNotLeader(request.shardId());
     }
 

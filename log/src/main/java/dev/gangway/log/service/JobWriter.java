@@ -5,21 +5,23 @@ import dev.gangway.log.partition.JobProgress;
 import dev.gangway.log.partition.PartitionTable;
 import dev.gangway.log.partition.ShardState;
 import dev.gangway.log.partition.StoredBatchReader;
-import dev.gangway.log.replication.FlushPolicy;
 import dev.gangway.log.replication.Leader;
 import dev.gangway.log.storage.Entries;
 import dev.gangway.log.storage.EntryType;
 import dev.gangway.protocol.cluster.JobFence;
+import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.protocol.log.OutputPosition;
 import dev.gangway.protocol.log.RecordBatches;
+import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.LongObjectHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 
 /** Builds the entries of a job's shard during one term: workers' ranges and the coordinator's fences. */
 final class JobWriter {
@@ -29,10 +31,15 @@ final class JobWriter {
     private final Leader leader;
     private final ShardState state;
     private final LogClock clock;
+    private final LongSupplier nanoClock;
+    private final AppendRounds rounds;
 
-    JobWriter(Leader leader, LogClock clock) {
+    JobWriter(Leader leader, TopicKind kind, LogClock clock, LongSupplier nanoClock) {
         this.leader = leader;
         this.clock = clock;
+        this.nanoClock = nanoClock;
+        rounds = new AppendRounds(kind);
+        leader.setFlushListener(rounds::recordFlush);
         state = leader.getStore().getState();
     }
 
@@ -46,7 +53,7 @@ final class JobWriter {
                             .writeLong(fence.number())
                             .writeLong(fence.baseEpoch())
                             .writeBoolean(dataLost),
-                    FlushPolicy.IMMEDIATE);
+                    0);
         }
     }
 
@@ -54,7 +61,7 @@ final class JobWriter {
      * Appends, as one entry, the validated ranges that continue their partitions, and returns the others. Does not
      * release {@code payload}.
      */
-    List<LogResponse.Refusal> appendRanges(List<LogRequest.Range> ranges, ByteBuf payload) {
+    List<LogResponse.Refusal> appendRanges(Connection writer, List<LogRequest.Range> ranges, ByteBuf payload) {
         List<LogResponse.Refusal> refusals = new ArrayList<>(0);
         List<AcceptedRange> accepted = new ArrayList<>(ranges.size());
         PartitionTable partitions = state.getPartitions();
@@ -79,7 +86,7 @@ final class JobWriter {
             // Several streams of a partition may share the entry.
             LongObjectHashMap<Long> endOffsets = new LongObjectHashMap<>(2 * accepted.size());
             accepted.forEach(range -> range.writeBatches(entry, endOffsets));
-            appendEntry(entry, FlushPolicy.AFTER_INTERVAL);
+            appendEntry(entry, rounds.recordAppend(writer, nanoClock.getAsLong()));
         }
         return refusals;
     }
@@ -141,7 +148,7 @@ final class JobWriter {
         return size;
     }
 
-    private void appendEntry(ByteBuf entry, FlushPolicy flushPolicy) {
-        leader.appendEntry(entry, Math.max(state.getClockMs(), clock.getTimeMs()), flushPolicy);
+    private void appendEntry(ByteBuf entry, long maxFlushDelayNs) {
+        leader.appendEntry(entry, Math.max(state.getClockMs(), clock.getTimeMs()), maxFlushDelayNs);
     }
 }

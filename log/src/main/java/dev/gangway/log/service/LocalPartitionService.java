@@ -23,7 +23,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -98,9 +97,9 @@ final class LocalPartitionService implements PartitionService {
     @Override
     public void appendBatches(long connectionId, ProducerClient client, int topicId, List<ProducedBatch> batches) {
         Map<Integer, List<ProducedBatch>> batchesByShardId = new TreeMap<>();
+        TopicInfo topic = shards.findTopic(topicId);
         for (ProducedBatch batch : batches) {
-            TopicInfo topic = findTopic(topicId, batch.partition());
-            if (topic == null || topic.kind() != TopicKind.INPUT) {
+            if (topic == null || topic.kind() != TopicKind.INPUT || !topic.hasPartition(batch.partition())) {
                 batch.callback().accept(InputWriter.createRefusal(Status.UNKNOWN_PARTITION));
             } else {
                 batchesByShardId
@@ -125,7 +124,7 @@ final class LocalPartitionService implements PartitionService {
                                 batch.data(),
                                 requestsRefresh);
             }
-            produceToShard(connectionId, topicId, shardId, shardBatches, requestsRefresh);
+            produceToShard(connectionId, client, topicId, shardId, shardBatches, requestsRefresh);
         });
     }
 
@@ -139,7 +138,12 @@ final class LocalPartitionService implements PartitionService {
     }
 
     private void produceToShard(
-            long connectionId, int topicId, int shardId, List<ProducedBatch> batches, boolean requestsRefresh) {
+            long connectionId,
+            ProducerClient client,
+            int topicId,
+            int shardId,
+            List<ProducedBatch> batches,
+            boolean requestsRefresh) {
         Shard shard = shards.findShard(shardId);
         if (shard != null && shard.isBecomingLeader()) {
             // The producer's other batches wait behind these, as they would after a refusal.
@@ -149,14 +153,15 @@ final class LocalPartitionService implements PartitionService {
                             node,
                             shard,
                             batches,
-                            () -> appendOrRefuse(connectionId, topicId, shard, batches, requestsRefresh)));
+                            () -> appendOrRefuse(connectionId, client, topicId, shard, batches, requestsRefresh)));
         } else {
-            appendOrRefuse(connectionId, topicId, shard, batches, requestsRefresh);
+            appendOrRefuse(connectionId, client, topicId, shard, batches, requestsRefresh);
         }
     }
 
     private void appendOrRefuse(
             long connectionId,
+            ProducerClient client,
             int topicId,
             @Nullable Shard shard,
             List<ProducedBatch> batches,
@@ -173,7 +178,7 @@ final class LocalPartitionService implements PartitionService {
         } else if (!shard.hasSpace()) {
             refuseBatches(topicId, batches, Status.NO_SPACE);
         } else {
-            writer.appendBatches(connectionId, batches);
+            writer.appendBatches(connectionId, client, batches);
             return;
         }
         if (writer != null) {
@@ -190,6 +195,13 @@ final class LocalPartitionService implements PartitionService {
     private void refuseBatches(int topicId, List<ProducedBatch> batches, Status status) {
         services.reportRefusal(topicId, batches, status);
         batches.forEach(batch -> batch.callback().accept(InputWriter.createRefusal(status)));
+    }
+
+    @Override
+    public long findNextFlushDelayNs(int shardId) {
+        Shard shard = shards.findShard(shardId);
+        InputWriter writer = shard == null ? null : shard.getInputWriter();
+        return writer == null ? 0 : writer.findNextFlushDelayNs();
     }
 
     @Override
@@ -283,11 +295,7 @@ final class LocalPartitionService implements PartitionService {
 
     @Override
     public long getAppendBytesPerSecond() {
-        return shards.getShards().stream()
-                .map(Shard::getRecentAppends)
-                .filter(Objects::nonNull)
-                .mapToLong(RecentAppends::getBytesPerSecond)
-                .sum();
+        return shards.getAppendBytesPerSecond();
     }
 
     @Override

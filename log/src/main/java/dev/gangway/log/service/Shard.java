@@ -115,7 +115,9 @@ final class Shard implements BudgetedShard {
                     ? new InputWriter(
                             services, elected, topics.get(0), getInfo().id(), waitingRequests::retryRequests)
                     : null;
-            jobWriter = elected != null && !input ? new JobWriter(elected, services.clock()) : null;
+            jobWriter = elected != null && !input
+                    ? new JobWriter(elected, getInfo().kind(), services.clock(), services.node()::getNanoTime)
+                    : null;
             recentAppends = elected != null && getInfo().kind() != TopicKind.CHANGELOG
                     ? new RecentAppends(elected.getStore(), services.node().getNanoTime())
                     : null;

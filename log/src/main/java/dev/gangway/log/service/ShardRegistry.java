@@ -61,6 +61,8 @@ final class ShardRegistry implements PeerHandler.Node {
 
     private final IntObjectHashMap<TopicInfo> topicsById = new IntObjectHashMap<>();
 
+    private long appendBytesPerSecond;
+
     ShardRegistry(NodeServices services, Disk disk, LogNodeConfig config, Consumer<Shard> changeListener) {
         this.services = services;
         this.disk = disk;
@@ -177,11 +179,22 @@ final class ShardRegistry implements PeerHandler.Node {
     }
 
     void handleTick() {
+        node.maintainChannels();
         services.budget().updateUsage(shards.values(), services.listSpaceReports(), node.getNanoTime());
         node.setCopiesSuspended(services.budget().getReport().availableBytes() <= 0);
         services.faults().handleTick(findAvailableShardIds());
         tickSchedule.tickShards(shards);
         divideCache();
+        appendBytesPerSecond = 0;
+        for (Shard shard : shards.values()) {
+            RecentAppends appends = shard.getRecentAppends();
+            appendBytesPerSecond += appends == null ? 0 : appends.getBytesPerSecond();
+        }
+    }
+
+    /** Of the shards that this node leads and that consumers read, as of the last tick. */
+    long getAppendBytesPerSecond() {
+        return appendBytesPerSecond;
     }
 
     private void divideCache() {

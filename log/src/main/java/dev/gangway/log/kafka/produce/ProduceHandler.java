@@ -3,6 +3,7 @@ package dev.gangway.log.kafka.produce;
 import dev.gangway.log.fault.ProducerClient;
 import dev.gangway.log.kafka.topology.ClientView;
 import dev.gangway.log.kafka.topology.ClientView.LeaderHint;
+import dev.gangway.log.kafka.topology.ClusterView;
 import dev.gangway.log.kafka.topology.ClusterViewCache;
 import dev.gangway.log.kafka.topology.FailoverWait;
 import dev.gangway.log.kafka.wire.Countdown;
@@ -20,7 +21,9 @@ import dev.gangway.runtime.Role;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
@@ -40,6 +43,7 @@ public final class ProduceHandler {
     public static final String NO_TRANSACTIONS_MESSAGE =
             "Gangway does not support transactions; remove transactional.id and use an idempotent producer";
 
+    private static final int CLIENT_THROTTLE_VERSION = 6;
     private static final int LEADER_HINT_VERSION = 10;
     private static final int TOPIC_ID_VERSION = 13;
 
@@ -77,22 +81,27 @@ public final class ProduceHandler {
             return;
         }
         ProduceResponseData response = new ProduceResponseData();
-        Countdown countdown = new Countdown(() -> finishRequest(request, response));
         validator.beginRequest();
         boolean carriesHints = request.getVersion() >= LEADER_HINT_VERSION && request.expectsResponse();
         request.getClientView().recordRequest(views.getView(), carriesHints);
         ProducerClient client = new ProducerClient(
-                request.getClientView().classifyProducer(), request.getBody().timeoutMs());
+                request.getClientView().classifyProducer(),
+                request.getBody().timeoutMs(),
+                request.getClientQueue().findRequestLimit(),
+                request.getClientQueue().isThrottled());
         FailoverWait failoverWait = new FailoverWait(loop);
+        List<AppendedBatch> appended = new ArrayList<>();
+        // A producer that is about to close or become idle can get its redirect in no later response.
+        BooleanSupplier awaitsRedirect =
+                () -> client.kind() == ProducerClient.Kind.REDIRECTED && isFailingOver(appended);
+        Countdown countdown = new Countdown(
+                () -> failoverWait.runAfterFailover(awaitsRedirect, () -> finishRequest(request, response, appended)));
         for (TopicProduceData topic : request.getBody().topicData()) {
             TopicProduceResponse topicResponse =
                     new TopicProduceResponse().setName(topic.name()).setTopicId(topic.topicId());
             response.responses().add(topicResponse);
             List<ProducedBatch> batches = new ArrayList<>(topic.partitionData().size());
             TopicInfo info = views.getView().findTopic(topic.name(), topic.topicId());
-            // A producer that is about to close or become idle can get its redirect in no later response.
-            BooleanSupplier awaitsRedirect = () ->
-                    client.kind() == ProducerClient.Kind.REDIRECTED && info != null && service.isFailingOver(info.id());
             for (PartitionProduceData partition : topic.partitionData()) {
                 PartitionProduceResponse result = new PartitionProduceResponse()
                         .setIndex(partition.index())
@@ -100,14 +109,11 @@ public final class ProduceHandler {
                 topicResponse.partitionResponses().add(result);
                 try {
                     int shardId = findWritableShard(request, topic.topicId(), info, partition.index());
-                    batches.add(new ProducedBatch(
-                            partition.index(), validateBatch(request, shardId, partition), produced -> {
-                                copyResult(produced, result);
-                                failoverWait.runAfterFailover(awaitsRedirect, () -> {
-                                    addLeaderHint(request.getClientView(), response, result, shardId);
-                                    countdown.completePart();
-                                });
-                            }));
+                    ByteBuf data = validateBatch(request, shardId, partition);
+                    AppendedBatch batch =
+                            new AppendedBatch(Objects.requireNonNull(info).id(), shardId, result, countdown);
+                    appended.add(batch);
+                    batches.add(new ProducedBatch(partition.index(), data, batch));
                     countdown.addPart();
                 } catch (ApiException e) {
                     result.setErrorCode(Errors.forException(e).code()).setErrorMessage(e.getMessage());
@@ -122,8 +128,31 @@ public final class ProduceHandler {
         countdown.completePart();
     }
 
+    private record AppendedBatch(int topicId, int shardId, PartitionProduceResponse response, Countdown countdown)
+            implements Consumer<ProduceResult> {
+        @Override
+        public void accept(ProduceResult result) {
+            copyResult(result, response);
+            countdown.completePart();
+        }
+    }
+
+    private boolean isFailingOver(List<AppendedBatch> batches) {
+        for (AppendedBatch batch : batches) {
+            if (service.isFailingOver(batch.topicId)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private static void trackClientQueue(
             KafkaRequest<ProduceRequestData> request, int topicId, List<ProducedBatch> batches) {
+        int maxBatchBytes = 0;
+        for (ProducedBatch batch : batches) {
+            maxBatchBytes = Math.max(maxBatchBytes, batch.data().readableBytes());
+        }
+        request.getClientQueue().recordAppend(batches.size(), maxBatchBytes);
         if (batches.size() > 1 || request.getBody().topicData().size() > 1) {
             request.getClientQueue().recordSeveralBatches(topicId);
         } else if (!batches.isEmpty()) {
@@ -193,9 +222,13 @@ public final class ProduceHandler {
     }
 
     /** A client that learns of a new leader this way retries there without a backoff. */
-    private void addLeaderHint(
-            ClientView client, ProduceResponseData response, PartitionProduceResponse result, int shardId) {
-        LeaderHint hint = client.pollHint(views.getView(), shardId, result.errorCode());
+    private static void addLeaderHint(
+            ClientView client,
+            ClusterView view,
+            ProduceResponseData response,
+            PartitionProduceResponse result,
+            int shardId) {
+        LeaderHint hint = client.pollHint(view, shardId, result.errorCode());
         if (hint == null) {
             return;
         }
@@ -211,7 +244,24 @@ public final class ProduceHandler {
         });
     }
 
-    private static void finishRequest(KafkaRequest<ProduceRequestData> request, ProduceResponseData response) {
+    /** Only the Java client is known to apply a throttle by itself, and to report it nowhere but in its metrics. */
+    private int chooseThrottleMs(KafkaRequest<ProduceRequestData> request, AppendedBatch batch) {
+        return request.getClientView().classifyProducer() == ProducerClient.Kind.JAVA
+                        && request.getVersion() >= CLIENT_THROTTLE_VERSION
+                        && request.expectsResponse()
+                ? request.getClientQueue().startThrottle(service.findNextFlushDelayNs(batch.shardId))
+                : 0;
+    }
+
+    private void finishRequest(
+            KafkaRequest<ProduceRequestData> request, ProduceResponseData response, List<AppendedBatch> appended) {
+        ClusterView view = views.getView();
+        for (AppendedBatch batch : appended) {
+            addLeaderHint(request.getClientView(), view, response, batch.response, batch.shardId);
+        }
+        if (!appended.isEmpty() && !hasError(response)) {
+            response.setThrottleTimeMs(chooseThrottleMs(request, appended.get(0)));
+        }
         if (request.getVersion() < STORAGE_ERROR_VERSION) {
             response.responses().stream()
                     .flatMap(topic -> topic.partitionResponses().stream())
@@ -225,8 +275,13 @@ public final class ProduceHandler {
     }
 
     private static boolean hasError(ProduceResponseData response) {
-        return response.responses().stream()
-                .flatMap(topic -> topic.partitionResponses().stream())
-                .anyMatch(partition -> partition.errorCode() != Errors.NONE.code());
+        for (TopicProduceResponse topic : response.responses()) {
+            for (PartitionProduceResponse partition : topic.partitionResponses()) {
+                if (partition.errorCode() != Errors.NONE.code()) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 }

@@ -288,6 +288,9 @@ final class KafkaConnection implements Connection.Listener {
         produced |= key == ApiKeys.PRODUCE;
         runningRequests.add(request);
         runningBytes += request.getSizeInBytes();
+        if (key == ApiKeys.PRODUCE) {
+            clientQueue.recordRequest(runningRequests.size());
+        }
         apis.dispatchRequest(key, request);
         if (!waitingFrames.isEmpty() && !isApi(waitingFrames.element(), ApiKeys.FETCH)) {
             request.interruptWait();
