@@ -61,10 +61,22 @@ class FormerStageCorrectionsTest {
     /** The exception precedes the update, and the stage ends before the round that would correct its row. */
     @Test
     void recordOfTheLastRoundOfARemovedStageIsCorrected() throws Exception {
-        fixture.submitJob(RecoveryFixture.createSpec(JOB, List.of(CARDS, MERCHANTS)));
+        long roundMs = 10_000;
+        JobSpec.Window merchants = new JobSpec.Window(
+                2,
+                "merchant_id",
+                List.of(2 * roundMs),
+                List.of("count_20s"),
+                roundMs,
+                MERCHANTS.emit(),
+                MERCHANTS.outputTopic());
+        fixture.submitJob(RecoveryFixture.createSpec(JOB, List.of(CARDS, merchants)));
         fixture.runForSeconds(3);
-        fixture.simulator.runFor(Duration.ofMillis(1_200 - fixture.simulator.getCurrentTimeMs() % 1_000));
-        sendEvent(fixture.getJob(JOB).committedWatermark() - 100);
+        long roundStartMs = (fixture.simulator.getCurrentTimeMs() / roundMs + 1) * roundMs;
+        while (fixture.getJob(JOB).committedWatermark() < roundStartMs) {
+            fixture.simulator.runFor(Duration.ofMillis(50));
+        }
+        sendEvent(roundStartMs - 1);
         fixture.simulator.runUntil(
                 () -> IntStream.range(0, 4)
                         .anyMatch(partition -> fixture.findEndOffset(JOB + "-exceptions", partition) > 0),

@@ -129,7 +129,7 @@ class ShardLossTest {
     /** Appends one batch of new events that are 100 ms apart. */
     private History appendEvents(long firstTimeMs, int eventCount) {
         History history = new History();
-        var settings = new ProducerSettings(999, TOPIC, ProducerSettings.Traffic.IRREGULAR, 1_000);
+        var settings = new ProducerSettings(999 + eventCount, TOPIC, ProducerSettings.Traffic.IRREGULAR, 1_000);
         new PartitionWriter(cluster, history, settings, 0)
                 .addBatch(IntStream.range(0, eventCount)
                         .mapToObj(index -> "{\"event_id\":\"new-%d\",\"merchant_id\":0,\"event_time\":%d}"
@@ -406,6 +406,8 @@ class ShardLossTest {
         // These are late for windows whose other events are deleted.
         appendEvents(lossMs - 4_000, 10);
         fixture.produceRecords(TOPIC, 3);
+        // This one is late for complete windows.
+        appendEvents(fixture.simulator.getCurrentTimeMs() - 1_000, 1);
         fixture.runForSeconds(3);
         fixture.verifyRecords();
 
