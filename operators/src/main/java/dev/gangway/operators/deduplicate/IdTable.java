@@ -198,11 +198,14 @@ final class IdTable {
     }
 
     void addPosition(int hash, long position) {
-        long scaledHash = scaleHash(hash);
+        addSlot((long) hash << Integer.SIZE | (position - basePosition));
+    }
+
+    private void addSlot(long slot) {
+        long scaledHash = scaleHash(truncateHash(slot >>> Integer.SIZE));
         int pageIndex = (int) (scaledHash >>> Integer.SIZE);
         long[] page = pages[pageIndex];
         int bucket = findBucket(scaledHash);
-        long slot = (long) hash << Integer.SIZE | (position - basePosition);
         if (!replaceNextSlot(page, bucket, slot)) {
             searchDeadSlot(pageIndex, bucket, slot);
         }
@@ -253,19 +256,22 @@ final class IdTable {
         long[] page = pages[pageIndex];
         int liveCount = 0;
         for (int bucket = 0; bucket < page.length; bucket += BUCKET_WORDS) {
-            for (int index = bucket; index < bucket + SLOT_COUNT; index++) {
-                long slot = page[index];
-                page[liveCount] = slot;
-                liveCount += (int) (~((slot & POSITION_MASK) - minRelativePosition) >>> 63);
-            }
+            page[bucket + SLOT_COUNT] = 0;
+        }
+        long min = minRelativePosition;
+        for (int index = 0; index < page.length; index++) {
+            long slot = page[index];
+            page[liveCount] = slot;
+            liveCount += (int) (~((slot & POSITION_MASK) - min) >>> 63);
         }
         replacePage(pageIndex, NO_PAGE);
         target.addSlots(page, liveCount, basePosition);
     }
 
     private void addSlots(long[] slots, int slotCount, long slotBasePosition) {
+        long shift = slotBasePosition - basePosition;
         for (int index = 0; index < slotCount; index++) {
-            addPosition(truncateHash(slots[index] >>> Integer.SIZE), slotBasePosition + (slots[index] & POSITION_MASK));
+            addSlot(slots[index] + shift);
         }
     }
 
