@@ -22,12 +22,13 @@ The [manual](../README.md) describes the present.
 - [message-cost](decisions/message-cost.md): `cluster start` pins each worker of a crowded host to a pair of CPUs.
 - [shuffle-routing](decisions/shuffle-routing.md): A mesh up to 16 members, and relays in cells above that; a grid was tried first.
 - [hot-keys](decisions/hot-keys.md): Counts are combined before the second shuffle, and a lagging window key group delays no commit.
-- [held-records](decisions/held-records.md): Records wait for the watermark in time buckets, and are copied once. **Partly superseded** by [large-steps](decisions/large-steps.md): deduplication sorts the records of each millisecond.
+- [held-records](decisions/held-records.md): Records wait for the watermark in time buckets, and are copied once. **Partly superseded** by [large-steps](decisions/large-steps.md): deduplication sorts the records of each millisecond. [event-path](decisions/event-path.md) replaced the buckets.
 - [deferred-input](decisions/deferred-input.md): Beyond a budget, a source scans held input and leaves it in the log.
 - [large-steps](decisions/large-steps.md): A step that exceeds the memory limit is divided by one canonical order.
 - [state-tables](decisions/state-tables.md): State is time-ordered entry logs with hash indexes. **Partly superseded** by [operator-cpu](decisions/operator-cpu.md): `CountTable` and the restore of ids were replaced.
 - [operator-cpu](decisions/operator-cpu.md): The changes that cut the operators' CPU time by 23%, and those that did not. **Partly superseded** by [window-state](decisions/window-state.md): entries hold keys again.
 - [window-state](decisions/window-state.md): Window counts are in hash slots, and entries are copies of changelog batches. It gained less than its prototype.
+- [event-path](decisions/event-path.md): One store of held records for each stage, an id index without rebuilds, and why the path to a unique row still takes three times its floor.
 - [memory-accounting](decisions/memory-accounting.md): A tree of accounts per data loop counts memory at each allocation.
 - [job-isolation](decisions/job-isolation.md): Scheduling keeps one job's backlog from delaying another on the same data loop.
 - [idle-jobs](decisions/idle-jobs.md): An idle job makes long fetches, and the coordinator wakes its members.

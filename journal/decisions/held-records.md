@@ -1,6 +1,6 @@
 # Held records and combining
 
-**Partly superseded** by [large-steps](large-steps.md): deduplication sorts the records of each millisecond.
+**Partly superseded** by [large-steps](large-steps.md): deduplication sorts the records of each millisecond. [event-path](event-path.md) replaced the buckets.
 
 ## Problem
 

@@ -23,6 +23,11 @@ final class InputBatch {
     private int copiedEnd;
     private int start;
     private int size;
+    private long baseOffset;
+    private long recordCount;
+    private int attributes;
+    private long baseTimestampMs;
+    private long appendTimeMs;
 
     /** Precedes {@link #moveToIndex}. */
     void wrapBatches(ByteBuf batches) {
@@ -43,6 +48,11 @@ final class InputBatch {
             copyBytes(index, size);
             start = 0;
         }
+        baseOffset = readLong(RecordBatches.BASE_OFFSET_OFFSET);
+        recordCount = readInt(RecordBatches.LAST_OFFSET_DELTA_OFFSET) + 1L;
+        attributes = readInt(RecordBatches.ATTRIBUTES_OFFSET) >> Short.SIZE;
+        baseTimestampMs = readLong(RecordBatches.BASE_TIMESTAMP_OFFSET);
+        appendTimeMs = readLong(RecordBatches.MAX_TIMESTAMP_OFFSET);
     }
 
     private void copyBytes(int index, int minBytes) {
@@ -83,23 +93,23 @@ final class InputBatch {
     }
 
     long getBaseOffset() {
-        return readLong(RecordBatches.BASE_OFFSET_OFFSET);
+        return baseOffset;
     }
 
     long getRecordCount() {
-        return readInt(RecordBatches.LAST_OFFSET_DELTA_OFFSET) + 1L;
+        return recordCount;
     }
 
     int getAttributes() {
-        return readInt(RecordBatches.ATTRIBUTES_OFFSET) >> Short.SIZE;
+        return attributes;
     }
 
     long getBaseTimestampMs() {
-        return readLong(RecordBatches.BASE_TIMESTAMP_OFFSET);
+        return baseTimestampMs;
     }
 
     long getAppendTimeMs() {
-        return readLong(RecordBatches.MAX_TIMESTAMP_OFFSET);
+        return appendTimeMs;
     }
 
     long getProducerId() {
