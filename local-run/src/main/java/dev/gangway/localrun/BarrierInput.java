@@ -1,6 +1,5 @@
 package dev.gangway.localrun;
 
-import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.localrun.sort.RecordMerger;
 import dev.gangway.operators.state.ReleasedRecords;
 import dev.gangway.operators.state.StageInput;
@@ -14,8 +13,6 @@ final class BarrierInput implements StageInput {
     private static final int BARRIER_BYTES = 64 << 10;
 
     private final RecordMerger input;
-    private final ByteWriter records = new ByteWriter(1024);
-    private final byte[][] arrays = new byte[1][];
     private long barrierBytes;
     private long lastTime;
 
@@ -31,18 +28,15 @@ final class BarrierInput implements StageInput {
 
     @Override
     public boolean releaseNext(ReleasedRecords released) {
-        released.resetRecords(arrays);
-        records.clear();
+        released.clearRecords();
         for (; input.hasRecord() && !released.isFull(); input.moveToNext()) {
             if (barrierBytes >= BARRIER_BYTES && getWatermark() > lastTime) {
                 break;
             }
             lastTime = input.getTime();
             barrierBytes += input.getLength();
-            released.addRecord(lastTime, 0, records.getLength(), input.getLength());
-            records.writeBytes(input.getArray(), input.getOffset(), input.getLength());
+            released.addRecord(input.getArray(), input.getOffset(), input.getLength());
         }
-        arrays[0] = records.getArray();
         return released.getRecordCount() > 0;
     }
 

@@ -72,24 +72,23 @@ final class DeduplicateOperator implements StageOperator {
     }
 
     private void readIds() {
-        idBatch.resetBatch();
+        idBatch.resetBatch(released.getArray());
         for (int index = 0; index < released.getRecordCount(); index++) {
-            idBatch.addId(released.getEffectiveTime(index), released.getArray(index), released.getOffset(index) + EventRecords.ID_OFFSET);
+            idBatch.addId(released.getEffectiveTime(index), released.getOffset(index) + EventRecords.ID_OFFSET);
         }
     }
 
     private void writeCopies() {
+        byte[] array = released.getArray();
         for (int index = 0; index < idBatch.idCount; index++) {
             long effectiveTime = idBatch.times[index];
-            byte[] array = released.getArray(index);
-            int idOffset = released.getOffset(index) + EventRecords.ID_OFFSET;
-            int statusOffset = idOffset + idBatch.lengths[index];
+            int statusOffset = idBatch.offsets[index] + idBatch.lengths[index];
             if (idBatch.canonicalTimes[index] != IdBatch.NEW) {
                 countDuplicate(index, Bytes.getVarint(array, statusOffset));
                 continue;
             }
             uniqueCount++;
-            changelogWriter.appendEntry(effectiveTime, 0, array, idOffset, idBatch.lengths[index]);
+            changelogWriter.appendEntry(effectiveTime, 0, array, idBatch.offsets[index], idBatch.lengths[index]);
             if (EventRecords.isLate(array, statusOffset)) {
                 counts.countRecord(StepCounts.Kind.LATE, effectiveTime);
             }

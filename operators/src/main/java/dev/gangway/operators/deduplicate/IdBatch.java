@@ -1,6 +1,5 @@
 package dev.gangway.operators.deduplicate;
 
-import java.util.Arrays;
 import dev.gangway.operators.format.bytes.Bytes;
 import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.state.ReleasedRecords;
@@ -11,7 +10,6 @@ final class IdBatch {
     /** The canonical time of an id that repeats none. */
     static final long NEW = Long.MIN_VALUE;
 
-    private static final int MAX_COPIED_BYTES = Key.MAX_WORDS * Long.BYTES;
     private static final long HASH_MULTIPLIER = 0xD6E8FEB86659FD93L;
 
     final long[] times = new long[CAPACITY];
@@ -23,7 +21,6 @@ final class IdBatch {
 
     byte[] array = new byte[0];
     int idCount;
-    private int byteCount;
 
     /** Unlike {@link Key#computeHash}, which cannot change, it mixes three words at a time, which may overlap. */
     static int computeHash(byte[] array, int offset, int length) {
@@ -50,24 +47,18 @@ final class IdBatch {
         return product ^ product >>> Integer.SIZE;
     }
 
-    void resetBatch() {
+    void resetBatch(byte[] array) {
+        this.array = array;
         idCount = 0;
-        byteCount = 0;
     }
 
-    /** Copies the id. */
-    void addId(long effectiveTime, byte[] source, int offset) {
+    void addId(long effectiveTime, int offset) {
         int index = idCount++;
-        int length = Key.getEncodedLength(source, offset);
-        if (byteCount + MAX_COPIED_BYTES > array.length) {
-            array = Arrays.copyOf(array, 2 * (byteCount + MAX_COPIED_BYTES));
-        }
-        Bytes.copyPadded(source, offset, array, byteCount, length);
+        int length = Key.getEncodedLength(array, offset);
         times[index] = effectiveTime;
-        offsets[index] = byteCount;
+        offsets[index] = offset;
         lengths[index] = length;
-        hashes[index] = computeHash(source, offset, length);
+        hashes[index] = computeHash(array, offset, length);
         canonicalTimes[index] = NEW;
-        byteCount += length;
     }
 }

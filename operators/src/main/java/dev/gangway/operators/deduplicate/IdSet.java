@@ -87,10 +87,10 @@ final class IdSet {
         for (long idCount = 0;
                 idCount < maxIdCount && entry.getTime() != EntryCursor.END_TIME;
                 idCount += batch.idCount) {
-            batch.resetBatch();
-            for (; batch.idCount < IdBatch.CAPACITY && entry.getTime() != EntryCursor.END_TIME; entry.moveToNext()) {
+            batch.resetBatch(entry.getArray());
+            for (; batch.idCount < IdBatch.CAPACITY && entry.getArray() == batch.array; entry.moveToNext()) {
                 positions[batch.idCount] = entry.getPosition();
-                batch.addId(entry.getTime(), entry.getArray(), entry.getKeyOffset());
+                batch.addId(entry.getTime(), entry.getKeyOffset());
             }
             index.prepareForIds(batch.idCount);
             index.prefetchBuckets(batch.hashes, batch.idCount);

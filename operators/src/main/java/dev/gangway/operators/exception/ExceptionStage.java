@@ -61,7 +61,7 @@ public final class ExceptionStage implements Stage {
         }
 
         private void writeRow(int index) {
-            byte[] array = released.getArray(index);
+            byte[] array = released.getArray();
             int idLengthOffset = released.getOffset(index) + ExceptionRouter.ID_LENGTH_OFFSET;
             int idLength = (int) Bytes.getVarint(array, idLengthOffset);
             int idOffset = idLengthOffset + Bytes.getVarintSize(idLength);

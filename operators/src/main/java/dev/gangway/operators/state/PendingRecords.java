@@ -33,6 +33,7 @@ public final class PendingRecords {
 
     private final MemoryAccount memory;
     private final boolean hasSequences;
+    private final int headerBytes;
     private final List<RecordChunk> chunks = new ArrayList<>();
     private final RecordEntries due;
 
@@ -42,9 +43,6 @@ public final class PendingRecords {
     private int[] groupStarts = new int[0];
 
     private int[] groupEnds = new int[0];
-    /** The arrays of the chunks with due records, by the chunks' indexes. */
-    private byte[][] dueArrays = new byte[0][];
-
     private int unreleasedCount;
     private CanonicalPosition collectedBarrier = CanonicalPosition.MIN;
     private long collectedTime = Watermarks.MIN;
@@ -58,7 +56,8 @@ public final class PendingRecords {
     public PendingRecords(MemoryAccount memory, boolean hasSequences) {
         this.memory = memory;
         this.hasSequences = hasSequences;
-        due = new RecordEntries(hasSequences ? this::compareRecords : (first, second) -> 0);
+        headerBytes = hasSequences ? 2 * Long.BYTES : Long.BYTES;
+        due = new RecordEntries(hasSequences ? this::compareBodies : (first, second) -> 0);
     }
 
     /** Returns the index by which the other methods identify the key group. */
@@ -79,24 +78,25 @@ public final class PendingRecords {
             throw new IllegalStateException(
                     "a record with effectiveTime=" + time + " arrived after watermark=" + collectedTime);
         }
-        appendRecord(groupIndex, time, record, offset, length);
+        long sequence = hasSequences ? Bytes.getLong(record, offset + Long.BYTES) : 0;
+        appendRecord(groupIndex, time, sequence, record, offset + headerBytes, length - headerBytes);
     }
 
-    private void appendRecord(int groupIndex, long time, byte[] record, int offset, int length) {
+    private void appendRecord(int groupIndex, long time, long sequence, byte[] body, int offset, int length) {
         RecordChunk chunk = openChunk;
         if (chunk == null || !chunk.hasSpace(length)) {
             chunk = addChunk(length);
         }
-        chunk.addRecord(groupIndex, time, record, offset, length);
+        chunk.addRecord(groupIndex, time, sequence, body, offset, length);
         pendingBytes += RecordChunk.ENTRY_BYTES + length;
     }
 
-    private RecordChunk addChunk(int recordLength) {
-        boolean isShared = recordLength <= RecordChunk.MAX_SHARED_RECORD_BYTES;
-        int minBytes = recordLength + RecordChunk.RESERVED_BYTES;
+    private RecordChunk addChunk(int bodyLength) {
+        boolean isShared = bodyLength <= RecordChunk.MAX_SHARED_BODY_BYTES;
+        int minBytes = bodyLength + RecordChunk.RESERVED_BYTES;
         long sharedBytes = Math.min(RecordChunk.MAX_SHARED_CHUNK_BYTES, Math.max(4L * minBytes, pendingBytes / 8));
         RecordChunk chunk = new RecordChunk(
-                memory.acquireBuffer(isShared ? (int) Math.max(MIN_CHUNK_BYTES, sharedBytes) : minBytes), hasSequences);
+                memory.acquireBuffer(isShared ? (int) Math.max(MIN_CHUNK_BYTES, sharedBytes) : minBytes));
         memory.addBytes(CHUNK_OVERHEAD_BYTES);
         chunkBytes += chunk.array.length;
         chunks.add(chunk);
@@ -167,7 +167,7 @@ public final class PendingRecords {
         for (int index = groupStarts[groupIndex]; index < groupEnds[groupIndex]; index++) {
             long location = due.getLocation(index);
             visitor.accept(
-                    chunks.get(RecordLocations.getChunkIndex(location)).array, RecordLocations.getOffset(location) + 2 * Long.BYTES);
+                    chunks.get(RecordLocations.getChunkIndex(location)).array, RecordLocations.getOffset(location));
         }
     }
 
@@ -184,14 +184,10 @@ public final class PendingRecords {
             keptCount += groupEnds[groupIndex] - groupStarts[groupIndex];
         }
         due.setCount(keptCount);
-        if (dueArrays.length < chunks.size()) {
-            dueArrays = Arrays.copyOf(dueArrays, 2 * chunks.size());
-        }
         for (int chunkIndex = 0; chunkIndex < chunks.size(); chunkIndex++) {
             RecordChunk chunk = chunks.get(chunkIndex);
             if (barrier.isAfter(chunk.getMinTime(), 0)) {
                 pendingBytes -= chunk.getPendingBytes();
-                dueArrays[chunkIndex] = chunk.array;
                 chunk.moveDueEntries(barrier, chunkIndex, due);
                 pendingBytes += chunk.getPendingBytes();
             }
@@ -206,11 +202,11 @@ public final class PendingRecords {
     }
 
     /**
-     * Points {@code released} at the key group's next records before the {@code barrier} of {@link #startRelease}. They
-     * are valid until the next call. Call it until it returns false, which frees them.
+     * Copies the key group's next records before the {@code barrier} of {@link #startRelease} to {@code released}, or
+     * returns false if none is left.
      */
     public boolean releaseNext(int groupIndex, CanonicalPosition barrier, ReleasedRecords released) {
-        released.resetRecords(dueArrays);
+        released.clearRecords();
         int start = groupStarts[groupIndex];
         int end = groupEnds[groupIndex];
         int index = start;
@@ -218,17 +214,18 @@ public final class PendingRecords {
                 index < end && !released.isFull() && barrier.isAfter(due.getTime(index), due.getSequence(index));
                 index++) {
             long location = due.getLocation(index);
-            int chunkIndex = RecordLocations.getChunkIndex(location);
-            int length = RecordLocations.getLength(location);
+            RecordChunk chunk = chunks.get(RecordLocations.getChunkIndex(location));
             released.addRecord(
                     due.getTime(index),
-                    chunkIndex,
+                    due.getSequence(index),
+                    headerBytes,
+                    chunk.array,
                     RecordLocations.getOffset(location),
-                    length < RecordLocations.MAX_LENGTH ? length : chunks.get(chunkIndex).getRecordLength(location));
+                    chunk.getBodyLength(location));
         }
         groupStarts[groupIndex] = index;
         unreleasedCount -= index - start;
-        if (index == start && unreleasedCount == 0 && due.getCount() > 0) {
+        if (index > start && unreleasedCount == 0) {
             freeChunks();
         }
         return index > start;
@@ -236,7 +233,6 @@ public final class PendingRecords {
 
     /** Frees the chunks without records, and those with few while too much space is unused. */
     private void freeChunks() {
-        Arrays.fill(dueArrays, null);
         due.clearEntries(pendingBytes > 0);
         accountEntryBytes();
         long slackBytes = Math.min(MAX_SLACK_BYTES, memory.getLimitBytes() / 256) + RecordChunk.MAX_SHARED_CHUNK_BYTES;
@@ -284,9 +280,10 @@ public final class PendingRecords {
             appendRecord(
                     RecordLocations.getGroupIndex(location),
                     chunk.getTime(index),
+                    chunk.getSequence(index),
                     chunk.array,
                     RecordLocations.getOffset(location),
-                    chunk.getRecordLength(location));
+                    chunk.getBodyLength(location));
         }
     }
 
@@ -296,13 +293,13 @@ public final class PendingRecords {
     }
 
     /** Only the exception rows of one event have one time and sequence. */
-    private long compareRecords(long firstLocation, long secondLocation) {
-        return Arrays.compare(copyRecord(firstLocation), copyRecord(secondLocation));
+    private long compareBodies(long firstLocation, long secondLocation) {
+        return Arrays.compare(copyBody(firstLocation), copyBody(secondLocation));
     }
 
-    private byte[] copyRecord(long location) {
+    private byte[] copyBody(long location) {
         RecordChunk chunk = chunks.get(RecordLocations.getChunkIndex(location));
         int offset = RecordLocations.getOffset(location);
-        return Arrays.copyOfRange(chunk.array, offset, offset + chunk.getRecordLength(location));
+        return Arrays.copyOfRange(chunk.array, offset, offset + chunk.getBodyLength(location));
     }
 }

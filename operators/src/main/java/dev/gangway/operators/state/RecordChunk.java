@@ -4,17 +4,17 @@ import dev.gangway.operators.format.bytes.Bytes;
 import dev.gangway.protocol.job.CanonicalPosition;
 
 /**
- * Pending records in order of arrival. They fill one array from its start, and their entries from its end. An entry is a
- * record's time and {@link RecordLocations location}, so a search for due records reads little else.
+ * Pending records in order of arrival. Their bodies fill one array from its start, and their entries from its end. An
+ * entry is the three words of a {@link RecordEntries} element, so a search for due records reads no body.
  */
 final class RecordChunk {
-    static final int ENTRY_BYTES = 2 * Long.BYTES;
-    /** A record of more bytes has a chunk of its own. */
-    static final int MAX_SHARED_RECORD_BYTES = 16 << 10;
+    static final int ENTRY_BYTES = 3 * Long.BYTES;
+    /** A body of more bytes has a chunk of its own. */
+    static final int MAX_SHARED_BODY_BYTES = 16 << 10;
 
     static final int MAX_SHARED_CHUNK_BYTES = 64 << 10;
-    /** An entry, and a gap that lets the last record be copied and read in whole words. */
-    static final int RESERVED_BYTES = ENTRY_BYTES + 3 * Long.BYTES;
+    /** An entry, and the gap that {@link Bytes#copyPadded} may overwrite. */
+    static final int RESERVED_BYTES = 2 * ENTRY_BYTES;
 
     /** A chunk whose times are spread over more barriers than this is sorted, and then searched only at its end. */
     private static final int MAX_FULL_SCAN_COUNT = 6;
@@ -22,12 +22,11 @@ final class RecordChunk {
     private static final int CACHE_LINE_BYTES = 64;
 
     final byte[] array;
-    private final long sequenceMask;
 
-    private int recordsEnd;
+    private int bodyEnd;
     /** The offset of the last entry. */
     private int entryStart;
-    /** The size of the entries and their records. */
+    /** The size of the entries and their bodies. */
     private int pendingBytes;
 
     private long minTime = Long.MAX_VALUE;
@@ -39,14 +38,13 @@ final class RecordChunk {
     @SuppressWarnings("UnusedVariable")
     private int prefetchSum;
 
-    RecordChunk(byte[] array, boolean hasSequences) {
-        sequenceMask = hasSequences ? -1 : 0;
+    RecordChunk(byte[] array) {
         this.array = array;
         entryStart = array.length;
     }
 
-    boolean hasSpace(int recordLength) {
-        return recordLength + RESERVED_BYTES <= entryStart - recordsEnd;
+    boolean hasSpace(int bodyLength) {
+        return bodyLength + RESERVED_BYTES <= entryStart - bodyEnd;
     }
 
     int getPendingBytes() {
@@ -66,40 +64,40 @@ final class RecordChunk {
         return Bytes.getLong(array, entryStart + index * ENTRY_BYTES);
     }
 
-    long getLocation(int index) {
+    long getSequence(int index) {
         return Bytes.getLong(array, entryStart + index * ENTRY_BYTES + Long.BYTES);
     }
 
-    /** 0 for records without sequences. */
-    private long readSequence(long location) {
-        return Bytes.getLong(array, RecordLocations.getOffset(location) + Long.BYTES) & sequenceMask;
+    long getLocation(int index) {
+        return Bytes.getLong(array, entryStart + index * ENTRY_BYTES + 2 * Long.BYTES);
     }
 
-    int getRecordLength(long location) {
+    int getBodyLength(long location) {
         int length = RecordLocations.getLength(location);
-        return length == RecordLocations.MAX_LENGTH ? recordsEnd : length;
+        return length == RecordLocations.MAX_LENGTH ? bodyEnd : length;
     }
 
-    void addRecord(int groupIndex, long time, byte[] record, int offset, int length) {
+    void addRecord(int groupIndex, long time, long sequence, byte[] body, int offset, int length) {
         byte[] target = array;
         int entry = entryStart - ENTRY_BYTES;
-        int recordStart = recordsEnd;
-        Bytes.copyPadded(record, offset, target, recordStart, length);
+        int bodyStart = bodyEnd;
+        Bytes.copyPadded(body, offset, target, bodyStart, length);
         Bytes.putLong(target, entry, time);
-        Bytes.putLong(target, entry + Long.BYTES, RecordLocations.encodeLocation(groupIndex, recordStart, length));
+        Bytes.putLong(target, entry + Long.BYTES, sequence);
+        Bytes.putLong(target, entry + 2 * Long.BYTES, RecordLocations.encodeLocation(groupIndex, bodyStart, length));
         entryStart = entry;
-        recordsEnd = recordStart + length;
+        bodyEnd = bodyStart + length;
         pendingBytes += ENTRY_BYTES + length;
         minTime = Math.min(minTime, time);
         sorted = false;
     }
 
-    /** Moves the entries before {@code barrier} to {@code due}. Their records stay valid. */
+    /** Moves the entries before {@code barrier} to {@code due}. Their bodies stay valid. */
     void moveDueEntries(CanonicalPosition barrier, int chunkIndex, RecordEntries due) {
         int scanEnd = array.length;
         if (sorted) {
             int dueCount = 0;
-            while (dueCount < countRecords() && barrier.isAfter(getTime(dueCount), readSequence(getLocation(dueCount)))) {
+            while (dueCount < countRecords() && barrier.isAfter(getTime(dueCount), getSequence(dueCount))) {
                 dueCount++;
             }
             scanEnd = entryStart + dueCount * ENTRY_BYTES;
@@ -107,7 +105,7 @@ final class RecordChunk {
         int firstDueIndex = due.getCount();
         minTime = scanEnd < array.length ? Bytes.getLong(array, scanEnd) : Long.MAX_VALUE;
         partitionEntries(scanEnd, barrier, RecordLocations.encodeChunkIndex(chunkIndex), due);
-        loadDueRecords(due, firstDueIndex);
+        prefetchBodies(due, firstDueIndex);
         if (entryStart == array.length) {
             pendingBytes = 0;
         } else if (!sorted && ++scanCount > MAX_FULL_SCAN_COUNT) {
@@ -127,17 +125,17 @@ final class RecordChunk {
         long minKeptDistance = Long.MAX_VALUE;
         for (int entry = kept; entry >= start; entry -= ENTRY_BYTES) {
             long time = Bytes.getLong(source, entry);
-            long location = Bytes.getLong(source, entry + Long.BYTES);
-            long distance = time - barrierTime;
-            if (barrierSequence != 0 && distance == 0) {
-                distance = readSequence(location) - barrierSequence;
-            }
+            long sequence = Bytes.getLong(source, entry + Long.BYTES);
+            long location = Bytes.getLong(source, entry + 2 * Long.BYTES);
+            long distance = time - barrierTime + ((sequence - barrierSequence) >> 63);
             int dueMask = (int) (distance >> 63);
             dueWords[dueIndex] = time;
+            dueWords[dueIndex + 1] = sequence;
             dueWords[dueIndex + 2] = location | chunkBits;
             dueIndex += dueMask & RecordEntries.WORD_COUNT;
             Bytes.putLong(source, kept, time);
-            Bytes.putLong(source, kept + Long.BYTES, location);
+            Bytes.putLong(source, kept + Long.BYTES, sequence);
+            Bytes.putLong(source, kept + 2 * Long.BYTES, location);
             kept -= ~dueMask & ENTRY_BYTES;
             minKeptDistance = Math.min(minKeptDistance, (time - barrierTime | dueMask) & Long.MAX_VALUE);
         }
@@ -148,25 +146,24 @@ final class RecordChunk {
         }
     }
 
-    /** Completes the entries with their sequences. Loads in address order overlap their cache misses better than the release in canonical order would. */
-    private void loadDueRecords(RecordEntries due, int firstIndex) {
+    /** Loads in address order overlap their cache misses better than the release in canonical order would. */
+    private void prefetchBodies(RecordEntries due, int firstIndex) {
         int sum = 0;
         int byteCount = 0;
         for (int index = firstIndex; index < due.getCount(); index++) {
             long location = due.getLocation(index);
-            due.setSequence(index, readSequence(location));
-            sum += touchRecord(location);
+            sum += touchBody(location);
             byteCount += ENTRY_BYTES + RecordLocations.getLength(location);
         }
         pendingBytes -= byteCount;
         prefetchSum = sum;
     }
 
-    /** Loads each cache line of a record after the first. The caller must store the result, or the compiler drops the loads. */
-    private int touchRecord(long location) {
+    /** Loads each cache line of a body. The caller must store the result, or the compiler drops the loads. */
+    int touchBody(long location) {
         int offset = RecordLocations.getOffset(location);
         int end = offset + RecordLocations.getLength(location);
-        int sum = array[end];
+        int sum = array[offset] + array[end];
         while ((offset += CACHE_LINE_BYTES) < end) {
             sum += array[offset];
         }
@@ -177,13 +174,14 @@ final class RecordChunk {
         RecordEntries entries = new RecordEntries((first, second) -> 0);
         int count = countRecords();
         for (int index = 0; index < count; index++) {
-            entries.addEntry(getTime(index), readSequence(getLocation(index)), getLocation(index));
+            entries.addEntry(getTime(index), getSequence(index), getLocation(index));
         }
         entries.sortRange(0, count);
         for (int index = 0; index < count; index++) {
             int entry = entryStart + index * ENTRY_BYTES;
             Bytes.putLong(array, entry, entries.getTime(index));
-            Bytes.putLong(array, entry + Long.BYTES, entries.getLocation(index));
+            Bytes.putLong(array, entry + Long.BYTES, entries.getSequence(index));
+            Bytes.putLong(array, entry + 2 * Long.BYTES, entries.getLocation(index));
         }
         sorted = true;
         scanCount = 0;

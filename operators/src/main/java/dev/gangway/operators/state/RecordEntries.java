@@ -43,10 +43,6 @@ final class RecordEntries {
         return words[WORD_COUNT * index + 1];
     }
 
-    void setSequence(int index, long sequence) {
-        words[WORD_COUNT * index + 1] = sequence;
-    }
-
     long getLocation(int index) {
         return words[WORD_COUNT * index + 2];
     }

@@ -2,10 +2,10 @@ package dev.gangway.operators.state;
 
 /**
  * The word that locates a pending record. From the highest bits: the index of its key group in {@link PendingRecords}
- * (12), the index of its chunk (20), and the offset (16) and length (16) of its bytes in that chunk.
+ * (12), the index of its chunk (20), and the offset (16) and length (16) of its body in that chunk.
  */
 final class RecordLocations {
-    /** Stands for any longer record too. */
+    /** Stands for any longer body too. */
     static final int MAX_LENGTH = 0xFFFF;
 
     private static final int GROUP_SHIFT = 52;

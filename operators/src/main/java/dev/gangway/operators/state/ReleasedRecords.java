@@ -1,22 +1,23 @@
 package dev.gangway.operators.state;
 
+import dev.gangway.operators.format.bytes.Bytes;
+import java.util.Arrays;
+
 /**
- * A reusable view of records that a {@link StageInput} released together, ordered by effective time. The input of a
- * stage without deferred state is in canonical order. They are few enough to stay in the first-level cache while an
- * operator makes several passes over them.
+ * A reusable copy of records that a {@link StageInput} released together, ordered by effective time. The input of a
+ * stage without deferred state is in canonical order. It is small enough to stay in the first-level cache while an
+ * operator makes several passes over it.
  */
 public final class ReleasedRecords {
     public static final int MAX_RECORD_COUNT = 256;
 
     private static final int FULL_BYTES = 20 << 10;
+    /** Readable after each record, so that its fields can be read and copied in whole words. */
+    private static final int PADDING_BYTES = 32;
 
     private final long[] times = new long[MAX_RECORD_COUNT];
-    /** Indexes of {@link #arrays}, since a reference for each record would need a write barrier. */
-    private final int[] arrayIndexes = new int[MAX_RECORD_COUNT];
-
-    private final int[] offsets = new int[MAX_RECORD_COUNT];
-    private final int[] endOffsets = new int[MAX_RECORD_COUNT];
-    private byte[][] arrays = new byte[0][];
+    private final int[] offsets = new int[MAX_RECORD_COUNT + 1];
+    private byte[] array = new byte[0];
     private int recordCount;
     private int byteCount;
 
@@ -24,8 +25,8 @@ public final class ReleasedRecords {
         return recordCount;
     }
 
-    public byte[] getArray(int index) {
-        return arrays[arrayIndexes[index]];
+    public byte[] getArray() {
+        return array;
     }
 
     public int getOffset(int index) {
@@ -33,7 +34,7 @@ public final class ReleasedRecords {
     }
 
     public int getEndOffset(int index) {
-        return endOffsets[index];
+        return offsets[index + 1];
     }
 
     public long getEffectiveTime(int index) {
@@ -44,20 +45,28 @@ public final class ReleasedRecords {
         return recordCount == MAX_RECORD_COUNT || byteCount >= FULL_BYTES;
     }
 
-    /** Removes all records. The next ones lie in {@code newArrays}. */
-    public void resetRecords(byte[][] newArrays) {
-        arrays = newArrays;
+    public void clearRecords() {
         recordCount = 0;
         byteCount = 0;
     }
 
-    /** Requires that this object is not full. */
-    public void addRecord(long time, int arrayIndex, int offset, int length) {
-        int index = recordCount++;
-        times[index] = time;
-        arrayIndexes[index] = arrayIndex;
-        offsets[index] = offset;
-        endOffsets[index] = offset + length;
-        byteCount += length;
+    /** Copies a whole record. Requires that this object is not full. */
+    public void addRecord(byte[] record, int offset, int length) {
+        addRecord(Bytes.getLong(record, offset), 0, 0, record, offset, length);
+    }
+
+    /** The record is the first {@code headerBytes} of the time and the sequence, and then the body. */
+    void addRecord(long time, long sequence, int headerBytes, byte[] body, int offset, int length) {
+        int start = byteCount;
+        int end = start + headerBytes + length;
+        if (end + PADDING_BYTES > array.length) {
+            array = Arrays.copyOf(array, end + end / 2 + PADDING_BYTES);
+        }
+        Bytes.putLong(array, start, time);
+        Bytes.putLong(array, start + Long.BYTES, sequence);
+        System.arraycopy(body, offset, array, start + headerBytes, length);
+        times[recordCount++] = time;
+        offsets[recordCount] = end;
+        byteCount = end;
     }
 }

@@ -52,7 +52,7 @@ final class WindowOperator implements StageOperator {
         changelogWriter.start(changelog, keyGroup);
         while (input.releaseNext(released)) {
             for (int index = 0; index < released.getRecordCount(); index++) {
-                addRun(released.getArray(index), released.getOffset(index), released.getEndOffset(index));
+                addRun(released.getArray(), released.getOffset(index), released.getEndOffset(index));
             }
         }
         writeEntries(Watermarks.STEP_MS);

@@ -193,8 +193,8 @@ class IdSetTest {
 
     /** Returns whether the id is new. */
     private boolean addId(IdSet ids, Key key, long time) {
-        batch.resetBatch();
-        batch.addId(time, key.getBytes(), 0);
+        batch.resetBatch(key.getBytes());
+        batch.addId(time, 0);
         ids.addIds(batch);
         return batch.canonicalTimes[0] == IdBatch.NEW;
     }

@@ -120,7 +120,7 @@ class PendingRecordsTest {
         while (pending.releaseNext(groupIndex, barrier, released)) {
             for (int index = 0; index < released.getRecordCount(); index++) {
                 records.add(Arrays.copyOfRange(
-                        released.getArray(index), released.getOffset(index), released.getEndOffset(index)));
+                        released.getArray(), released.getOffset(index), released.getEndOffset(index)));
             }
         }
         assertThat(hasRecords).isEqualTo(!records.isEmpty());
