@@ -97,10 +97,12 @@ final class TimelinessReader {
         }
         String fault = describeFault(job, copy);
         long submittedAtMs = findSubmissionWallClockMs(job);
+        // Epochs commit while rows lag, so a commit is no progress of a job whose rows have no space.
+        long progressTimeMs = describeLackOfSpace(job) == null ? job.progress().commitTimeMs() : 0;
         long deadlineMs = Math.max(
                 // A wrong clock may have put the submission into the future.
                 submittedAtMs > nowMs + STARTUP_MS ? 0 : submittedAtMs + STARTUP_MS,
-                lagMs == null ? job.progress().commitTimeMs() + MAX_PROCESSING_LAG_MS : nowMs - lagMs + allowedLagMs);
+                lagMs == null ? progressTimeMs + MAX_PROCESSING_LAG_MS : nowMs - lagMs + allowedLagMs);
         if (!live && (fault.isEmpty() || nowMs < deadlineMs)) {
             return new Timeliness(State.NO_DEADLINE, null, allowedLagMs, null, "the job is a backfill");
         }
