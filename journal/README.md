@@ -28,7 +28,7 @@ The [manual](../README.md) describes the present.
 - [state-tables](decisions/state-tables.md): State is time-ordered entry logs with hash indexes. **Partly superseded** by [operator-cpu](decisions/operator-cpu.md): `CountTable` and the restore of ids were replaced.
 - [operator-cpu](decisions/operator-cpu.md): The changes that cut the operators' CPU time by 23%, and those that did not. **Partly superseded** by [window-state](decisions/window-state.md): entries hold keys again.
 - [window-state](decisions/window-state.md): Window counts are in hash slots, and entries are copies of changelog batches. It gained less than its prototype.
-- [event-path](decisions/event-path.md): One store of held records for each stage, an id index without rebuilds, and why the path to a unique row still takes three times its floor.
+- [event-path](decisions/event-path.md): One store of held records for each stage, an id index without rebuilds, and why the path to a unique row still takes three to four times its floor.
 - [memory-accounting](decisions/memory-accounting.md): A tree of accounts per data loop counts memory at each allocation.
 - [job-isolation](decisions/job-isolation.md): Scheduling keeps one job's backlog from delaying another on the same data loop.
 - [idle-jobs](decisions/idle-jobs.md): An idle job makes long fetches, and the coordinator wakes its members.

@@ -26,11 +26,31 @@ An id needs one random line, and a held record a sequential write and read. With
 
 ## Result
 
-RESULT_TABLE
+Source, deduplication and exceptions, without window stages, with full state. Rows with a star have 60K events/s.
 
-**The floor is missed by a factor of about 3, and the gain is a fifth, not the half that we expected.** What remains is flat. In ns, for a run in which the prototype would take about 100:
+| workload | before | after |
+|---|---|---|
+| standard, C2 | 586, 478, 528 | 469, 381, 424 |
+| standard, C1 | 912, 729, 607 | 778, 609, 531 |
+| while the state grows | 537, 577, 583 | 474, 492, 504 |
+| UUID strings * | 552, 555, 538 | 452, 475, 449 |
+| a registry, half of it in another version * | 744, 626, 638 | 582, 475, 476 |
+| nested Avro * | 417, 323, 323 | 327, 261, 259 |
+| every event late * | 835, 814, 850 | 695, 717, 754 |
+| JSON | 553, 562, 925 | 522, 532, 838 |
+| nested JSON * | 709, 788, 1,049 | 609, 677, 874 |
+| a restore, per id, C2 | 78, 63, 62 | 76, 62, 63 |
+| a restore, per id, C1 | 121, 115, 116 | 112, 111, 113 |
 
-PHASE_TABLE
+All of the gain is in the source, which includes storing a record. Some parts after it became slower, since long records are now read in random order and copied once more: deduplication of JSON
+by 10 to 35%, deduplication while the state grows by 15%, and the exceptions stage by 35%.
+
+**The gain is a fifth, not the half that we expected, and the floor is missed by a factor of 3 to 4.** What remains is flat:
+
+| ns per event | source | find due records | load them | sort | copy | hash | load buckets | probe and log | changelog and row |
+|---|---|---|---|---|---|---|---|---|---|
+| C2 | 173 | 13 | 12 | 16 | 39 | 6 | 57 | 61 | 46 |
+| C1 | 231 | 18 | 9 | 15 | 22 | 13 | 82 | 71 | 65 |
 
 ## What each change gains
 
@@ -43,7 +63,7 @@ PHASE_TABLE
 | The probe loop inside `IdTable` | probe 53 to 49 |
 | An id hash without a loop for up to 24 bytes | hashing 12 to 4 |
 | Loading every line of a long due record | JSON: copying 77 to 46, loading 16 to 23 |
-IN_PLACE_ROW
+| A restore clears each whole page before it arranges it, which loads the page sequentially | 85, 72, 70 to 76, 62, 63 per id |
 | JSON: the previous record's member order, and integers converted while they are scanned | nested source 630, 641, 638 to 473, 509, 527; flat 357, 474, 448 to 343, 457, 431 |
 
 A registry value of the job's own schema skips the transcoder. That and the direct paths for UUID strings and for integers that rules read were timed only together with the rest.
@@ -77,6 +97,7 @@ find their bucket full, and that costs what the rebuilds did. A growing table ta
 | attempt | result |
 |---|---|
 | Hashing inside the prefetch loop, to hide it behind the misses | 49 ns became 87: fewer loads are in flight |
+| Reading released records in place, with only the ids copied; committed as "Release pending records in place", then removed | deduplication 305, 256, 294 became 356, 294, 320; no change with C1. The copy loop overlaps the misses |
 | Loading a slice's records just before their use, instead of in address order | 40 ns became 51, and 69 became 86 for JSON |
 | Forced inlining of `Bytes`, `Bits`, `Key` and the id classes with `CompileCommand` | under 4% with C1, nothing with C2 |
 | Unrolled copies of up to 64 bytes instead of `System.arraycopy` | 3% slower |
@@ -85,7 +106,7 @@ find their bucket full, and that costs what the rebuilds did. A growing table ta
 
 Wrong guesses:
 
-- We took the 1.3 µs for a property of the design. The same code takes 0.53 µs in a cluster on a quiet core, so most of the difference is the core's other thread and the shared cache.
+- We took the 1.3 µs for a property of the design. The old code took 0.53 µs in one profile of a single worker at 60K events/s, so most of the difference seems to be the busy host.
 - We expected a rebuild-free table to halve the probe, and one write stream to halve the holding.
 - The benchmark's option `JSON` had a schema, so it timed malformed Avro records. `fillState` now fails for malformed input.
 
@@ -96,3 +117,9 @@ decoding could be columnar. By instruction counts it would save about 40 ns, for
 
 Its workers took a fifth more CPU, about 1.5 µs per event. The operators explain little of that: 1,331, 1,297, 1,340 ns became 1,458, 1,398, 1,455 with C2, and 2,303, 2,306, 2,297
 became 2,717, 2,667, 2,614 with C1. Half of the increase is in the source, which gained the producers' median, deferred input and several decoders; we did not time those apart.
+
+## `job run`
+
+10M rows of `card-velocity` as JSON Lines, alternately on three cores of the shared host, with the new window state: 16.0, 15.1 and 13.3 s with 0.5.0, and 13.7, 13.8 and 13.8 s now. DuckDB took
+12.2, 11.3 and 11.6 s, and wrote its rows to memory-backed files while ours were discarded. So the gap is not closed. A quarter of the CPU time converts between JSON and Avro, a quarter is the
+window state, and a seventh the compiler; the path of this entry has about a tenth.

@@ -293,7 +293,8 @@ final class IdTable {
             long[] slots = new long[Arrays.stream(slotCounts).max().orElseThrow()];
             for (int pageIndex = 0; pageIndex < pages.length; pageIndex++) {
                 System.arraycopy(pages[pageIndex], 0, slots, 0, slotCounts[pageIndex]);
-                Arrays.fill(pages[pageIndex], 0, slotCounts[pageIndex], 0);
+                // Clearing the unused part too loads it sequentially.
+                Arrays.fill(pages[pageIndex], 0);
                 addSlots(slots, slotCounts[pageIndex], basePosition);
             }
         }
