@@ -8,6 +8,8 @@ import dev.gangway.operators.format.encoder.RowResults;
  * One aggregate of one key group. It owns {@link #getWordCount} longs of each key's record, from {@code offset} of
  * {@code words}, which are 0 in a new record. An entry's tuple has one value for it.
  *
+ * <p>An invertible aggregate has equally many words for each size, in the order of the sizes.
+ *
  * <p>An aggregate without an inverse ignores a removal. It must then drop old values by their event times, and accept a
  * value repeatedly: after an undo it is cleared, and gets the values of the window again.
  */

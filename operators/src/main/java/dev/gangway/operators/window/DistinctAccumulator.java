@@ -87,7 +87,7 @@ final class DistinctAccumulator implements Accumulator {
             prefetchWords[index] = computePairWord(array, valueOffset, block.keyWords[index]);
         }
         pairs.prefetchSlots(prefetchWords, block.entryCount);
-        pairs.prefetchRecords(prefetchWords, block.entryCount, false);
+        pairs.prefetchRecords(prefetchWords, block.entryCount);
     }
 
     @Override

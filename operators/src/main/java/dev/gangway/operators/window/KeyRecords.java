@@ -63,16 +63,21 @@ final class KeyRecords {
         return words[index] == Bytes.getPartialWord(array, keyOffset, end - keyOffset);
     }
 
-    /** Loads each record up to the third word of its key. The short loops overlap the cache misses. */
+    /** Loads each record up to the start of its key. */
     void prefetchRecords(int[] addresses, int addressCount) {
-        long sum = 0;
         int lastField = aggregateWordCount == 0 ? 2 : aggregateWordCount;
-        for (int field = 0; field < lastField + CACHE_LINE_WORDS; field += CACHE_LINE_WORDS) {
-            int loadedField = Math.min(field, lastField);
-            for (int index = 0; index < addressCount; index++) {
-                long[] words = pages.getWords(addresses[index]);
-                sum += words[Math.min(RecordPages.getOffset(addresses[index]) + loadedField, words.length - 1)];
-            }
+        for (int field = 0; field < lastField; field += CACHE_LINE_WORDS) {
+            prefetchFields(addresses, addressCount, field, lastField <= field + CACHE_LINE_WORDS ? lastField : field);
+        }
+    }
+
+    /** Loads two longs of each record. The short loop overlaps the cache misses. */
+    void prefetchFields(int[] addresses, int addressCount, int firstField, int lastField) {
+        long sum = 0;
+        for (int index = 0; index < addressCount; index++) {
+            long[] words = pages.getWords(addresses[index]);
+            int offset = RecordPages.getOffset(addresses[index]);
+            sum += words[offset + firstField] + words[Math.min(offset + lastField, words.length - 1)];
         }
         prefetchSum = sum;
     }

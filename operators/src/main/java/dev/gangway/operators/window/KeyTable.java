@@ -23,7 +23,10 @@ final class KeyTable {
     /** The number of slots with a record, less the number of their different hashes. */
     private static final int COLLISION_COUNT_INDEX = 4;
 
-    private static final int FIRST_SLOT_INDEX = 5;
+    /** Has the {@link #getCollisionBit} of each hash that several records have. */
+    private static final int COLLISION_FILTER_INDEX = 5;
+
+    private static final int FIRST_SLOT_INDEX = 6;
     private static final int ARRAY_HEADER_BYTES = 24;
 
     /** Just under 256 KiB: few segment headers to cache, and no humongous object for the garbage collector. */
@@ -107,10 +110,10 @@ final class KeyTable {
         return index;
     }
 
-    /** Like {@link #findSlot}, for a key that exists. It reads no record unless two keys of the segment have one hash. */
+    /** Like {@link #findSlot}, for a key that exists. It reads no record unless two keys may have its hash. */
     int findExistingSlot(long[] segment, long word, byte[] array, int keyOffset) {
         int index = getHomeIndex(segment, word);
-        return KeyWords.isInline(word) || segment[COLLISION_COUNT_INDEX] > 0
+        return KeyWords.isInline(word) || (segment[COLLISION_FILTER_INDEX] & getCollisionBit(word)) != 0
                 ? findSlot(segment, index, word, array, keyOffset)
                 : findHash(segment, index, word);
     }
@@ -121,6 +124,18 @@ final class KeyTable {
             index = getNextIndex(segment, index);
         }
         return index;
+    }
+
+    private static long getCollisionBit(long word) {
+        return 1L << (word >>> (Integer.SIZE + 1));
+    }
+
+    /** Call it before the empty slot at {@code index} gets a key with a record. */
+    private void countCollision(long[] segment, int index, long word) {
+        if (hasCollision(segment, index, word)) {
+            segment[COLLISION_COUNT_INDEX]++;
+            segment[COLLISION_FILTER_INDEX] |= getCollisionBit(word);
+        }
     }
 
     /** Whether a slot other than the one at {@code index} has a record with the hash of {@code slotWord}. */
@@ -153,7 +168,7 @@ final class KeyTable {
         if (KeyWords.isInline(word)) {
             segment[index] = word;
         } else {
-            segment[COLLISION_COUNT_INDEX] += hasCollision(segment, index, word) ? 1 : 0;
+            countCollision(segment, index, word);
             segment[index] = KeyWords.addAddress(word, records.createRecord(array, keyOffset));
         }
         segment[KEY_COUNT_INDEX]++;
@@ -166,7 +181,7 @@ final class KeyTable {
         if (!KeyWords.isInline(word)) {
             records.freeRecord(KeyWords.getAddress(word));
             if (segment[COLLISION_COUNT_INDEX] > 0 && hasCollision(segment, index, word)) {
-                segment[COLLISION_COUNT_INDEX]--;
+                segment[COLLISION_FILTER_INDEX] &= --segment[COLLISION_COUNT_INDEX] == 0 ? 0 : -1;
             }
         }
         int emptyIndex = index;
@@ -218,24 +233,28 @@ final class KeyTable {
     }
 
     /**
-     * Loads the first record with the hash of each word, which is almost always the key's, after {@link #prefetchSlots}.
+     * Finds the first record with the hash of each word, which is almost always the key's, after {@link #prefetchSlots}.
      * Returns the number of records, whose addresses it leaves in {@link WindowScratch#prefetchTargets}.
-     *
-     * @param onlyCollisions whether to load only the records that {@link #findExistingSlot} reads
      */
-    int prefetchRecords(long[] words, int wordCount, boolean onlyCollisions) {
+    int findCandidates(long[] words, int wordCount) {
         int[] addresses = scratch.prefetchTargets;
         int addressCount = 0;
         for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
             long word = words[wordIndex];
-            long[] segment = getSegment(word);
-            if (!KeyWords.isInline(word) && (!onlyCollisions || segment[COLLISION_COUNT_INDEX] > 0)) {
+            if (!KeyWords.isInline(word)) {
+                long[] segment = getSegment(word);
                 int index = findHash(segment, getHomeIndex(segment, word), word);
                 addresses[addressCount] = KeyWords.getAddress(segment[index]);
                 addressCount += segment[index] == 0 ? 0 : 1;
             }
         }
-        records.prefetchRecords(addresses, addressCount);
+        return addressCount;
+    }
+
+    /** Loads the records of {@link #findCandidates}, and returns their number. */
+    int prefetchRecords(long[] words, int wordCount) {
+        int addressCount = findCandidates(words, wordCount);
+        records.prefetchRecords(scratch.prefetchTargets, addressCount);
         return addressCount;
     }
 
@@ -346,10 +365,8 @@ final class KeyTable {
             if (word != 0) {
                 long[] target = getSegment(word);
                 int targetIndex = findWord(target, getHomeIndex(target, word), 0);
-                if (source[COLLISION_COUNT_INDEX] > 0
-                        && !KeyWords.isInline(word)
-                        && hasCollision(target, targetIndex, word)) {
-                    target[COLLISION_COUNT_INDEX]++;
+                if (source[COLLISION_COUNT_INDEX] > 0 && !KeyWords.isInline(word)) {
+                    countCollision(target, targetIndex, word);
                 }
                 copySlot(source, index, target, targetIndex);
             }

@@ -130,16 +130,19 @@ final class SlidingWindow {
 
     private void expireBefore(WindowLog.Cursor cursor, long toTime, long prefetchTime, int sizeIndex) {
         while (cursor.getTime() < toTime) {
-            loadBlock(cursor, prefetchTime, false);
+            if (cursor.isBlockConsumed()) {
+                cursor.loadBlock(prefetchTime);
+                totals.prefetchExpiry(cursor.block, cursor.getArray(), sizeIndex);
+            }
             expireBlock(cursor, toTime, 1 << sizeIndex);
         }
     }
 
     /** Makes sure that the cursor's next entry is in its block. */
-    private void loadBlock(WindowLog.Cursor cursor, long toTime, boolean isAddition) {
+    private void loadBlock(WindowLog.Cursor cursor, long toTime) {
         if (cursor.isBlockConsumed()) {
             cursor.loadBlock(toTime);
-            totals.prefetchEntries(cursor.block, cursor.getArray(), isAddition);
+            totals.prefetchAddition(cursor.block, cursor.getArray());
         }
     }
 
@@ -158,7 +161,7 @@ final class SlidingWindow {
     private void expireLateEntries(int sizeIndex) {
         long windowStart = horizon - sizes.sizesMs[sizeIndex];
         lateEntries.visitSums(earliestLateTimes[sizeIndex], windowStart, (block, array, eventTime) -> {
-            totals.prefetchEntries(block, array, false);
+            totals.prefetchExpiry(block, array, sizeIndex);
             for (int index = 0; index < block.entryCount; index++) {
                 long count = block.increments[index];
                 totals.removeEntry(
@@ -214,11 +217,11 @@ final class SlidingWindow {
     private void addBlocks(long newWindowEnd, long prefetchEnd, boolean marks) {
         windowEnd = newWindowEnd;
         while (addCursor.getTime() < newWindowEnd) {
-            loadBlock(addCursor, prefetchEnd, true);
+            loadBlock(addCursor, prefetchEnd);
             addBlock(marks);
         }
         for (; lateCursor.getTime() < newWindowEnd; lateCursor.index++, work++) {
-            loadBlock(lateCursor, prefetchEnd, true);
+            loadBlock(lateCursor, prefetchEnd);
             addLateEntry(lateCursor.block, lateCursor.index, lateCursor.getArray(), marks);
         }
     }
@@ -315,7 +318,7 @@ final class SlidingWindow {
         ArrayDeque<LateEvent> lateEvents = new ArrayDeque<>();
         EntryBlock block = cursor.block;
         for (cursor.seekTime(fromTime); cursor.getTime() < windowEnd; cursor.index++) {
-            loadBlock(cursor, windowEnd, false);
+            loadBlock(cursor, windowEnd);
             int index = cursor.index;
             byte[] array = cursor.getArray();
             long eventTime = findEventTime(block, index);

@@ -64,16 +64,24 @@ final class WindowTotals {
         }
     }
 
-    /** Loads what adding or removing the entries of {@code block} will update. */
-    void prefetchEntries(EntryBlock block, byte[] array, boolean isAddition) {
+    /** Loads what adding or undoing the entries of {@code block} will update. */
+    void prefetchAddition(EntryBlock block, byte[] array) {
         table.prefetchSlots(block.keyWords, block.entryCount);
-        if (block.hasRecords) {
-            int addressCount =
-                    table.prefetchRecords(block.keyWords, block.entryCount, !isAddition && aggregates == null);
-            if (aggregates != null) {
-                aggregates.prefetchWords(scratch.prefetchTargets, isAddition ? addressCount : 0);
-                aggregates.prefetchValues(block, array);
-            }
+        int addressCount = block.hasRecords ? table.prefetchRecords(block.keyWords, block.entryCount) : 0;
+        if (aggregates != null) {
+            aggregates.prefetchWords(scratch.prefetchTargets, addressCount);
+            aggregates.prefetchValues(block, array);
+        }
+    }
+
+    /** Loads what removing the entries of {@code block} from one size will update. */
+    void prefetchExpiry(EntryBlock block, byte[] array, int sizeIndex) {
+        table.prefetchSlots(block.keyWords, block.entryCount);
+        if (aggregates != null) {
+            int addressCount = table.findCandidates(block.keyWords, block.entryCount);
+            boolean isLargest = 1 + sizeIndex == largestCountField;
+            aggregates.prefetchExpiry(scratch.prefetchTargets, addressCount, sizeIndex, isLargest);
+            aggregates.prefetchValues(block, array);
         }
     }
 
