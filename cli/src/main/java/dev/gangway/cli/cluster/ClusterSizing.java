@@ -30,10 +30,6 @@ record ClusterSizing(ClusterSettings settings, HostResources host) {
     private static final int MAX_WORKERS_PER_CORE = 2;
     private static final String C1_ONLY_OPTION = "-XX:TieredStopAtLevel=1";
 
-    /** By default, a method that runs once per barrier would be interpreted for the first ten seconds. */
-    private static final List<String> EARLY_COMPILATION_OPTIONS = List.of(
-            "-XX:Tier0InvokeNotifyFreqLog=4", "-XX:Tier3InvocationThreshold=15", "-XX:Tier3MinInvocationThreshold=8");
-
     /**
      * Data loops get a quarter of the cores; the log, the coordinators and the clients need the rest. Each further loop adds
      * messages to every barrier.
@@ -68,12 +64,6 @@ record ClusterSizing(ClusterSettings settings, HostResources host) {
                 "-XX:ActiveProcessorCount=" + Math.min(processorCount, host.coreCount())));
         if (heapBytes < MIN_HUGE_PAGE_HEAP_BYTES) {
             options.add("-XX:-UseTransparentHugePages");
-        }
-        if (isOversubscribedWorker(role)) {
-            // Saves 12 s of compiler CPU per worker, for half again as much CPU per event; see
-            // journal/decisions/jvm-options.md.
-            options.add(C1_ONLY_OPTION);
-            options.addAll(EARLY_COMPILATION_OPTIONS);
         }
         if (role == NodeRole.WORKER) {
             // During a full warm-up, C2 keeps one core busy for each worker.

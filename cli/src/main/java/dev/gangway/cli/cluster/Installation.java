@@ -30,13 +30,16 @@ public final class Installation {
         return System.getProperty("java.class.path");
     }
 
-    /** The JVM options with which {@code bin/gangway node run} would start. */
-    static List<String> listNodeJvmOptions(NodeRole role) {
+    /** The JVM options with which {@code bin/gangway node run} would start, and those of an {@code oversubscribed} worker. */
+    static List<String> listNodeJvmOptions(NodeRole role, boolean oversubscribed) {
         Path configDirectory = getHomeDirectory().resolve("conf");
         List<String> options = new ArrayList<>(
                 List.of("@" + configDirectory.resolve("common.jvm"), "@" + configDirectory.resolve("node.jvm")));
         if (role == NodeRole.WORKER) {
             options.add("@" + configDirectory.resolve("worker.jvm"));
+        }
+        if (role == NodeRole.COORDINATOR || oversubscribed) {
+            options.add("@" + configDirectory.resolve("c1.jvm"));
         }
         String archiveFile = System.getProperty(ARCHIVE_PROPERTY);
         if (archiveFile != null) {

@@ -98,7 +98,7 @@ final class NodeProcesses {
             command.addAll(List.of("sh", "-c", OVERSUBSCRIBED_SCRIPT, cpuList));
         }
         command.addAll(List.of(Installation.getJavaExecutable().toString(), markerPrefix + config.id()));
-        command.addAll(Installation.listNodeJvmOptions(config.role()));
+        command.addAll(Installation.listNodeJvmOptions(config.role(), oversubscribed));
         command.add("-Djava.io.tmpdir=" + prepareTemporaryDirectory(config.id()));
         command.addAll(jvmOptions);
         command.addAll(List.of(NodeMain.class.getName(), configFile.toString()));

@@ -73,10 +73,12 @@ public record Deployment(
         if (stageId == JobSpec.EXCEPTIONS_STAGE_ID) {
             return new Stage(stageId, exceptionsTopicId, NO_TOPIC, Watermarks.MIN, exceptionOwners, new int[0]);
         }
-        return stages.stream()
-                .filter(stage -> stage.stageId() == stageId)
-                .findFirst()
-                .orElseThrow();
+        for (Stage stage : stages) {
+            if (stage.stageId() == stageId) {
+                return stage;
+            }
+        }
+        throw new IllegalArgumentException("attempt=" + attempt + " has no stageId=" + stageId);
     }
 
     /**
