@@ -26,8 +26,11 @@ final class Standbys implements ChangelogFollower.Policy {
     /** New copies wait until the group has caught up after its restart. */
     private static final long LOAD_DELAY_NS = TimeUnit.SECONDS.toNanos(3);
 
-    /** Each read wakes the loop twice, and two seconds of changelog add only milliseconds to a promotion. */
-    private static final long PASS_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
+    /** A read has a fixed cost, and four seconds of changelog add only milliseconds to a promotion. */
+    private static final long PASS_INTERVAL_NS = TimeUnit.SECONDS.toNanos(4);
+
+    /** Until a whole pass has followed the newest copy's creation. */
+    private static final long LOADING_PASS_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
 
     private static final long IDLE_PASS_INTERVAL_NS = TimeUnit.SECONDS.toNanos(8);
 
@@ -107,6 +110,9 @@ final class Standbys implements ChangelogFollower.Policy {
 
     @Override
     public long getPassIntervalNs() {
+        if (previousPassStartNs == Long.MIN_VALUE) {
+            return LOADING_PASS_INTERVAL_NS;
+        }
         return areCopiesComplete() ? IDLE_PASS_INTERVAL_NS : PASS_INTERVAL_NS;
     }
 
