@@ -17,8 +17,12 @@ public final class Cells {
     /** The first member of each cell, and then the member count. */
     private final int[] boundaries;
 
-    private Cells(int[] boundaries) {
+    /** Added to the index of each relay in its cell. */
+    private final long relayShift;
+
+    private Cells(int[] boundaries, long relayShift) {
         this.boundaries = boundaries;
+        this.relayShift = relayShift;
     }
 
     /** Chooses a mesh for a small group, and otherwise the cells with the fewest frames per relay. */
@@ -51,7 +55,12 @@ public final class Cells {
             }
             hostStart += hostSize;
         }
-        return new Cells(boundaries.add(addresses.size()).build().toArray());
+        return new Cells(boundaries.add(addresses.size()).build().toArray(), 0);
+    }
+
+    /** The same cells with other relays, so that jobs on the same members share that work. */
+    public Cells shiftRelays(long shift) {
+        return new Cells(boundaries, shift);
     }
 
     /** The members of the cell that contains {@code member}, in ascending order. */
@@ -70,7 +79,7 @@ public final class Cells {
     /** The relay of the cell that contains {@code member}. Rounds have different relays, which shares the work. */
     public int findRelay(int round, int member) {
         int cell = findCell(member);
-        return boundaries[cell] + round % getCellSize(cell);
+        return boundaries[cell] + Math.floorMod(round + relayShift, getCellSize(cell));
     }
 
     /** A bound on the channels on which one member sends in {@code roundCount} rounds. */

@@ -31,6 +31,14 @@ final class CellsTest {
                 .containsExactly(1, 3, 4);
     }
 
+    @Test
+    void shiftsTheRelaysWithinTheirCells() {
+        assertThat(Cells.divideIntoCells(createAddresses(7, 1), 3)
+                        .shiftRelays(5)
+                        .listRelays(0))
+                .containsExactly(2, 5, 6);
+    }
+
     private static List<Address> createAddresses(int memberCount, int membersPerHost) {
         return IntStream.range(0, memberCount)
                 .mapToObj(member -> new Address("host-" + member / membersPerHost, 7000 + member))

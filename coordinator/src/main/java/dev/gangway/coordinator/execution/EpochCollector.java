@@ -66,6 +66,10 @@ final class EpochCollector {
                 .anyMatch(report -> report.awaitsInput() && report.durableWatermark() == durableWatermark);
     }
 
+    boolean hasBacklog() {
+        return getReports().stream().anyMatch(EpochPrepared::backlog);
+    }
+
     boolean hasAmbiguousStart() {
         return getReports().stream().anyMatch(EpochPrepared::ambiguousStart);
     }

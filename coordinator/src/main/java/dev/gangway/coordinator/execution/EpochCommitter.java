@@ -44,6 +44,7 @@ final class EpochCommitter {
     /** Whether a member has had input since such a request. */
     private boolean inputArrived;
 
+    private boolean backlog;
     private boolean ambiguousStart;
 
     EpochCommitter(LeaderClock clock, MetadataStore store, AttemptDriver driver, Job job) {
@@ -80,6 +81,7 @@ final class EpochCommitter {
                 committed.epoch(),
                 committed.watermark(),
                 idle,
+                backlog,
                 driver.getMetrics().getBarrierIntervalMs(),
                 writer == null ? Watermarks.MIN : metadata.findReadableWatermark(writer));
     }
@@ -102,6 +104,7 @@ final class EpochCommitter {
         long nowMs = clock.getTimeMs();
         long durableWatermark = collector.findDurableWatermark();
         boolean awaitsInput = collector.awaitsInput();
+        backlog = collector.hasBacklog();
         notAwaitingInputMs = awaitsInput ? notAwaitingInputMs : nowMs;
         if (awaitsInput || durableWatermark > collector.getWatermark()) {
             driver.getMetrics().recordProgressGap(nowMs - Math.max(lastProgressMs, idle ? requestMs : 0));

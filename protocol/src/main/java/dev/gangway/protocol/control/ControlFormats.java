@@ -51,6 +51,7 @@ final class ControlFormats {
                     .writeLong(request.committedEpoch())
                     .writeLong(request.committedWatermark())
                     .writeBoolean(request.idle())
+                    .writeBoolean(request.backlog())
                     .writeInt(request.minBarrierIntervalMs())
                     .writeLong(request.inputWatermark()),
             in -> new CoordinatorMessage.PrepareEpoch(
@@ -59,6 +60,7 @@ final class ControlFormats {
                     in.readLong(),
                     in.readLong(),
                     in.readLong(),
+                    in.readBoolean(),
                     in.readBoolean(),
                     in.readInt(),
                     in.readLong()));
@@ -72,7 +74,8 @@ final class ControlFormats {
                         .writeLong(report.watermark())
                         .writeLong(report.durableWatermark())
                         .writeBoolean(report.awaitsInput())
-                        .writeBoolean(report.idle());
+                        .writeBoolean(report.idle())
+                        .writeBoolean(report.backlog());
                 CHECKPOINT.writeList(out, report.checkpoints());
                 EMIT_POSITION.writeList(out, report.emitPositions());
                 RecordCounts counts = report.counts();
@@ -97,6 +100,7 @@ final class ControlFormats {
                     in.readLong(),
                     in.readLong(),
                     in.readLong(),
+                    in.readBoolean(),
                     in.readBoolean(),
                     in.readBoolean(),
                     CHECKPOINT.readList(in),

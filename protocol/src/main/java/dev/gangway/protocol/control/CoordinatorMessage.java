@@ -118,6 +118,7 @@ public sealed interface CoordinatorMessage {
      * @param watermark every member has reported that it is durable
      * @param inputWatermark if another job writes the input, its rows up to this watermark are visible
      * @param idle whether every member has reported that it is idle, so that barriers may be rare
+     * @param backlog whether a member has reported one. Those that read no input cannot tell by themselves
      * @param minBarrierIntervalMs under load, it exceeds {@link Deployment#barrierIntervalMs}
      */
     record PrepareEpoch(
@@ -127,13 +128,14 @@ public sealed interface CoordinatorMessage {
             long committedEpoch,
             long committedWatermark,
             boolean idle,
+            boolean backlog,
             int minBarrierIntervalMs,
             long inputWatermark)
             implements CoordinatorMessage {
         /** For a job without load that reads an input topic. */
         public PrepareEpoch(
                 long attempt, long epoch, long watermark, long committedEpoch, long committedWatermark, boolean idle) {
-            this(attempt, epoch, watermark, committedEpoch, committedWatermark, idle, 0, Watermarks.MIN);
+            this(attempt, epoch, watermark, committedEpoch, committedWatermark, idle, false, 0, Watermarks.MIN);
         }
     }
 

@@ -222,6 +222,7 @@ public sealed interface NodeMessage {
      * @param durableWatermark the log has synced the member's changelog entries, unique rows and exceptions below it
      * @param awaitsInput whether only the watermark of its own input keeps {@code durableWatermark} from advancing
      * @param idle whether no row of the input that it has read needs frequent barriers
+     * @param backlog whether one of the partitions that it reads has many unread records
      * @param checkpoints valid at {@code watermark}; of some of its partitions, and of all before the job's first commit
      * @param emitPositions all of its window key groups whose durable rows are behind {@code watermark}
      * @param counts the attempt's records below {@code watermark}
@@ -239,6 +240,7 @@ public sealed interface NodeMessage {
             long durableWatermark,
             boolean awaitsInput,
             boolean idle,
+            boolean backlog,
             List<SourceCheckpoint> checkpoints,
             List<EmitPosition> emitPositions,
             RecordCounts counts,

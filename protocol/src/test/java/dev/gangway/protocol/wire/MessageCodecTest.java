@@ -63,7 +63,9 @@ final class MessageCodecTest {
                         new LogResponse.Input(1, List.of(new LogResponse.InputPartition(2, 3, 4, 5, List.of(event))))),
                 arguments(LogResponse.CODEC, new LogResponse.Changelog(1, true)),
                 arguments(LogResponse.CODEC, new LogResponse.Failure(1, LogResponse.Code.FENCED, "x".repeat(1000))),
-                arguments(CoordinatorMessage.CODEC, new CoordinatorMessage.PrepareEpoch(1, 2, 3, 4, 5, true, 6, 7)),
+                arguments(
+                        CoordinatorMessage.CODEC,
+                        new CoordinatorMessage.PrepareEpoch(1, 2, 3, 4, 5, true, false, 6, 7)),
                 arguments(CoordinatorMessage.CODEC, new CoordinatorMessage.Prepare(createDeployment())),
                 arguments(
                         NodeMessage.CODEC,
@@ -75,6 +77,7 @@ final class MessageCodecTest {
                                 13,
                                 true,
                                 false,
+                                true,
                                 List.of(new SourceCheckpoint(5, 6, new byte[] {7})),
                                 List.of(new EmitPosition(8, 9, 10)),
                                 new RecordCounts(14, 15, 16, 17, 18, 19),

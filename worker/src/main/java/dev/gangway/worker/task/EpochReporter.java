@@ -18,6 +18,7 @@ final class EpochReporter {
     /** The answers that may yet be committed, oldest first. */
     private final ArrayDeque<NodeMessage.EpochPrepared> reports = new ArrayDeque<>();
 
+    private boolean jobBacklog;
     private long preparedWatermark;
     private long committedWatermark;
 
@@ -39,6 +40,7 @@ final class EpochReporter {
         applyCommit(request);
         source.setMinBarrierIntervalMs(request.minBarrierIntervalMs());
         source.setJobIdle(request.idle());
+        jobBacklog = request.backlog();
         preparedWatermark = Math.max(preparedWatermark, request.watermark());
         long durableWatermark = findDurableWatermark();
         RecordCounts counts = source.getOperator().getCounts().sumCountsBelow(preparedWatermark);
@@ -52,6 +54,7 @@ final class EpochReporter {
                 durableWatermark,
                 partCount > reportedPartCount || (!stages.isRestoring() && source.awaitsInput(durableWatermark)),
                 source.isIdle(),
+                source.hasBacklog(),
                 source.takeCheckpoints(preparedWatermark, request.epoch()),
                 stages.listEmitPositions(preparedWatermark),
                 counts.addCounts(stages.getCounts().sumCountsBelow(preparedWatermark)),
@@ -71,6 +74,11 @@ final class EpochReporter {
         reports.add(report);
         reportedPartCount = partCount;
         return report;
+    }
+
+    /** Whether any member had a backlog in the previous epoch. */
+    boolean hasJobBacklog() {
+        return jobBacklog;
     }
 
     void countAcknowledgement() {

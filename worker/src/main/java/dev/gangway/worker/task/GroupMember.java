@@ -43,9 +43,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberScheduler.Schedulable {
 
-    /** The unread records of a partition above which the member has a backlog. */
-    private static final long MAX_STEADY_LAG = 10_000;
-
     private enum State {
         PREPARED,
         RUNNING,
@@ -98,7 +95,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         plan = JobPlan.compileJob(deployment.spec(), deployment.listRunningWindows());
         List<Address> addresses =
                 deployment.members().stream().map(Deployment.Member::address).toList();
-        Cells cells = services.policy().chooseCells(addresses);
+        Cells cells = services.policy().chooseCells(addresses).shiftRelays(deployment.jobId());
         SourceAssignment input = SourceAssignment.assignPartitions(deployment.partitionOwners(), cells, memberIndex);
         MemberBudget budget =
                 new MemberBudget(services.memoryLimitBytes(), addresses.size(), Math.max(1, input.ownerCount()));
@@ -218,8 +215,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     /** Whether the member restores ids or drains a backlog, and so has no time for standby copies. */
     @Override
     public boolean isCatchingUp() {
-        return stages.isRestoring()
-                || source.getPartitions().stream().anyMatch(partition -> partition.getLag() > MAX_STEADY_LAG);
+        return stages.isRestoring() || epochs.hasJobBacklog() || source.hasBacklog();
     }
 
     /** If so, the job's changelogs have been committed and unchanged since {@code timeNs}. */

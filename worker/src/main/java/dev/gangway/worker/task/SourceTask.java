@@ -46,6 +46,9 @@ final class SourceTask {
     /** The average for one partition. A checkpoint grows with the partition's producers, and is then renewed less often. */
     private static final int CHECKPOINT_BYTES_PER_EPOCH = 512;
 
+    /** The unread records of a partition above which the job has a backlog. */
+    private static final long MAX_STEADY_LAG = 10_000;
+
     private static final long SCHEMA_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final TaskContext context;
@@ -155,6 +158,15 @@ final class SourceTask {
             maxEffectiveTime = Math.max(maxEffectiveTime, partition.getReader().getMaxEffectiveTime());
         }
         return barriers.isIdle(maxEffectiveTime);
+    }
+
+    boolean hasBacklog() {
+        for (InputPartition partition : partitions) {
+            if (partition.getLag() > MAX_STEADY_LAG) {
+                return true;
+            }
+        }
+        return false;
     }
 
     boolean isJobIdleSince(long timeNs) {

@@ -39,6 +39,20 @@ final class SaturatedMemberTest {
                 .isLessThan(300);
     }
 
+    @Test
+    void memberWithoutALagLearnsOfTheBacklogFromTheCoordinator() {
+        fixture.startLog((request, connection) -> {});
+        GroupMember member = fixture.prepareMember(MemberFixture.buildWindowDeployment(MemberFixture.NO_COMMIT), 0);
+        member.start();
+        long watermark = member.getCommittedWatermark();
+
+        for (boolean backlog : new boolean[] {true, false}) {
+            member.prepareEpoch(
+                    new CoordinatorMessage.PrepareEpoch(1, 1, watermark, 0, watermark, false, backlog, 0, watermark));
+            assertThat(member.isCatchingUp()).isEqualTo(backlog);
+        }
+    }
+
     private void answerRequest(LogRequest request, Connection connection) {
         if (request instanceof LogRequest.ResolveOffsets) {
             var offsets = new LogResponse.Offsets(request.requestId(), new long[] {0}, new long[] {0}, Long.MIN_VALUE);
