@@ -53,6 +53,21 @@ Each distinct time that a source waits for costs its shard a sync. With barriers
 
 Barriers at any step would need no second sync, but sources would then send different barriers, and the members would do two passes for one tick.
 
+## Jobs without `event_time`
+
+Their watermark is the log's clock, but their fetches waited for the read clock too. That waits up to 100 ms whenever a sticky producer leaves a shard, and up to 1 s for a saturated librdkafka producer.
+The standard load has neither, so only a trace with `--sticky` showed it. A fetch now says which clock it needs.
+
+Three alternating runs of `benchmarks/run --append-time --workers 3 --rate 20000 --partitions 12 --load-options='--producers 1 --sticky'`. The cluster and its clients shared three cores of a busy host, with C1 only and the log in memory.
+Cells are ms from the scheduled send to the consumer's unique row, and no run was recounted.
+
+| fetch waits for | P50 | P99 | median `input` segment |
+|---|---|---|---|
+| the read clock | 60, 60, 80 | 122, 123, 139 | 43, 46, 56 |
+| **the clock** | 14, 16, 27 | 25, 31, 70 | 2, 3, 7 |
+
+Of the best run's 25 ms, `linger.ms` and the step account for up to 15.
+
 ## Not built
 
 These were only reasoned about.
@@ -72,5 +87,7 @@ But a probe arrives at a random phase of a pause, so its round trip was 57 to 25
 |---|---|
 | the longest gap between a worker's messages, less the heartbeat interval, counts as its round trip | a gap contains the whole pause, and costs no further message |
 | 100 ms for 1.5 s replaces the two rows above | a delay of 50 ms keeps the promised 250 ms, and one of 100 ms, at several steps of a barrier, does not. So the cost of waiting is not proportional to the delay |
+
+In one run on real processes, the tasks left after 1.2 s, the longest stall was 570 ms, and the recount was exact.
 
 The price is that a worker that is that slow for only 2 to 5 s now costs two restarts too. One pause, or one in every second, excludes nothing.

@@ -49,6 +49,7 @@ class InputScheduleTest {
                 0,
                 readMs,
                 false,
+                true,
                 List.of(new LogRequest.InputPosition(1, offset, clockMs, 1 << 20)));
         cluster.getWorker().sendRequest("log0", request, Unpooled.EMPTY_BUFFER, answer -> {
             LogResponse.InputPartition partition =

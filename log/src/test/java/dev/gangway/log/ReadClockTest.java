@@ -41,9 +41,20 @@ class ReadClockTest {
     }
 
     private LogResponse.InputPartition fetchPartition(long minClockMs, int maxBytes) {
+        return fetchPartition(minClockMs, maxBytes, true);
+    }
+
+    private LogResponse.InputPartition fetchPartition(long minClockMs, int maxBytes, boolean awaitsReadClock) {
         LogRequest.FetchInput base = cluster.createFetch(1, 0, 0, maxBytes);
         LogRequest request = new LogRequest.FetchInput(
-                base.requestId(), 1, INPUT_TOPIC, base.topologyVersion(), minClockMs, false, base.positions());
+                base.requestId(),
+                1,
+                INPUT_TOPIC,
+                base.topologyVersion(),
+                minClockMs,
+                false,
+                awaitsReadClock,
+                base.positions());
         List<LogResponse.InputPartition> partitions = ((LogResponse.Input)
                         cluster.sendRequest(1, request, Unpooled.EMPTY_BUFFER).response())
                 .partitions();
@@ -80,6 +91,23 @@ class ReadClockTest {
         long laterCreationMs = getTimeMs();
         producer.sendRequests(1, 1);
         assertThat(readStoredClockMs(6)).isGreaterThan(laterCreationMs - 15);
+    }
+
+    /** The batches make the producer frequent, and it uses only one of the shard's partitions, as a sticky one does. */
+    @ParameterizedTest(name = "awaitsReadClock={0}")
+    @ValueSource(booleans = {false, true})
+    void silenceOfAStickyProducerDelaysOnlyAFetchThatAwaitsTheReadClock(boolean awaitsReadClock) {
+        cluster.runForMs(500);
+        for (int index = 0; index < 10; index++) {
+            sendBatch();
+            cluster.runForMs(10);
+        }
+        long minClockMs = getTimeMs() + 10;
+
+        assertThat(fetchPartition(minClockMs, 1 << 20, awaitsReadClock).clockMs())
+                .isGreaterThanOrEqualTo(minClockMs);
+
+        assertThat(getTimeMs() - minClockMs > 30).as("is delayed").isEqualTo(awaitsReadClock);
     }
 
     /** Like librdkafka, the producer serves one partition per request. Offset 1 of partition 1 waits behind the others. */

@@ -53,6 +53,9 @@ public final class InputWriter {
 
     private final List<Long> closedProducerIds = new ArrayList<>();
 
+    /** Whether a fetch waits for the clock alone, so that the next flush must not wait for the read clock. */
+    private boolean flushesAtReadTime;
+
     private record Answer(Consumer<ProduceResult> callback, ProduceResult result) {}
 
     /** {@code readClockListener} runs when {@link #getReadClockMs} advances without a commit. */
@@ -282,7 +285,8 @@ public final class InputWriter {
     }
 
     /** Makes {@link #getReadClockMs} reach {@code minClockMs}. See {@link ReadTimer#requestRead}. */
-    public void requestRead(long minClockMs) {
+    public void requestRead(long minClockMs, boolean awaitsReadClock) {
+        flushesAtReadTime |= !awaitsReadClock;
         readTimer.requestRead(minClockMs);
     }
 
@@ -300,6 +304,10 @@ public final class InputWriter {
             if (timeMs > state.getClockMs()) {
                 leader.appendEntry(leader.allocateEntry(EntryType.CLOCK, 0), timeMs, InputCadence.READ_GRACE_NS);
             }
+        }
+        if (flushesAtReadTime) {
+            flushesAtReadTime = false;
+            leader.requestFlush();
         }
         readClock.requestAdvance();
         return state.getClockMs();

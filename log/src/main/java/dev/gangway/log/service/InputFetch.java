@@ -5,7 +5,7 @@ import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.replication.Leader;
 import dev.gangway.protocol.log.LogRequest;
 
-/** A worker's read of an input shard. It waits while this node is being elected, and until the committed read clock has reached the requested time, or a record has arrived. */
+/** A worker's read of an input shard. It waits while this node is being elected, and until the committed clock or read clock has reached the requested time, or a record has arrived. */
 final class InputFetch implements WaitingRequests.Request {
     private final Shard shard;
     private final LogRequest.FetchInput request;
@@ -25,17 +25,23 @@ final class InputFetch implements WaitingRequests.Request {
                 return false;
             }
             rejectRequest();
-        } else if (findReadClockMs(leader) >= request.minClockMs()
+        } else if (findAwaitedClockMs(leader) >= request.minClockMs()
                 || (request.untilFirstRecord() && hasUnreadRecord(leader.getStore()))) {
             InputRequests.fetchInput(leader, request, findReadClockMs(leader), responder);
         } else {
             InputWriter writer = shard.getInputWriter();
             if (writer != null) {
-                writer.requestRead(request.minClockMs());
+                writer.requestRead(request.minClockMs(), request.awaitsReadClock());
             }
             return false;
         }
         return true;
+    }
+
+    private long findAwaitedClockMs(Leader leader) {
+        return request.awaitsReadClock()
+                ? findReadClockMs(leader)
+                : leader.getStore().getIndex().getClockMs();
     }
 
     private long findReadClockMs(Leader leader) {

@@ -84,7 +84,8 @@ final class LogFormats {
                         .writeInt(fetch.topicId())
                         .writeLong(fetch.topologyVersion())
                         .writeLong(fetch.minClockMs())
-                        .writeBoolean(fetch.untilFirstRecord());
+                        .writeBoolean(fetch.untilFirstRecord())
+                        .writeBoolean(fetch.awaitsReadClock());
                 INPUT_POSITION.writeList(out, fetch.positions());
             },
             in -> new FetchInput(
@@ -93,6 +94,7 @@ final class LogFormats {
                     in.readInt(),
                     in.readLong(),
                     in.readLong(),
+                    in.readBoolean(),
                     in.readBoolean(),
                     INPUT_POSITION.readList(in)));
 

@@ -90,6 +90,7 @@ public sealed interface LogRequest {
      *
      * @param topologyVersion a node with an older topology answers {@code RETRY}
      * @param untilFirstRecord whether the leader also answers as soon as one of the partitions has an unread record
+     * @param awaitsReadClock whether the read clock, which waits for producers, must reach {@code minClockMs} too
      */
     record FetchInput(
             long requestId,
@@ -98,6 +99,7 @@ public sealed interface LogRequest {
             long topologyVersion,
             long minClockMs,
             boolean untilFirstRecord,
+            boolean awaitsReadClock,
             List<InputPosition> positions)
             implements LogRequest {
         public FetchInput {

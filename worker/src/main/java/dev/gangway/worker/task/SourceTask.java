@@ -434,6 +434,7 @@ final class SourceTask {
                                 deployment.topologyVersion(),
                                 minClockMs,
                                 untilFirstRecord,
+                                deployment.spec().source().eventTimeField() != null,
                                 plan.positions()),
                         (response, payload) -> {
                             inputEvent = BarrierStopwatch.startInput(shardId, minClockMs);
