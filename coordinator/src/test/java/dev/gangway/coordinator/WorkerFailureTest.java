@@ -220,6 +220,25 @@ class WorkerFailureTest {
         cluster.waitUntilRunning("job", job -> job.attempt() == 1, 1);
     }
 
+    /** A commit of row positions alone does not show that the first barrier has passed the cold code. */
+    @Test
+    void slowFirstBarrierAfterACommitOfRowPositionsExcludesNoWorker() {
+        SimulatedCluster cluster = startJob(4, 4);
+        cluster.runForMs(3_000);
+        cluster.behavior.hungWorker = "worker-1";
+        cluster.behavior.restoring = true;
+        cluster.runForMs(500);
+        cluster.getHost("worker-3").killProcess();
+        cluster.runForMs(200);
+        cluster.behavior.emitLagMs = 100;
+        cluster.waitUntilRunning("job", job -> job.attempt() == 2, 1);
+
+        cluster.behavior.restoring = false;
+        cluster.runForMs(8_000);
+        assertThat(cluster.getJob("job").attempt()).isEqualTo(2);
+        cluster.waitUntil(() -> cluster.getJob("job").attempt() == 3, 8);
+    }
+
     @Test
     void framesThatFollowAHangAreNoBrokenLink() {
         SimulatedCluster cluster = startJob(4, 4);

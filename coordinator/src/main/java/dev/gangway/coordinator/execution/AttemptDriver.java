@@ -57,7 +57,7 @@ public final class AttemptDriver {
     private Deployment deployment;
     private @Nullable String registryFailure;
     private boolean fenced;
-    private boolean hasCommitted;
+    private boolean hasAdvanced;
     private boolean stopped;
 
     AttemptDriver(LeaderClock clock, MetadataStore store, Membership membership, Job job, long fixedIntervalMs) {
@@ -72,8 +72,8 @@ public final class AttemptDriver {
         metrics = new AttemptMetrics(
                 clock, deployment, new BarrierInterval(deployment.barrierIntervalMs(), fixedIntervalMs > 0));
         restartTimer = new RestartTimer(clock, job);
-        hasCommitted = job.state() == JobState.RUNNING;
-        if (!hasCommitted) {
+        hasAdvanced = job.state() == JobState.RUNNING;
+        if (!hasAdvanced) {
             unpreparedWorkers.addAll(incarnations.keySet());
         }
         committer = new EpochCommitter(clock, store, this, job);
@@ -138,8 +138,9 @@ public final class AttemptDriver {
         return committer.getLastProgressMs();
     }
 
-    public boolean hasCommitted() {
-        return hasCommitted;
+    /** Whether the start is over. After a restart, a commit may record only row positions or a wait for input. */
+    boolean hasAdvanced() {
+        return hasAdvanced;
     }
 
     boolean isStopped() {
@@ -250,7 +251,8 @@ public final class AttemptDriver {
     }
 
     void handleCommit(Job job) {
-        hasCommitted = true;
+        hasAdvanced |= deployment.base().epoch() == 0
+                || job.findCommittedEpoch().watermark() > deployment.base().watermark();
         RestartPhases phases = restartTimer.recordCommit(job);
         if (phases != null) {
             clock.scheduleNs(0, () -> publishPhases(phases));

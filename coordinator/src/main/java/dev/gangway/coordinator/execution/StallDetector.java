@@ -184,7 +184,7 @@ final class StallDetector {
             return stallMs < BOOTSTRAP_TIMEOUT_MS
                     ? null
                     : new AttemptFailure(null, "the fill has not advanced for " + stallMs + " ms", false);
-        } else if (!driver.hasCommitted() && stallMs < START_TIMEOUT_MS) {
+        } else if (!driver.hasAdvanced() && stallMs < START_TIMEOUT_MS) {
             return null;
         }
         String workerId = blocked.stream()
