@@ -53,6 +53,9 @@ Each distinct time that a source waits for costs its shard a sync. With barriers
 
 Barriers at any step would need no second sync, but sources would then send different barriers, and the members would do two passes for one tick.
 
+With these ticks and the log's flush schedule, one run of `tools/fault-matrix/run standard pause-0.3 kill rolling-restart` was exact: 4.3M records, none late, and stalls of 0.1 to 0.5 s.
+It had three cores of a busy host. The ticks' gain in latency is computed, not measured.
+
 ## Jobs without `event_time`
 
 Their watermark is the log's clock, but their fetches waited for the read clock too. That waits up to 100 ms whenever a sticky producer leaves a shard, and up to 1 s for a saturated librdkafka producer.
