@@ -18,7 +18,8 @@ The log has no period of its own: the workers' requests are the schedule. [The m
 | one connection to a follower for each kind of shard | keep-alives and file descriptors no longer grow with the topics |
 | the scrubber's rate no longer grows with the appends | it read every byte once more. A pass now takes at most a week, so a segment with a shorter retention may never be scrubbed; every read still verifies its checksums |
 
-The changes were not measured one by one. [Performance](../../docs/performance.md) has their sum.
+The changes were not measured one by one. Together, in two pairs of simultaneous runs at 100,000 events/s on six busy cores each, the log took 16.7 and 17.0 µs per event instead of 19.3 and 19.4.
+Without a fault, P99 was 198 ms instead of 296. All four runs were exact. A fifth run, at 150,000 events/s on a saturated host with a killed log leader, had 1,628 late records whose cause was not found; the former code was not run there.
 
 ## Not finished
 

@@ -32,4 +32,4 @@ An export's threads share one producer and one transaction, under a read-write l
 
 ## Measurements
 
-See [performance](../../docs/performance.md#from-kafka-to-kafka). On two saturated cores that also ran the broker and the cluster, two threads copied 516,000 records/s in and 574,000 out, and the takeovers took 2.4 and 3.7 s.
+`benchmarks/bridge-rate` has run only once. On two saturated cores that also ran the broker and the cluster, two threads copied 516,000 records/s in and 574,000 out, and the takeovers took 2.4 and 3.7 s.
