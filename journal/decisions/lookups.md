@@ -73,6 +73,34 @@ One case remains, found by reasoning. A record with a new field that is sent bef
 A data loop gives queries a quarter of its time, by a cost model, since a timer around the work would miss the system calls. A router has four frames in flight for each loop, so a loop that defers them stops the router,
 whose next frames are larger and cheaper. A connection is not read above 512 pending keys, and the server refuses above 32,768. It does not stop reading when a client reads no replies: Jedis and redis-py write a whole pipeline first.
 
+That bounded CPU and memory, but a flood still raised the rows' P99 from 143 to 589 ms, with idle cores. The cause was the collector: a worker's young generation is 8 MiB, and each collection copied thousands of pending requests
+while the data loops stood. So input now stays undecoded while 256 recent keys are unanswered (`InputGate`). With one worker on three busy cores, a flood's pauses fell from 7 to 13 ms to 4.4 ms, and its throughput rose from 66,000 to
+148,000 keys/s. The gate exposed that Netty closes a half-closed connection when reading resumes, so the gate drops that call.
+
+## Measurements
+
+`benchmarks/lookups` on 32 virtual cores of an AMD EPYC: 8 workers, 500K events/s, 100,000 lookups/s on 64 connections, phases of 6 s, three runs. Valkey 9.1 ran as 8 servers on the same cores. No lookup failed.
+
+| | P50, ms | P99, ms | P99.9, ms | rows' P99, ms | cores |
+|---|---|---|---|---|---|
+| no lookups | | | | 129, 126, 125 | data loops 1.5 |
+| Gangway | 0.32, 0.35, 0.32 | 8.1, 8.7, 9.0 | 13.5, 14.6, 14.1 | 123, 131, 128 | data loops 3.9, lookup threads 5.0 |
+| Valkey | 0.10, 0.09, 0.09 | 2.6, 2.4, 2.5 | 5.4, 5.3, 5.1 | 122, 122, 128 | 2.5 |
+| flood, 1.6 to 1.7M keys/s | | | | 146, 149, 140 | data loops 3.7, lookup threads 4.7 |
+| Gangway, the first 12 s of lookups | 0.5 to 1.0 | 82 to 112 | 165 to 303 | 153 to 156 | |
+
+The target of 2 ms, or three times Valkey's P99, is missed: the ratio is 3.1 to 3.7. For P99.9 it is 2.5 to 2.8. These runs had no recount; a smaller one compared all of its 50,000 answers.
+
+The roofline is three thread wake-ups on the servers to Valkey's one, and the medians have that ratio. Half of the lookup thread's time is the kernel waking threads, and its own code is under a tenth.
+The tail has not been attributed. A worker pauses for about 2% of the time under this load, and a lookup passes two workers, so collections can explain it. But a young generation of 48 MiB, which cut that share to 0.7% on one worker, gave
+P99s of 7.6 and 14.7 ms. A lookup allocated 1.7 KB before the first savings, and the state itself is copied once at 0.5 ms per MB.
+
+An earlier series ran on a host whose virtual cores waited for up to 9 cores' worth of time. Gangway's P99 was 24, 79 and 121 ms there, and Valkey's 7, 16 and 277 ms. Without the quanta of 100 µs it was 67, 97 and 177 ms in the alternating
+runs, but each of those had more waiting, so their gain by itself is not established.
+
+Produce, then read, at 20K events/s without `event_time`, 320 times a second on 3 workers: P50 17 ms, and P99 75, 40 and 68 ms against a target of 30. The rows' own P99 was 38 to 61 ms in those phases, and 26 ms before them.
+The cause is not known; the topics' retention of 10 s began to delete at that time. Two runs without it, on three busy cores, gave 35 and 40 ms. Every answer included its event once.
+
 ## Checks
 
 Every simulation seed looks up keys at all workers, also at those that are cut off, and the recount compares each answer. `LookupTest` has a test for each trap above. Each failed with its mechanism disabled: the
