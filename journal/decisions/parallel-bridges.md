@@ -24,11 +24,16 @@ An export's threads share one producer and one transaction, under a read-write l
 | option | why not |
 |---|---|
 | a transactional id for each thread | the default would need new Kafka permissions, and the number of cores would become stored state |
-| a position topic for each task | the check for a lost position reads only the last rows of each target partition, which belong to any task. With one topic, any task's row reveals a rollback |
+| a position topic for each task | a change of N would have to find and merge the topics of every former N |
 | a stored task count with a command to change it | it needs a stop, and the same fencing |
 | each thread takes over by itself | two processes with three and four threads have overlapping ranges. Waiting until all partitions of a range are silent deadlocks, and taking over when any is silent livelocks |
 | a consumer group assigns the tasks | its session timeout of at least 6 s is the takeover time, and it fences nothing |
 | a standby reads the position topic with `read_committed` | a dead task's open transaction hides the heartbeats of all others |
+
+## A wrong guess
+
+The first version checked its position against the last row of each target partition, whichever task had written it. A review showed that another task's later row then hides the loss of this task's last position.
+A task now searches for its own rows, behind up to 10,000 others.
 
 ## Measurements
 

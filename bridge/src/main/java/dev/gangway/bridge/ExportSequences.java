@@ -24,8 +24,14 @@ final class ExportSequences {
         headerName = HEADER_PREFIX + sourceTopic;
     }
 
-    String getHeaderName() {
-        return headerName;
+    /** Whether {@code record} has the number of one of the task's source partitions. */
+    boolean isNumberedBy(BridgeTask task, ConsumerRecord<?, ?> record) {
+        if (record.headers().lastHeader(headerName) == null) {
+            return false;
+        }
+        ExportSequences own = new ExportSequences(headerName.substring(HEADER_PREFIX.length()));
+        own.mergeHeader(record);
+        return own.lastSequences.keySet().stream().anyMatch(task::hasPartition);
     }
 
     /** Raises the sequence numbers to those of {@code record}, and returns whether any of them was lower. */

@@ -124,7 +124,7 @@ public final class Exporter {
                 var committed = target.createSearchConsumer(IsolationLevel.READ_COMMITTED)) {
             positionTopic.waitUntilVacant(takeover, uncommitted);
             producer.initTransactions();
-            // The positions of these records precede the marker, also those of tasks that are still running.
+            // The positions of these records precede the marker.
             var lastRecords = findLastRecords(committed, targetTopic, sequences);
             long markerOffset = positionTopic.fenceOtherTasks(producer, uncommitted, target::fenceProducers);
             var records = positionTopic.readPositions(committed, markerOffset, settings);
@@ -156,7 +156,11 @@ public final class Exporter {
             Consumer<byte[], byte[]> consumer, TopicDescription targetTopic, ExportSequences sequences) {
         try {
             var endOffsets = consumer.endOffsets(Endpoint.listPartitions(targetTopic));
-            return LastRecords.findRecords(consumer, endOffsets, sequences.getHeaderName(), MAX_UNNUMBERED_RECORDS)
+            return LastRecords.findRecords(
+                            consumer,
+                            endOffsets,
+                            record -> sequences.isNumberedBy(task, record),
+                            MAX_UNNUMBERED_RECORDS)
                     .values();
         } catch (TopicAuthorizationException error) {
             throw CommandException.createFailure(

@@ -121,7 +121,8 @@ public final class ImportSessions {
             } else if (task.count() == 1) {
                 return List.of(task);
             } else if (SourceMonitor.getMonotonicTimeMs() >= nextReadMs) {
-                var records = LastRecords.findRecords(consumer, advanced, ProgressHeader.NAME, 1);
+                var records =
+                        LastRecords.findRecords(consumer, advanced, LastRecords.hasHeader(ProgressHeader.NAME), 1);
                 consumer.unsubscribe();
                 // Another producer never has a lower priority.
                 writers = advanced.keySet().stream()

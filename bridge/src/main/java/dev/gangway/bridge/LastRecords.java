@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -15,26 +16,26 @@ final class LastRecords {
     private static final long READ_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(15);
 
     private final Consumer<byte[], byte[]> consumer;
-    private final String headerName;
+    private final Predicate<ConsumerRecord<?, ?>> isSought;
     private final Map<Integer, ConsumerRecord<byte[], byte[]>> records = new HashMap<>();
     private final Map<TopicPartition, Long> skippedCounts = new HashMap<>();
 
-    private LastRecords(Consumer<byte[], byte[]> consumer, String headerName) {
+    private LastRecords(Consumer<byte[], byte[]> consumer, Predicate<ConsumerRecord<?, ?>> isSought) {
         this.consumer = consumer;
-        this.headerName = headerName;
+        this.isSought = isSought;
     }
 
     /**
      * Searches backwards from {@code endOffsets} in growing steps, since aborted transactions and other writers may follow.
      *
-     * @param maxSkippedCount the search of a partition ends once it has read this many records without the header
+     * @param maxSkippedCount the search of a partition ends once it has read this many other records
      */
     static Map<Integer, ConsumerRecord<byte[], byte[]>> findRecords(
             Consumer<byte[], byte[]> consumer,
             Map<TopicPartition, Long> endOffsets,
-            String headerName,
+            Predicate<ConsumerRecord<?, ?>> isSought,
             long maxSkippedCount) {
-        LastRecords search = new LastRecords(consumer, headerName);
+        LastRecords search = new LastRecords(consumer, isSought);
         Map<TopicPartition, Long> startOffsets = consumer.beginningOffsets(endOffsets.keySet());
         Map<TopicPartition, Long> unsearchedEnds = new HashMap<>(endOffsets);
         for (long stepCount = 4; !unsearchedEnds.isEmpty(); stepCount *= 4) {
@@ -54,10 +55,14 @@ final class LastRecords {
         return search.records;
     }
 
+    static Predicate<ConsumerRecord<?, ?>> hasHeader(String name) {
+        return record -> record.headers().lastHeader(name) != null;
+    }
+
     /** Returns the records with the last {@link SourcePosition} of each partition that has one. */
     static Map<Integer, ConsumerRecord<byte[], byte[]>> findPositions(
             Consumer<byte[], byte[]> consumer, Map<TopicPartition, Long> endOffsets, BridgeSettings settings) {
-        var records = findRecords(consumer, endOffsets, SourcePosition.HEADER, Long.MAX_VALUE);
+        var records = findRecords(consumer, endOffsets, hasHeader(SourcePosition.HEADER), Long.MAX_VALUE);
         consumer.beginningOffsets(endOffsets.keySet()).forEach((partition, startOffset) -> {
             if (startOffset > 0 && !records.containsKey(partition.partition())) {
                 reportDeletedPosition(partition, settings);
@@ -79,7 +84,7 @@ final class LastRecords {
             if (record.offset() >= stepEnds.getOrDefault(partition, 0L)) {
                 return;
             }
-            if (record.headers().lastHeader(headerName) == null) {
+            if (!isSought.test(record)) {
                 skippedCounts.merge(partition, 1L, Long::sum);
             } else {
                 records.put(record.partition(), record);

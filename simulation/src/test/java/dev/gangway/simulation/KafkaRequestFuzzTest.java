@@ -74,7 +74,9 @@ class KafkaRequestFuzzTest {
             fixture.simulator.runFor(Duration.ofMillis(5));
         }
         fixture.runForSeconds(5);
-        fixture.createTopic("created-afterwards");
+        if (!fixture.listTopicNames().contains(TOPIC)) {
+            fixture.createTopic(TOPIC);
+        }
 
         assertThat(answeredApis).contains(ApiKeys.PRODUCE).isEqualTo(advertisedApis);
         assertThat(fixture.getStatus().shards()).allMatch(shard -> shard.available());

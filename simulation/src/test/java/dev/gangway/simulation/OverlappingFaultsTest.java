@@ -79,7 +79,9 @@ class OverlappingFaultsTest {
         fixture.awaitJobProgress();
 
         List<Fault> faults = scheduleFaults(otherHosts, true);
-        long maxStallMs = MAX_LATER_STALL_MS + (hasKillDuringIsolation(faults) ? FAILOVER_TIMEOUT_MS : 0);
+        long maxStallMs = hasKillDuringIsolation(faults)
+                ? FAULT_SPREAD_MS + MAX_FAULT_MS + REQUEST_TIMEOUT_MS
+                : MAX_LATER_STALL_MS;
         assertThat(fixture.measureStallMs(FAULT_SPREAD_MS + maxStallMs + 1_000, 200))
                 .isLessThan(maxStallMs);
         fixture.awaitJobProgress();
@@ -114,7 +116,7 @@ class OverlappingFaultsTest {
         scheduleAction(random.nextInt(1, 200), () -> sendEvents(events, writers));
     }
 
-    /** No client sees such a process close its connections, so that is a new silence. */
+    /** No client sees such a process close its connections, so a client may wait for its request timeout. */
     private static boolean hasKillDuringIsolation(List<Fault> faults) {
         Fault first = faults.get(0);
         return first.kind == FaultKind.KILL

@@ -52,10 +52,10 @@ final class ClientThrottle {
             score = Math.max(0, score - 1);
             return;
         }
-        held = false;
-        boolean prompt = batchCount > 1
-                && Math.min(gapNs, sinceThrottleNs) <= PROMPT_NS
-                && maxBatchBytes * MIN_NS_PER_BATCH_BYTE <= Math.max(gapNs, DEFAULT_LINGER_NS);
+        boolean hasSmallBatches = maxBatchBytes * MIN_NS_PER_BATCH_BYTE <= Math.max(gapNs, DEFAULT_LINGER_NS);
+        // A request has one batch for each partition, so the rest of a burst may still be in the client.
+        held &= !hasSmallBatches;
+        boolean prompt = batchCount > 1 && Math.min(gapNs, sinceThrottleNs) <= PROMPT_NS && hasSmallBatches;
         score = prompt ? Math.min(MAX_SCORE, score + 1) : Math.max(0, score - PENALTY);
     }
 
