@@ -32,6 +32,47 @@ Only the chosen ones were built. The numbers of the others are computed.
 | undo of a minimum or maximum | an undo log | more code on the hot path |
 | | **drop the state, and load its snapshot** | a restart of such a stage is never warm |
 
+## Measurements
+
+`benchmarks/long-state --log-nodes 1`, one run of each. All nodes, the load generator and the latency consumer shared **three cores** of a host with a load average of 40 on 32 cores.
+So the times are upper bounds, and no figure has been repeated on a quiet host.
+
+| | 21M events, 1M cards, 256 MiB workers, 30,000/s | 101M events, 5M cards, 1 GiB workers, 100,000/s | target |
+|---|---|---|---|
+| backfill; worker CPU per event | 41 s; 4.6 µs | 107 s; 2.6 µs | 2 µs |
+| the live job reads the history again | 25 s; 2.8 µs | 110 s; 2.6 µs | |
+| state of all workers, with standby copies | 329 MiB | 997 MiB | |
+| P99 of count rows: median second, worst second | 147 ms, 293 ms | 227 ms, 713 ms | 250 ms |
+| from the kill of all workers to a commit of every key group's rows | 11.2 s | 24.1 s | 10 s |
+| recount in DuckDB | 1,344,076 rows, exact | not finished | |
+
+Of the 24 s, the processes took about 4 s to start, preparing 2.3 s, the ids 3.3 s and the first commit 6.2 s, and the windows 8.7 s more. Three new JVMs then compete with the load for three cores.
+
+In the bootstrap, probing the filters is 13% of a worker's CPU time, and building runs about 9%. Before the pending records of a stage had one store, a bucket for each step of sparse event time
+was a third of it, and an event took 8 to 13 µs.
+
+`job validate` gives 756 MiB as the least memory of the larger run, to which the newest ids and entries add up to 270 MiB. The changelog shard had 65 bytes per event, and the estimate without batch headers is 80.
+A backfill writes large batches, so the estimate's 140 bytes per batch are computed from the format and not measured.
+
+## The full target, computed
+
+500M cards, 4,000 events/s, 128 key groups, and 12 machines of 8 cores, 32 GiB and 1 TB.
+
+| resource | need | available |
+|---|---|---|
+| memory | 67 GiB of totals and 7 GiB of filters | 384 GiB |
+| CPU at the peak | 100,000 events/s ran on three cores | 96 cores |
+| bootstrap | 10 billion events, twice, at 2.6 µs: 9 minutes of all cores | |
+| **disk** | 4.6 TB per replica for 34 days, so **14 TB** | 12 TB, less the input and the rows |
+| rebuild of one log node | 1 TB at 64 MiB/s: over 4 hours, and only onto disks below 79% | |
+| restart of all workers | 10 GB of snapshots, and up to 50 GB of changelog in 500M batches. At 1.5 µs of a log node's time for each, a minute | |
+
+**The first limit is the log's disk, through the size of a changelog batch.** At this rate a batch has one or two entries, so its headers cost about 100 bytes for an entry of 18. They also make snapshots due
+earlier, and restores slow. And ids are kept as long as the window, since all changelogs share their shards. Rewriting old window entries into large chunks, as ids are, and giving ids their own
+shards would leave about 0.5 TB per replica.
+
+The second limit is corrections: a run reads the key group's whole window, 80M entries here. A run now covers all lagging rounds, so the lag is bounded, but it would be hours.
+
 ## Wrong guesses
 
 - I expected to need pins for the objects. An object is appended after the batches that it describes, and a shard loses only its head.

@@ -8,15 +8,11 @@ import dev.gangway.log.fixture.LogCluster;
 import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
-import dev.gangway.protocol.log.RecordBatches;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A producer with {@code linger.ms=5} writes a record to shard 1 in every millisecond, and a source reads it every 20 ms. */
 class InputScheduleTest {
@@ -25,10 +21,6 @@ class InputScheduleTest {
     private final LogCluster cluster = new LogCluster(3, 3, config -> config.withSegmentBytes(8 << 20));
     private final LimitedProducer producer = new LimitedProducer(cluster);
 
-    /** For each request, when it would have been sent without a throttle. */
-    private final List<Long> dueTimesMs = new ArrayList<>();
-
-    private final List<Long> storedReadClocksMs = new ArrayList<>();
     private final List<Long> fetchDelaysMs = new ArrayList<>();
     private final List<LogEvent> events = new ArrayList<>();
     private long lingerMs = 5;
@@ -54,10 +46,6 @@ class InputScheduleTest {
         cluster.getWorker().sendRequest("log0", request, Unpooled.EMPTY_BUFFER, answer -> {
             LogResponse.InputPartition partition =
                     ((LogResponse.Input) answer.response()).partitions().get(0);
-            ByteBuf batches = answer.payload();
-            for (int index = 0; index < batches.writerIndex(); index += RecordBatches.getSize(batches, index)) {
-                storedReadClocksMs.add(batches.getLong(index + RecordBatches.BASE_TIMESTAMP_OFFSET));
-            }
             offset = partition.endOffset();
             clockMs = partition.clockMs();
             events.addAll(partition.events());
@@ -70,7 +58,6 @@ class InputScheduleTest {
         // Five requests at once show the client's limit.
         producer.setResponseHandlingMs(0);
         producer.sendRequests(5, 0, 1);
-        IntStream.range(0, 5).forEach(index -> dueTimesMs.add(getTimeMs()));
         lastSendMs = getTimeMs();
         sendFetch();
         produceForMs(1_000);
@@ -81,8 +68,7 @@ class InputScheduleTest {
 
     private void produceForMs(long durationMs) {
         for (long endMs = getTimeMs() + durationMs; getTimeMs() < endMs; cluster.runForMs(1)) {
-            if (getTimeMs() >= lastSendMs + lingerMs && !producer.isThrottled()) {
-                dueTimesMs.add(lastSendMs + lingerMs);
+            if (getTimeMs() >= lastSendMs + lingerMs) {
                 lastSendMs = getTimeMs();
                 producer.sendRequests(1, 0, 1);
             }
@@ -127,55 +113,5 @@ class InputScheduleTest {
             cluster.getSimulator().runUntil(producer::isIdle, LogCluster.TIMEOUT);
         }
         assertThat(getTimeMs() - startMs).isLessThan(100 * BARRIER_INTERVAL_MS / 3);
-    }
-
-    @Test
-    void throttledProducerSendsOneRequestForEachBarrier() {
-        producer.sendJavaHandshake();
-        startTraffic();
-        produceForMs(2_000);
-
-        assertThat(producer.getResponseTimesMs()).hasSizeBetween(99, 120);
-        assertThat(fetchDelaysMs).hasSizeGreaterThan(98).allMatch(delayMs -> delayMs < BARRIER_INTERVAL_MS / 2);
-    }
-
-    @Test
-    void producerWithLargeBatchesIsNotThrottled() {
-        producer.sendJavaHandshake();
-        producer.setValueBytes(4_000);
-        startTraffic();
-        produceForMs(1_000);
-
-        assertThat(producer.getResponseTimesMs()).hasSizeGreaterThan(190);
-    }
-
-    @ParameterizedTest
-    @ValueSource(longs = {0, 15, 40})
-    void readClockWaitsForTheRecordsThatAThrottleHasKeptInTheClient(long clientDelayMs) {
-        producer.sendJavaHandshake();
-        startTraffic();
-        for (int count = 0; count < 5; count++) {
-            produceForMs(300);
-            while (!producer.isThrottled()) {
-                produceForMs(1);
-            }
-            cluster.getSimulator().runUntil(() -> !producer.isThrottled(), LogCluster.TIMEOUT);
-            cluster.runForMs(clientDelayMs);
-        }
-        produceForMs(100);
-
-        assertThat(storedReadClocksMs).hasSizeGreaterThan(dueTimesMs.size() - 5);
-        for (int index = 0; index < storedReadClocksMs.size(); index++) {
-            assertThat(storedReadClocksMs.get(index)).isLessThanOrEqualTo(dueTimesMs.get(index) + 2);
-        }
-    }
-
-    @Test
-    void throttledProducerThatStopsDelaysOneReadOnly() {
-        producer.sendJavaHandshake();
-        startTraffic();
-        cluster.runForMs(1_000);
-
-        assertThat(fetchDelaysMs).hasSizeGreaterThan(40).allMatch(delayMs -> delayMs < 70);
     }
 }

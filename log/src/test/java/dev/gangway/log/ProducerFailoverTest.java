@@ -27,9 +27,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Observes shard 1, led by log0. log1 leads shard 2, with partitions 2 and 3, and loses power. log2 succeeds it. */
 class ProducerFailoverTest {
-    private static final ProducerClient REDIRECTED =
-            new ProducerClient(ProducerClient.Kind.REDIRECTED, 30_000, 1, false);
-    private static final ProducerClient JAVA = new ProducerClient(ProducerClient.Kind.JAVA, 30_000, 1, false);
+    private static final ProducerClient REDIRECTED = new ProducerClient(ProducerClient.Kind.REDIRECTED, 30_000, 1);
+    private static final ProducerClient JAVA = new ProducerClient(ProducerClient.Kind.JAVA, 30_000, 1);
     private static final int LIVE_PARTITION = 0;
     private static final int MOVED_PARTITION = 2;
 
@@ -225,7 +224,7 @@ class ProducerFailoverTest {
     @ParameterizedTest
     @CsvSource({"JAVA, false", "OTHER, false", "OTHER, true"})
     void producerThatMayKeepItsConnectionPreventsTheEnd(ProducerClient.Kind kind, boolean isIdempotent) {
-        Producer producer = startProducer(1, new ProducerClient(kind, 1_000, 1, false), isIdempotent, LIVE_PARTITION);
+        Producer producer = startProducer(1, new ProducerClient(kind, 1_000, 1), isIdempotent, LIVE_PARTITION);
         cutPower();
         producer.sendBatch(LIVE_PARTITION);
         producer.sendBatch(MOVED_PARTITION);

@@ -37,7 +37,6 @@ public final class ClientQueue {
     private static final long LONG_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final ClientQueueMonitor monitor;
-    private final ClientThrottle throttle;
     /** When the client built each partition's last batch at the earliest, oldest first. */
     private final Map<Integer, Map<Integer, Long>> batchTimesByTopicIdNs = new HashMap<>();
 
@@ -69,8 +68,6 @@ public final class ClientQueue {
         this.monitor = monitor;
         lastRequestNs = monitor.getNanoTime();
         periodStartNs = lastRequestNs;
-        limitEndNs = lastRequestNs - MEMORY_NS;
-        throttle = new ClientThrottle(lastRequestNs);
     }
 
     /**
@@ -145,33 +142,6 @@ public final class ClientQueue {
         return monitor.getNanoTime() - pipelinedNs <= MEMORY_NS ? maxRequestCount : 1;
     }
 
-    /** Follows the append of a produce request with {@code batchCount} batches for one topic. */
-    public void recordAppend(int batchCount, int maxBatchBytes) {
-        throttle.recordRequest(batchCount, maxBatchBytes, monitor.getNanoTime());
-    }
-
-    /** Whether the records of the next request have waited for the end of a {@link ClientThrottle}. */
-    public boolean isThrottled() {
-        return throttle.isHeld(monitor.getNanoTime());
-    }
-
-    /**
-     * Returns the {@code throttle_time_ms} of a response, after which the next flush follows in {@code untilFlushNs}. A client
-     * that has just been at its limit may have a backlog. The read clock of a topic waits only for its known producers.
-     */
-    public int startThrottle(long untilFlushNs) {
-        long nowNs = monitor.getNanoTime();
-        if (exempt || atLimit || nowNs - limitEndNs < untilFlushNs || batchTimesByTopicIdNs.size() != 1) {
-            return 0;
-        }
-        int throttleMs = throttle.startThrottle(untilFlushNs, nowNs);
-        if (throttleMs > 0) {
-            pipelinedNs = nowNs;
-            monitor.addQueue(this);
-        }
-        return throttleMs;
-    }
-
     /** For a connection that has closed, or has a higher limit. */
     public void stopTracking() {
         if (!exempt) {
@@ -228,11 +198,6 @@ public final class ClientQueue {
 
     /** The longest time for which a record of the topic may have waited in the client, or 0. */
     long findWaitNs(int topicId, long nowNs) {
-        long heldNs = throttle.findHeldNs(nowNs);
-        return heldNs > 0 && batchTimesByTopicIdNs.containsKey(topicId) ? heldNs : findSaturatedWaitNs(topicId, nowNs);
-    }
-
-    private long findSaturatedWaitNs(int topicId, long nowNs) {
         return isSaturated(nowNs) && writesSeveralPartitions(topicId)
                 ? computeWaitNs(batchTimesByTopicIdNs.getOrDefault(topicId, Map.of()), nowNs)
                 : 0;
@@ -241,7 +206,7 @@ public final class ClientQueue {
     /** For how long a record of the topic that is created now is expected to wait in the client at most, or 0. */
     long predictWaitNs(int topicId, long nowNs) {
         long waitNs = Math.min(Math.max(longestWaitNs, previousLongestWaitNs), nowNs - saturationStartNs);
-        if (TimeUnit.NANOSECONDS.toMillis(waitNs) <= AGE_TOLERANCE_MS || findSaturatedWaitNs(topicId, nowNs) == 0) {
+        if (TimeUnit.NANOSECONDS.toMillis(waitNs) <= AGE_TOLERANCE_MS || findWaitNs(topicId, nowNs) == 0) {
             return 0;
         }
         return (waitNs >= LONG_WAIT_NS ? WAIT_FACTOR : 2) * waitNs;

@@ -5,7 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
-/** The {@link ClientQueue}s of this node's connections that are saturated or throttled, or were so recently. */
+/** The {@link ClientQueue}s of this node's connections that are saturated, or were so recently. */
 public final class ClientQueueMonitor {
     private final EventLoop loop;
     private final Set<ClientQueue> queues = new LinkedHashSet<>();
@@ -61,7 +61,7 @@ public final class ClientQueueMonitor {
 
     void removeDrainedQueues() {
         long nowNs = getNanoTime();
-        queues.removeIf(queue -> !queue.wasSaturatedRecently(nowNs) && !queue.isThrottled());
+        queues.removeIf(queue -> !queue.wasSaturatedRecently(nowNs));
     }
 
     void addQueue(ClientQueue queue) {

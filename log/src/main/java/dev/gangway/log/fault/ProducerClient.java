@@ -5,10 +5,9 @@ package dev.gangway.log.fault;
  *
  * @param requestTimeoutMs the client's own only in Java
  * @param requestLimit how many unanswered requests the client is known to allow; 1 unless it has recently had several
- * @param throttled whether the request follows a throttle, so that the read clock has waited for it
  */
-public record ProducerClient(Kind kind, int requestTimeoutMs, int requestLimit, boolean throttled) {
-    public static final ProducerClient UNKNOWN = new ProducerClient(Kind.OTHER, 0, 1, false);
+public record ProducerClient(Kind kind, int requestTimeoutMs, int requestLimit) {
+    public static final ProducerClient UNKNOWN = new ProducerClient(Kind.OTHER, 0, 1);
 
     /** How a client leaves a silent node. */
     public enum Kind {

@@ -82,12 +82,6 @@ final class InputCadence {
         return computeDelayNs(canSendMore, nowNs);
     }
 
-    /** The time until the next flush that batches wait for, or 0. */
-    long findNextFlushDelayNs(long nowNs) {
-        long untilReadNs = lastReadNs + readIntervalNs - nowNs;
-        return readIntervalNs <= 0 ? 0 : Math.max(0, untilReadNs) % MAX_PERIOD_NS;
-    }
-
     /** For an entry that no producer waits for, {@code canWaitForRead} is true. */
     long computeDelayNs(boolean canWaitForRead, long nowNs) {
         long groupDelayNs = intervalEndNs - nowNs;

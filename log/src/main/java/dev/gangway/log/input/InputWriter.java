@@ -102,9 +102,6 @@ public final class InputWriter {
             partitions.set(partition);
         }
         appendEntry(connectionId, client, batches.subList(firstIndex, batches.size()));
-        if (client.throttled()) {
-            readClock.retryAdvance();
-        }
     }
 
     public MissingSequences getSequenceGaps() {
@@ -277,11 +274,6 @@ public final class InputWriter {
             advanceClock();
         }
         producers.removeIdleProducers(state.getClockMs());
-    }
-
-    /** See {@link InputCadence#findNextFlushDelayNs}. */
-    public long findNextFlushDelayNs() {
-        return cadence.findNextFlushDelayNs(node.getNanoTime());
     }
 
     /** Makes {@link #getReadClockMs} reach {@code minClockMs}. See {@link ReadTimer#requestRead}. */

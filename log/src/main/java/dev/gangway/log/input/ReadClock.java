@@ -95,7 +95,7 @@ public final class ReadClock {
     }
 
     /** Repeats a {@link #requestAdvance} that waits for a client. */
-    void retryAdvance() {
+    private void retryAdvance() {
         if (retryTimer != null) {
             retryTimer.cancel();
             retryTimer = null;

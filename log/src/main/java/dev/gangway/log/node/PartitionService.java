@@ -38,11 +38,6 @@ public interface PartitionService {
     /** Reports a batch that was refused before {@link #appendBatches}. Its producer may retry or split it. */
     default void recordInvalidBatch(long connectionId, int shardId, int partition) {}
 
-    /** The time until the shard's next scheduled flush, before which no job reads a new batch; 0 if there is none. */
-    default long findNextFlushDelayNs(int shardId) {
-        return 0;
-    }
-
     /** Reports a producer that cannot send before its next response. Watermarks wait until the returned action has run. */
     Runnable addBlockedProducer();
 

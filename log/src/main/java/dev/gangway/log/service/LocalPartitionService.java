@@ -198,13 +198,6 @@ final class LocalPartitionService implements PartitionService {
     }
 
     @Override
-    public long findNextFlushDelayNs(int shardId) {
-        Shard shard = shards.findShard(shardId);
-        InputWriter writer = shard == null ? null : shard.getInputWriter();
-        return writer == null ? 0 : writer.findNextFlushDelayNs();
-    }
-
-    @Override
     public void recordProducerStart() {
         services.faults().recordProducerStart();
     }

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class FailoverEvidenceTest {
     @Test
     void evidenceCoversProducersThatOnlyAPeerExpects() {
-        ProducerClient client = new ProducerClient(ProducerClient.Kind.REDIRECTED, 30_000, 1, false);
+        ProducerClient client = new ProducerClient(ProducerClient.Kind.REDIRECTED, 30_000, 1);
         ProducerFailover successor = new ProducerFailover(0);
         successor.addRoster(new NodeReport.Roster(Map.of(), 1), true);
         successor.addMovedShard(1);

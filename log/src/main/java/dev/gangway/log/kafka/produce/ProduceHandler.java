@@ -43,7 +43,6 @@ public final class ProduceHandler {
     public static final String NO_TRANSACTIONS_MESSAGE =
             "Gangway does not support transactions; remove transactional.id and use an idempotent producer";
 
-    private static final int CLIENT_THROTTLE_VERSION = 6;
     private static final int LEADER_HINT_VERSION = 10;
     private static final int TOPIC_ID_VERSION = 13;
 
@@ -87,8 +86,7 @@ public final class ProduceHandler {
         ProducerClient client = new ProducerClient(
                 request.getClientView().classifyProducer(),
                 request.getBody().timeoutMs(),
-                request.getClientQueue().findRequestLimit(),
-                request.getClientQueue().isThrottled());
+                request.getClientQueue().findRequestLimit());
         FailoverWait failoverWait = new FailoverWait(loop);
         List<AppendedBatch> appended = new ArrayList<>();
         // A producer that is about to close or become idle can get its redirect in no later response.
@@ -148,11 +146,6 @@ public final class ProduceHandler {
 
     private static void trackClientQueue(
             KafkaRequest<ProduceRequestData> request, int topicId, List<ProducedBatch> batches) {
-        int maxBatchBytes = 0;
-        for (ProducedBatch batch : batches) {
-            maxBatchBytes = Math.max(maxBatchBytes, batch.data().readableBytes());
-        }
-        request.getClientQueue().recordAppend(batches.size(), maxBatchBytes);
         if (batches.size() > 1 || request.getBody().topicData().size() > 1) {
             request.getClientQueue().recordSeveralBatches(topicId);
         } else if (!batches.isEmpty()) {
@@ -244,23 +237,11 @@ public final class ProduceHandler {
         });
     }
 
-    /** Only the Java client is known to apply a throttle by itself, and to report it nowhere but in its metrics. */
-    private int chooseThrottleMs(KafkaRequest<ProduceRequestData> request, AppendedBatch batch) {
-        return request.getClientView().classifyProducer() == ProducerClient.Kind.JAVA
-                        && request.getVersion() >= CLIENT_THROTTLE_VERSION
-                        && request.expectsResponse()
-                ? request.getClientQueue().startThrottle(service.findNextFlushDelayNs(batch.shardId))
-                : 0;
-    }
-
     private void finishRequest(
             KafkaRequest<ProduceRequestData> request, ProduceResponseData response, List<AppendedBatch> appended) {
         ClusterView view = views.getView();
         for (AppendedBatch batch : appended) {
             addLeaderHint(request.getClientView(), view, response, batch.response, batch.shardId);
-        }
-        if (!appended.isEmpty() && !hasError(response)) {
-            response.setThrottleTimeMs(chooseThrottleMs(request, appended.get(0)));
         }
         if (request.getVersion() < STORAGE_ERROR_VERSION) {
             response.responses().stream()
