@@ -44,7 +44,7 @@ So the times are upper bounds, and no figure has been repeated on a quiet host.
 | state of all workers, with standby copies | 329 MiB | 997 MiB | |
 | P99 of count rows: median second, worst second | 147 ms, 293 ms | 227 ms, 713 ms | 250 ms |
 | from the kill of all workers to a commit of every key group's rows | 11.2 s | 24.1 s | 10 s |
-| recount in DuckDB | 1,344,076 rows, exact | not finished | |
+| recount in DuckDB | 1,344,076 rows, exact | 7,625,866 rows, exact, with 7,623 restamped copies of 5-day-old ids | |
 
 Of the 24 s, the processes took about 4 s to start, preparing 2.3 s, the ids 3.3 s and the first commit 6.2 s, and the windows 8.7 s more. Three new JVMs then compete with the load for three cores.
 
