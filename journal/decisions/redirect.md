@@ -43,7 +43,7 @@ That leaves the 300 ms before the failure is detected.
 | close idle connections, so that their clients refresh | rejected: librdkafka may send that request to the silent node, and Java may then [retry only that node](../bugs/late-records/bug-F70-stale-metadata-after-hold.md) |
 | **the log compares rosters, and reports the silence as ended** | chosen. Readers and stored formats are unchanged. [The rules](../../docs/log.md#the-end-of-a-silence) |
 
-Default librdkafka producers have no id, so they are only counted, and one that starts counts in place of one that waits. A connection that has long used few partitions is therefore never taken to have returned.
+Default librdkafka producers have no id, so they are only counted. At first any connection counted, and [one that started stood in for one that waited](../bugs/late-records/bug-quiet-anonymous-producer.md). Now only steady ones count. The measurements below are from before that change.
 
 **What failed.** The successor stopped counting at the number that it expected. Its peer had a copy of the roster from another moment, expected more, and held for 75 s in one of three runs, although every client had moved in 3 s (`FailoverEvidenceTest`).
 

@@ -1,20 +1,28 @@
 # A quiet librdkafka producer without an id has late records after a log node falls silent
 
-**Status:** open. `ProducerFailoverTest.producerThatStartsIsNotCountedForAQuietOneWithoutAnId` is the expected failure.
+**Status:** fixed. `ProducerFailoverTest` has the cases of a producer that starts, one that resumes, and one that rarely uses the silent node.
 
 **Found by** a model, by reading the [rules for the end of a silence](../../decisions/redirect.md#the-end-of-the-hold). No run with real clients has isolated it.
 
 **Cause.** Such producers are only counted. If one sends its last records to the silent node, and nothing to a live one, it gets no redirect, and retries after `socket.timeout.ms` (60 s).
-A producer that starts or resumes meanwhile is counted in its place, so the hold ends after seconds. Release 0.5.0 held for `failover_timeout`. The records are reported and corrected.
+A producer that started or resumed meanwhile was counted in its place, so the hold ended after seconds. Release 0.5.0 held for `failover_timeout`.
 
-A client that first retries after the hold is a stated exception, but only for 1% of a topic's producers. With one quiet producer and one that starts, it is half of them.
+**Fix.** A count is exact if only members of the counted set are counted. So a connection counts only if its producer must have been among those of the silent node:
+it was steady on this live node in the 8 s before the silence, and it is steady on the moved shards after it. Every other producer that the silent node reported has no match, and the hold lasts for `failover_timeout`.
+The rule that a dedicated anonymous producer never returns is deleted, since nothing stands in for it now.
+
+One case remains: a producer that wrote steadily to the live node only, for 10 s, and begins to write steadily to the silent node's partitions during the hold, while another one waits. Its requests are those of two producers that have moved.
 
 | option | why not |
 |---|---|
-| count only connections that were active before the silence | another producer's old connection can still stand in. And a producer that became idle just before the failure looks like one that waits, so a fleet would nearly always stall for 75 s |
-| identify a producer by its host and `client.id` | the default id is the same for all |
-| always wait 60 s for these producers | exact, but every silent host would then break the promise to catch up within 60 s, with librdkafka's default settings |
+| count every connection from before the silence | a producer with one record for each of two nodes looks like two producers with one record each |
+| also await all idle connections, and count those with a long history | exact, and would end a fleet's hold with its last idle producer's next burst. But any producer that started in the last seconds has no history, which by arithmetic is half of the fleet's runs |
+| close an idle connection, so that its client refreshes its metadata | librdkafka may send that request to the silent node, and the new connection is not the old one |
+| identify a producer by its host and `client.id` | the default id is the same for all, and processes share hosts |
+| the correlation id, which a broker handle keeps when it reconnects | the handle reconnects only if it still has a partition, which races with the metadata refresh |
+| the client instance id of telemetry (KIP-714) | it is sent on one connection only |
+| always wait 60 s for these producers | every silent host would break the promise to catch up within 60 s |
 
-`enable.idempotence=true` avoids it, since each such producer is awaited by its id.
+**Cost.** Steady producers wait 2 s longer. A topic with a new, slow or sporadic producer without an id waits for 75 s, as in 0.5.0, and the fleet load has such producers. `enable.idempotence=true` avoids that, since each such producer is awaited by its id.
 
 **Not a fault of the log:** the first records of a new idempotent librdkafka producer can wait about 510 ms. They [do so with librdkafka's own mock broker](../../measurements/promise-check-0.6.0.md#what-it-found), so they would not have reached an idle, healthy log in time.

@@ -14,7 +14,6 @@ import dev.gangway.protocol.log.Fault;
 import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.protocol.log.RecordBatches;
-import dev.gangway.testsupport.KnownIssue;
 import io.netty.buffer.ByteBuf;
 import java.util.HashMap;
 import java.util.List;
@@ -25,7 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Observes shard 1, led by log0. log1 leads shard 2, with partitions 2 and 3, and loses power. log2 succeeds it. */
+/** Observes shard 1, led by log0. log1 leads shard 2, with partitions 2 and 3, and loses power. log0 succeeds it, or log2 if producers have ids. */
 class ProducerFailoverTest {
     private static final ProducerClient REDIRECTED = new ProducerClient(ProducerClient.Kind.REDIRECTED, 30_000, 1);
     private static final ProducerClient JAVA = new ProducerClient(ProducerClient.Kind.JAVA, 30_000, 1);
@@ -36,6 +35,7 @@ class ProducerFailoverTest {
     private final EventPoller poller = new EventPoller(cluster);
     private long failureMs;
     private boolean isSilenceReported;
+    private String successor = "log2";
 
     private final class Producer {
         final long id;
@@ -47,6 +47,10 @@ class ProducerFailoverTest {
             this.id = id;
             this.client = client;
             this.isIdempotent = isIdempotent;
+            if (!isIdempotent) {
+                // An anonymous producer is recognized only by a node to which it was connected before.
+                successor = "log0";
+            }
         }
 
         Status sendBatch(int partition) {
@@ -92,10 +96,22 @@ class ProducerFailoverTest {
         return producer;
     }
 
+    private void sendSteadily(List<Producer> producers, long durationMs, int... partitions) {
+        long endMs = getTimeMs() + durationMs;
+        while (getTimeMs() < endMs) {
+            for (Producer producer : producers) {
+                for (int partition : partitions) {
+                    producer.sendBatch(partition);
+                }
+            }
+            cluster.runForMs(100);
+        }
+    }
+
     private void cutPower() {
         failureMs = getTimeMs();
         cluster.getHost("log1").cutPower();
-        cluster.getCoordinator().appointLeader(2, "log2");
+        cluster.getCoordinator().appointLeader(2, successor);
         cluster.getCoordinator().listAsDead("log1");
         assertThat(isSilentAt(3_000)).isTrue();
     }
@@ -112,11 +128,10 @@ class ProducerFailoverTest {
         return isSilenceReported;
     }
 
-    @ParameterizedTest(name = "idempotent={0}")
-    @ValueSource(booleans = {false, true})
-    void silenceEndsOnceEveryRedirectedProducerHasReturned(boolean isIdempotent) {
-        Producer first = startProducer(1, REDIRECTED, isIdempotent, LIVE_PARTITION, MOVED_PARTITION);
-        Producer second = startProducer(2, REDIRECTED, isIdempotent, MOVED_PARTITION);
+    @Test
+    void silenceEndsOnceEveryIdempotentRedirectedProducerHasReturned() {
+        Producer first = startProducer(1, REDIRECTED, true, LIVE_PARTITION, MOVED_PARTITION);
+        Producer second = startProducer(2, REDIRECTED, true, MOVED_PARTITION);
         cutPower();
 
         assertThat(first.sendBatch(MOVED_PARTITION)).as("needs no refusal").isEqualTo(Status.OK);
@@ -126,6 +141,20 @@ class ProducerFailoverTest {
         assertThat(isSilentAt(60_600)).isFalse();
     }
 
+    @Test
+    void silenceEndsOnceEverySteadyAnonymousProducerHasReturned() {
+        Producer first = new Producer(1, REDIRECTED, false);
+        Producer second = new Producer(2, REDIRECTED, false);
+        sendSteadily(List.of(first, second), 4_000, LIVE_PARTITION, MOVED_PARTITION);
+        cutPower();
+
+        assertThat(first.sendBatch(MOVED_PARTITION)).as("needs no refusal").isEqualTo(Status.OK);
+        sendSteadily(List.of(first), 5_000, MOVED_PARTITION);
+        assertThat(isSilentAt(58_000)).isTrue();
+        sendSteadily(List.of(second), 2_200, MOVED_PARTITION);
+        assertThat(isSilentAt(60_800)).isFalse();
+    }
+
     @ParameterizedTest(name = "idempotent={0} batchCount={1}")
     @CsvSource({"false, 0, false", "true, 0, false", "false, 20, true", "true, 20, true"})
     void idleRedirectedProducerIsAwaitedOnlyIfItIsDedicated(boolean isIdempotent, int batchCount, boolean isAwaited) {
@@ -133,28 +162,57 @@ class ProducerFailoverTest {
         for (int index = 0; index < batchCount; index++) {
             idle.sendBatch(MOVED_PARTITION);
         }
-        cluster.runForMs(10_000);
-        Producer active = startProducer(2, REDIRECTED, isIdempotent, LIVE_PARTITION, MOVED_PARTITION);
+        Producer active = new Producer(2, REDIRECTED, isIdempotent);
+        sendSteadily(List.of(active), 12_000, LIVE_PARTITION, MOVED_PARTITION);
         cutPower();
 
-        active.sendBatch(MOVED_PARTITION);
-        new Producer(3, REDIRECTED, isIdempotent).sendBatch(MOVED_PARTITION);
+        sendSteadily(List.of(active, new Producer(3, REDIRECTED, isIdempotent)), 2_200, MOVED_PARTITION);
 
-        assertThat(isSilentAt(4_000)).isEqualTo(isAwaited);
+        assertThat(isSilentAt(6_000)).isEqualTo(isAwaited);
     }
 
     /** The quiet producer's last record waits for log1, and it sends no request to a node that could redirect it. */
     @Test
-    void producerThatStartsIsNotCountedForAQuietOneWithoutAnId() throws Exception {
+    void producerThatStartsIsNotCountedForAQuietOneWithoutAnId() {
         startProducer(1, REDIRECTED, false, MOVED_PARTITION);
         cutPower();
 
-        new Producer(2, REDIRECTED, false).sendBatch(MOVED_PARTITION);
+        sendSteadily(List.of(new Producer(2, REDIRECTED, false)), 5_000, LIVE_PARTITION, MOVED_PARTITION);
 
-        KnownIssue.expectFailure(
-                "quiet-anonymous-producer",
-                "silence",
-                () -> assertThat(isSilentAt(10_000)).as("silence").isTrue());
+        assertThat(isSilentAt(70_000)).isTrue();
+    }
+
+    /** log1 does not report it: it was idle there, or has so far written only to log0. */
+    @ParameterizedTest(name = "idleMs={0}")
+    @ValueSource(longs = {0, 11_000})
+    void producerThatResumesIsNotCountedForAQuietOneWithoutAnId(long idleMs) {
+        Producer resuming = new Producer(2, REDIRECTED, false);
+        if (idleMs > 0) {
+            sendSteadily(List.of(resuming), 4_000, LIVE_PARTITION, MOVED_PARTITION);
+            cluster.runForMs(idleMs);
+        }
+        resuming.sendBatch(LIVE_PARTITION);
+        startProducer(1, REDIRECTED, false, MOVED_PARTITION);
+        cutPower();
+
+        sendSteadily(List.of(resuming), 5_000, LIVE_PARTITION, MOVED_PARTITION);
+
+        assertThat(isSilentAt(70_000)).isTrue();
+    }
+
+    @Test
+    void producerThatRarelyUsesTheSilentNodeIsNotCountedForAQuietOneWithoutAnId() {
+        startProducer(1, REDIRECTED, false, MOVED_PARTITION);
+        Producer skewed = new Producer(2, REDIRECTED, false);
+        sendSteadily(List.of(skewed), 4_000, LIVE_PARTITION);
+        cutPower();
+
+        for (int round = 0; round < 12; round++) {
+            skewed.sendBatch(MOVED_PARTITION);
+            sendSteadily(List.of(skewed), 4_000, LIVE_PARTITION);
+        }
+
+        assertThat(isSilentAt(70_000)).isTrue();
     }
 
     /** Its requests to the silent node may have begun until the refusal, and even a batch for a moved shard ends none. */

@@ -105,8 +105,8 @@ public final class FailoverMonitor {
         if (topic.failover != null) {
             long createdMs = batch.getLong(index + RecordBatches.BASE_TIMESTAMP_OFFSET);
             long ageMs = createdMs <= 0 ? 0 : Math.max(0, node.getLoop().getCurrentTimeMs() - createdMs);
-            long refusedMs = isRefreshRequested ? nowMs : ProducerFailover.NEVER;
-            topic.failover.recordBatch(connectionId, client, producerId, shardId, nowMs - ageMs, refusedMs);
+            topic.failover.recordBatch(
+                    connectionId, client, producerId, shardId, nowMs - ageMs, isRefreshRequested, nowMs);
         }
     }
 
@@ -188,6 +188,9 @@ public final class FailoverMonitor {
     private @Nullable ProducerFailover beginFailover(int topicId, Topic topic) {
         ProducerFailover failover = new ProducerFailover(topic.openStartMs);
         failover.addRoster(topic.roster.createReport(clockMs.getAsLong()), false);
+        topic.roster
+                .findSteadyConnectionIds(topic.openStartMs - MAX_ROSTER_AGE_MS)
+                .forEach(failover::addSteadyConnection);
         for (LogNodeInfo info : node.getTopology().nodes()) {
             PeerPresence peer = peersById.get(info.id());
             if (peer == null) {

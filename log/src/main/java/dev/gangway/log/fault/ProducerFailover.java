@@ -14,8 +14,9 @@ import java.util.Set;
  * Each node collects its own, and merges that of its peers. All waits count from the start of the silence.
  *
  * <ul>
- *   <li>A redirected producer has left once a live node has answered it. Anonymous ones are only counted: as many must
- *       write to the silent nodes' shards as did before.
+ *   <li>A redirected producer has left once a live node has answered it. Anonymous ones can only be counted, so a
+ *       connection counts only if its producer is among those that the silent nodes reported: it wrote steadily to this
+ *       node before the silence, and now writes steadily to their shards. Any other that they reported prevents the end.
  *   <li>A Java producer has left one request timeout after it began to refresh its metadata, since by then it has closed any
  *       connection with an unanswered request.
  *   <li>Nothing shows that another client has left, or that no client is bootstrapping from a silent node. So a new
@@ -34,7 +35,10 @@ final class ProducerFailover {
     private final Map<Long, Long> expectedWaitsMs = new HashMap<>();
 
     private final Map<Long, Long> observedWaitsMs = new HashMap<>();
-    private final Set<Long> returnedConnectionIds = new HashSet<>();
+    /** The batches for moved shards, of each connection that was steady before the silence and is not yet counted. */
+    private final Map<Long, ActivityHistory> movedBatchesByConnectionId = new HashMap<>();
+
+    private long returnedConnectionCount;
     private long expectedAnonymousCount;
     private long returnedAnonymousCount;
 
@@ -51,27 +55,48 @@ final class ProducerFailover {
         movedShardIds.add(shardId);
     }
 
+    void addSteadyConnection(long connectionId) {
+        movedBatchesByConnectionId.put(connectionId, new ActivityHistory());
+    }
+
     void addRoster(NodeReport.Roster roster, boolean isSilent) {
         roster.waitsByProducerIdMs().forEach((id, waitMs) -> expectedWaitsMs.merge(id, waitMs, Math::max));
         expectedAnonymousCount += isSilent ? roster.anonymousCount() : 0;
     }
 
-    /** {@code sentMs} is when the client created the batch, and {@code refusedMs} when it was refused, or {@link #NEVER}. */
+    /** {@code sentMs} is when the client created the batch, and {@code isRefused} whether it must refresh its metadata. */
     void recordBatch(
-            long connectionId, ProducerClient client, long producerId, int shardId, long sentMs, long refusedMs) {
+            long connectionId,
+            ProducerClient client,
+            long producerId,
+            int shardId,
+            long sentMs,
+            boolean isRefused,
+            long nowMs) {
         boolean isMoved = movedShardIds.contains(shardId);
-        long refreshMs = isMoved ? sentMs : refusedMs;
+        long refreshMs = isMoved ? sentMs : isRefused ? nowMs : NEVER;
         if (client.kind() == Kind.REDIRECTED) {
             if (producerId != ANONYMOUS) {
                 recordWait(producerId, 0);
-            } else if (isMoved && returnedConnectionIds.size() < MAX_EVIDENCE_COUNT) {
-                returnedConnectionIds.add(connectionId);
-                returnedAnonymousCount = Math.max(returnedAnonymousCount, returnedConnectionIds.size());
+            } else if (isMoved) {
+                recordMovedBatch(connectionId, nowMs);
             }
         } else if (client.kind() != Kind.JAVA || producerId == ANONYMOUS || !expectedWaitsMs.containsKey(producerId)) {
             recordWait(ANONYMOUS, NEVER);
         } else if (refreshMs != NEVER) {
             recordWait(producerId, refreshMs - startMs + client.requestTimeoutMs());
+        }
+    }
+
+    private void recordMovedBatch(long connectionId, long nowMs) {
+        ActivityHistory movedBatches = movedBatchesByConnectionId.get(connectionId);
+        if (movedBatches == null) {
+            return;
+        }
+        movedBatches.recordBatch(nowMs);
+        if (movedBatches.isSteady(nowMs)) {
+            movedBatchesByConnectionId.remove(connectionId);
+            returnedAnonymousCount = Math.max(returnedAnonymousCount, ++returnedConnectionCount);
         }
     }
 

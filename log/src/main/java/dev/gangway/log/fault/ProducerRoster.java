@@ -8,6 +8,7 @@ import dev.gangway.protocol.cluster.TopicInfo;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -18,6 +19,7 @@ final class ProducerRoster {
     /** The id of every producer that is not idempotent. No node can tell which of its connections belong together. */
     static final long ANONYMOUS = -1;
 
+    /** Above {@link ActivityHistory#WINDOW_MS} plus the age of a report, so a steady producer is in every report. */
     private static final long IDLE_MS = 10_000;
 
     /** An idle Java producer that sends to a silent node this early returns within the promised 60 s. */
@@ -34,6 +36,7 @@ final class ProducerRoster {
 
     private static final class Producer {
         final BitSet partitions = new BitSet();
+        final ActivityHistory activity = new ActivityHistory();
         ProducerClient client = ProducerClient.UNKNOWN;
         long id;
         long batchCount;
@@ -49,6 +52,7 @@ final class ProducerRoster {
         producer.client = client;
         producer.id = producerId;
         producer.partitions.set(partition);
+        producer.activity.recordBatch(nowMs);
         producer.batchCount++;
         producer.lastBatchMs = nowMs;
     }
@@ -63,6 +67,13 @@ final class ProducerRoster {
 
     boolean isEmpty(long nowMs) {
         return producersByConnectionId.isEmpty() && nowMs >= replacementDeadlineMs;
+    }
+
+    List<Long> findSteadyConnectionIds(long endMs) {
+        return producersByConnectionId.entrySet().stream()
+                .filter(entry -> entry.getValue().activity.isSteady(endMs))
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     NodeReport.Roster createReport(long nowMs) {
@@ -80,8 +91,7 @@ final class ProducerRoster {
                 if (producer.id != ANONYMOUS) {
                     waitsMs.put(producer.id, NEVER);
                 } else {
-                    // Producers that start would be counted in its place.
-                    anonymousCount += isDedicated(producer) ? Integer.MAX_VALUE : 1;
+                    anonymousCount++;
                 }
             }
         }

@@ -7,22 +7,30 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class FailoverEvidenceTest {
+    private static final ProducerClient CLIENT = new ProducerClient(ProducerClient.Kind.REDIRECTED, 30_000, 1);
+
     @Test
     void evidenceCoversProducersThatOnlyAPeerExpects() {
-        ProducerClient client = new ProducerClient(ProducerClient.Kind.REDIRECTED, 30_000, 1);
         ProducerFailover successor = new ProducerFailover(0);
         successor.addRoster(new NodeReport.Roster(Map.of(), 1), true);
         successor.addMovedShard(1);
         ProducerFailover peer = new ProducerFailover(0);
         peer.addRoster(new NodeReport.Roster(Map.of(7L, ProducerFailover.NEVER), 2), true);
 
-        successor.recordBatch(1, client, ProducerRoster.ANONYMOUS, 1, 1_000, ProducerFailover.NEVER);
-        successor.recordBatch(2, client, 7, 1, 1_000, ProducerFailover.NEVER);
+        recordSteadyProducer(successor, 1, 0);
+        successor.recordBatch(2, CLIENT, 7, 1, 1_000, false, 1_000);
         peer.addEvidence(successor.createEvidence());
         assertThat(peer.isComplete(2_000)).isFalse();
-        successor.recordBatch(3, client, ProducerRoster.ANONYMOUS, 1, 2_000, ProducerFailover.NEVER);
+        recordSteadyProducer(successor, 3, 2_000);
         peer.addEvidence(successor.createEvidence());
 
-        assertThat(peer.isComplete(3_000)).isTrue();
+        assertThat(peer.isComplete(4_000)).isTrue();
+    }
+
+    private static void recordSteadyProducer(ProducerFailover failover, long connectionId, long startMs) {
+        failover.addSteadyConnection(connectionId);
+        for (long nowMs = startMs; nowMs < startMs + 2_000; nowMs += 100) {
+            failover.recordBatch(connectionId, CLIENT, ProducerRoster.ANONYMOUS, 1, nowMs, false, nowMs);
+        }
     }
 }
