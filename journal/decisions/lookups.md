@@ -66,7 +66,9 @@ answers nothing that it has reached over 5 s after the coordinator's last reques
 
 The price is that lookups stop after 5 s without a coordinator. After a long hold the watermark jumps by more than 5 s, so such a lookup waits up to 2 s for the commit.
 
-One case remains, found by reasoning. A record with a new field that is sent before the command that extends the schema has returned, which the manual forbids, can be `malformed` for an answer and valid afterwards.
+A schema was the last such setting: a record with a new field that was sent before the command had returned was `malformed` for an answer, and counted afterwards. With a registry, a changed default did the same.
+A later watermark would not do as its end, since a held watermark may not pass it for long after the command has returned. So the former schema ends at an append time, 6 s after the command, which waits for it (`SchemaDelays`).
+A raw reader of a unique topic needs no delay, since its writer has one. And an attempt that is not running at the cluster's first lookup gets no route: its update did not know of answers.
 
 ## Floods
 

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -249,6 +250,56 @@ class LookupTest {
         assertThat(outcomes).anyMatch(outcome -> outcome.error == null && outcome.endMs > rowTime - 1_000);
     }
 
+    /** The only member keeps running with the former schema, under which the record is malformed. */
+    @ParameterizedTest
+    @CsvSource({"true,true", "false,true", "true,false"})
+    void extendedSchemaContradictsNoAnswerOfAWorkerThatIsCutOff(boolean altersTopic, boolean hasEarlierLookups) {
+        JobSpec job = createAvroJob(SchemaChangeTest.SCHEMA);
+        fixture.submitJob(job);
+        fixture.appendValue(0, SchemaChangeTest.encodeEvent(0, 1, fixture.getTimeMs(), false));
+        base.runForSeconds(6);
+        SimulatedHost owner =
+                base.simulator.getHost(base.getJob("job").workers().get(0));
+        openSession(1 - base.cluster.getWorkers().indexOf(owner));
+        pollCards(hasEarlierLookups ? 1_000 : 0);
+
+        base.cluster
+                .getCoordinators()
+                .forEach(coordinator -> base.simulator.getNetwork().cutLink(coordinator, owner));
+        long earlyTimeMs = fixture.getTimeMs();
+        fixture.appendValue(0, SchemaChangeTest.encodeEvent(1, 7, earlyTimeMs, true));
+        Endpoint<AdminService> admin = base.cluster.chooseAdminEndpoint();
+        List<CompletableFuture<?>> command = new ArrayList<>();
+        admin.loop()
+                .executeTask(() -> command.add(
+                        altersTopic
+                                ? admin.service()
+                                        .alterTopic(SchemaChangeTest.createAlteration("id", SchemaChangeTest.EXTENDED))
+                                : admin.service()
+                                        .updateJob(new AdminRequest.UpdateJob(
+                                                "id", createAvroJob(SchemaChangeTest.EXTENDED)))));
+        base.simulator.runFor(Duration.ofMillis(50));
+        do {
+            lookUp(7, LookupRequest.ANY_WINDOW_END, 0);
+            base.simulator.runFor(Duration.ofMillis(2));
+        } while (!command.get(0).isDone());
+        assertThat(command.get(0)).isCompleted();
+        fixture.appendValue(0, SchemaChangeTest.encodeEvent(2, 8, fixture.getTimeMs(), true));
+        pollCards(3_000);
+        base.simulator.getNetwork().healAllLinks();
+        fixture.stopSending("job");
+
+        List<Long> countedCards = SchemaChangeTest.readFirstFields(fixture, TOPIC);
+        assertThat(countedCards).contains(8L);
+        assertThat(outcomes)
+                .filteredOn(outcome -> outcome.card == 7
+                        && outcome.error == null
+                        && outcome.answer.readWindowEnd() > earlyTimeMs
+                        && outcome.answer.readWindowEnd() <= earlyTimeMs + 4_000)
+                .hasSizeGreaterThanOrEqualTo(hasEarlierLookups ? 1 : 0)
+                .allMatch(outcome -> outcome.answer.json().endsWith(countedCards.contains(7L) ? ":1}" : ":0}"));
+    }
+
     /** The new leader's epoch numbers begin far below those that its predecessor has requested. */
     @Test
     void membersLearnOfCommitsAfterAnElectionDuringAHold() {
@@ -316,6 +367,12 @@ class LookupTest {
 
     private static JobSpec createJob(JobSpec.Window window) {
         return CountingFixture.createJob("job", null, JobSpec.Mode.LIVE, JobSpec.Source.EARLIEST, window);
+    }
+
+    private static JobSpec createAvroJob(String schema) {
+        JobSpec job = CountingFixture.createJob(
+                "job", schema, JobSpec.Mode.LIVE, JobSpec.Source.EARLIEST, CountingFixture.createWindow("card", TOPIC));
+        return new JobSpec("job", 1, 1, 4, job.source(), job.deduplicate(), job.windows(), job.exceptionsTopic());
     }
 
     private static LookupRequest.StageKey createKey(int card) {

@@ -22,11 +22,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job and its input topic must agree on the Avro schema, which may gain optional fields. */
 class SchemaChangeTest {
-    private static final String SCHEMA =
-            createFields("card", "merchant").endRecord().toString();
+    static final String SCHEMA = createFields("card", "merchant").endRecord().toString();
     private static final String SWAPPED =
             createFields("merchant", "card").endRecord().toString();
-    private static final String EXTENDED = createFields("card", "merchant")
+    static final String EXTENDED = createFields("card", "merchant")
             .optionalLong("terminal")
             .endRecord()
             .toString();
@@ -48,7 +47,7 @@ class SchemaChangeTest {
                 "job", schema, JobSpec.Mode.LIVE, JobSpec.Source.EARLIEST, createWindow("card", "cards"));
     }
 
-    private static AdminRequest.AlterTopic createAlteration(String requestId, String schema) {
+    static AdminRequest.AlterTopic createAlteration(String requestId, String schema) {
         return new AdminRequest.AlterTopic(
                 requestId, RecoveryFixture.TOPIC, null, null, new TopicSchema(JobSpec.Format.AVRO, schema));
     }
@@ -58,15 +57,23 @@ class SchemaChangeTest {
     }
 
     private void sendEvent(long id, boolean hasTerminal) {
+        fixture.appendValue(0, encodeEvent(id, 7, fixture.getTimeMs(), hasTerminal));
+    }
+
+    static byte[] encodeEvent(long id, long card, long timeMs, boolean hasTerminal) {
         ByteWriter value = new ByteWriter(32);
-        LongStream.of(id, 7, 99, fixture.getTimeMs()).forEach(value::writeZigzag);
+        LongStream.of(id, card, 99, timeMs).forEach(value::writeZigzag);
         if (hasTerminal) {
             LongStream.of(1, 5).forEach(value::writeZigzag);
         }
-        fixture.appendValue(0, value.toByteArray());
+        return value.toByteArray();
     }
 
     private List<Long> readFirstFields(String topic) {
+        return readFirstFields(fixture, topic);
+    }
+
+    static List<Long> readFirstFields(CountingFixture fixture, String topic) {
         return fixture.readValues(topic).stream()
                 .map(value -> new ByteReader().wrapArray(value, 0, value.length).readZigzag())
                 .toList();

@@ -27,6 +27,7 @@ import dev.gangway.coordinator.update.JobDefinitions;
 import dev.gangway.coordinator.update.JobSchemas;
 import dev.gangway.coordinator.update.JobUpdates;
 import dev.gangway.coordinator.update.LiveContinuation;
+import dev.gangway.coordinator.update.SchemaDelays;
 import dev.gangway.protocol.admin.AdminError.Kind;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.AdminRequest;
@@ -36,6 +37,7 @@ import dev.gangway.protocol.admin.TopicSchema;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.AvroSchemas;
+import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.InvalidJobException;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.JobSpecValidator;
@@ -177,9 +179,16 @@ final class JobOperations {
                     new Change.PutTopic(metadata.getTopic(input.info().id()).replaceSchema(extended)));
             adoptTopicSchema(transaction, input.info().name(), extended);
         }
-        if (merged.decoding().formerSchemas().stream()
-                .skip(job.spec().source().decoding().formerSchemas().size())
-                .anyMatch(former -> former.untilAppendMs() != Watermarks.MIN)) {
+        requireSchemaTimes(transaction);
+    }
+
+    /** Requires the log's time if {@code transaction} ends a former schema at an append time. */
+    private void requireSchemaTimes(Transaction transaction) {
+        if (transaction.getChanges().stream()
+                .anyMatch(change -> change instanceof Change.DefineJob defined
+                        && defined.definition().spec().source().decoding().formerSchemas().stream()
+                                .anyMatch(former -> former.untilWatermark() == Decoding.FormerSchema.NEXT_SWITCH
+                                        && former.untilAppendMs() != Watermarks.MIN))) {
             requireLogTime("the update of source.schema");
         }
     }
@@ -200,6 +209,7 @@ final class JobOperations {
             listReaders(transaction.getMetadata(), request.name())
                     .forEach(job -> JobSchemas.requireUnchangedFields(job, former.schema(), schema));
             adoptTopicSchema(transaction, request.name(), schema);
+            requireSchemaTimes(transaction);
         }
     }
 
@@ -218,11 +228,12 @@ final class JobOperations {
                 .toList();
     }
 
-    private void applyUpdate(Transaction transaction, Job job, JobSpec spec) {
+    private void applyUpdate(Transaction transaction, Job job, JobSpec update) {
         Metadata metadata = transaction.getMetadata();
-        if (spec.equals(job.spec())) {
+        if (update.equals(job.spec())) {
             return;
         }
+        JobSpec spec = SchemaDelays.delayNewSchema(metadata, job, update, membership.estimateLogTimeOrWallClockMs());
         boolean schemaChanged =
                 !Objects.equals(spec.source().schema(), job.spec().source().schema());
         boolean rulesChanged = schemaChanged

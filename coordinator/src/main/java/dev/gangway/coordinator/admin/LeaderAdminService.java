@@ -21,6 +21,7 @@ import dev.gangway.coordinator.status.JobStatusReader;
 import dev.gangway.coordinator.topic.TopicLimit;
 import dev.gangway.coordinator.topic.TopicOperations;
 import dev.gangway.coordinator.update.JobDefinitions;
+import dev.gangway.coordinator.update.SchemaDelays;
 import dev.gangway.coordinator.update.UpdateChanges;
 import dev.gangway.coordinator.upgrade.CoordinatorVersions;
 import dev.gangway.coordinator.upgrade.JobUpgrades;
@@ -240,7 +241,13 @@ public final class LeaderAdminService implements AdminService {
     /** Producers may use an appended field only after the jobs have switched to it. */
     private boolean hasSwitchingReader(String topic) {
         return JobOperations.listReaders(store.getCommitted(), topic).stream()
-                .anyMatch(job -> job.state().occupiesSlots() && job.fence().pendingSwitch() != null);
+                .anyMatch(job ->
+                        (job.state().occupiesSlots() && job.fence().pendingSwitch() != null) || awaitsSchema(job));
+    }
+
+    private boolean awaitsSchema(Job job) {
+        return !SchemaDelays.hasDelayEnded(
+                store.getCommitted(), job, membership.estimateLogTimeMs().orElse(0));
     }
 
     @Override
@@ -407,8 +414,13 @@ public final class LeaderAdminService implements AdminService {
                         && store.getCommitted().listBootstraps(job).stream()
                                 .noneMatch(bootstrap ->
                                         StageBootstraps.hasStarted(bootstrap) || bootstrap.state() == JobState.FAILED));
+        boolean awaitsSchema = JobOperations.listReaders(
+                        store.getCommitted(), job.spec().source().topic())
+                .stream()
+                .anyMatch(this::awaitsSchema);
         return Optional.of(describeJob(name))
                 .filter(status -> status.state() != JobState.RECOVERING
+                        && !awaitsSchema
                         && !(undecided && status.state().occupiesSlots()));
     }
 

@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.execution;
 
+import dev.gangway.coordinator.lifecycle.JobSwitches;
 import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.membership.Session;
 import dev.gangway.coordinator.membership.WorkerSession;
@@ -35,6 +36,12 @@ public final class LookupRoutePublisher {
     private final Membership membership;
     private final Set<WorkerSession> subscribers = new LinkedHashSet<>();
 
+    /**
+     * The attempts that were not running at the cluster's first lookup. Their members may have state from settings that an
+     * update has replaced without regard to answers.
+     */
+    private final Set<Long> unprotectedAttempts = new HashSet<>();
+
     /** Avoids parsing every job's schema at each restart. */
     private Map<StageId, LookupRoute.Layout> layouts = new HashMap<>();
 
@@ -53,6 +60,9 @@ public final class LookupRoutePublisher {
 
     public void addSubscriber(WorkerSession session) {
         if (!store.getCommitted().servesLookups()) {
+            store.getProposed().getCopies().stream()
+                    .filter(copy -> copy.state() != JobState.RUNNING && JobSwitches.mayHaveRows(copy))
+                    .forEach(copy -> unprotectedAttempts.add(copy.attempt().groupAttempt()));
             store.proposeChanges(List.of(new Change.RecordLookupUse()), () -> addSubscriber(session));
             return;
         }
@@ -141,7 +151,10 @@ public final class LookupRoutePublisher {
         for (Job copy :
                 store.getCommitted().listCopies(job).stream().sorted(PREFERENCE).toList()) {
             TaskGroup group = copy.attempt().group();
-            if (group != null) {
+            if (copy.state() == JobState.RUNNING) {
+                unprotectedAttempts.remove(copy.attempt().groupAttempt());
+            }
+            if (group != null && !unprotectedAttempts.contains(copy.attempt().groupAttempt())) {
                 copies.add(new LookupRoute.Copy(
                         copy.id(),
                         group.members().stream().map(TaskGroup.Member::address).toList(),

@@ -1,6 +1,7 @@
 package dev.gangway.protocol.job;
 
 import dev.gangway.protocol.registry.SchemaRegistry;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -42,6 +43,17 @@ public record Decoding(
         List<FormerSchema> newSchemas =
                 Stream.concat(formerSchemas.stream(), Stream.of(former)).toList();
         return new Decoding(legacyRules, newSchemas, registry, updates, readsOutput, rules);
+    }
+
+    /** Each former schema from {@code firstIndex} on that awaits a switch also applies below the append time {@code untilAppendMs}. */
+    public Decoding extendFormerSchemas(int firstIndex, long untilAppendMs) {
+        List<FormerSchema> newSchemas = new ArrayList<>(formerSchemas);
+        newSchemas
+                .subList(firstIndex, newSchemas.size())
+                .replaceAll(former -> former.untilWatermark() == FormerSchema.NEXT_SWITCH
+                        ? new FormerSchema(former.schema(), former.untilWatermark(), untilAppendMs)
+                        : former);
+        return new Decoding(legacyRules, List.copyOf(newSchemas), registry, updates, readsOutput, rules);
     }
 
     public Decoding clearLegacyRules() {

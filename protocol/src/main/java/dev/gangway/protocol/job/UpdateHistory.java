@@ -26,7 +26,7 @@ public record UpdateHistory(
     public static final long PENDING = Watermarks.MAX;
 
     /** Covers the error of the coordinator's estimate of the log's clock. */
-    static final long CLOCK_MARGIN_MS = 250;
+    public static final long CLOCK_MARGIN_MS = 250;
 
     /** Records the values of {@code old} that {@code update} changes. */
     public UpdateHistory addChanges(JobSpec old, JobSpec update) {
