@@ -195,6 +195,24 @@ class FaultEventsTest {
         assertThat(FaultReport.decodeReport(event.value()).delayMs()).isGreaterThanOrEqualTo(pauseMs);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 0, false", "4, 0, true", "4, 1500, false"})
+    void closeAfterPausesThatAddUpToARequestTimeoutIsARefusalOfAnyAge(int pauseCount, long runMs, boolean refusal) {
+        for (int count = 0; count < pauseCount; count++) {
+            cluster.runForMs(20);
+            cluster.getHost("log0").pauseProcess();
+            cluster.runForMs(200);
+            cluster.getHost("log0").resumeProcess();
+        }
+        cluster.runForMs(runMs);
+        cluster.callService("log0", service -> service.recordClientClose());
+
+        assertThat(pollReports(200))
+                .filteredOn(report -> report.containsFault(REFUSAL))
+                .extracting(FaultReport::delayMs)
+                .isEqualTo(refusal ? List.of(FaultReport.MAX_DELAY_MS) : List.of());
+    }
+
     @Test
     void stalledCommitIsADelay() {
         cluster.getHost("log1").pauseProcess();

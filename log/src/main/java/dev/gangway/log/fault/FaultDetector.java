@@ -13,6 +13,7 @@ import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.log.Fault;
+import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.runtime.Disk;
 import java.io.IOException;
 import java.util.HashMap;
@@ -430,6 +431,16 @@ public final class FaultDetector {
     /** Returns false if an earlier refusal stands for this one. */
     public boolean recordRefusal(NodeReport.Refusal refusal) {
         return getTopic(refusal.topicId()).recordRefusal(refusal.noSpace(), refusal.ageMs(), getTimeMs());
+    }
+
+    /**
+     * A client has closed its connection. After long or frequent pauses of this node, its request
+     * has probably timed out. A producer then retries as after a refusal, with records of any age.
+     */
+    public void recordClientClose() {
+        if (pauses.mayCauseTimeouts()) {
+            topicsById.values().forEach(topic -> topic.recordRefusal(false, FaultReport.MAX_DELAY_MS, getTimeMs()));
+        }
     }
 
     private void markAvailable(int shardId, String senderId) {

@@ -47,6 +47,9 @@ public interface PartitionService {
     /** For a new connection. Watermarks wait for the records that may be queued in its client. */
     ClientQueue createClientQueue();
 
+    /** Reports the end of any connection, since a producer whose first request times out has not yet produced on it. */
+    void recordClientClose();
+
     /**
      * Reports the end of a connection that has produced.
      *

@@ -213,6 +213,11 @@ final class LocalPartitionService implements PartitionService {
     }
 
     @Override
+    public void recordClientClose() {
+        services.faults().recordClientClose();
+    }
+
+    @Override
     public void closeProducerConnection(long connectionId, boolean orderly) {
         services.faults().getFailovers().removeConnection(connectionId);
         for (Shard shard : shards.getShards()) {

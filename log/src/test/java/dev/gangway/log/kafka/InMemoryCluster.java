@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongFunction;
@@ -49,6 +50,7 @@ final class InMemoryCluster {
     volatile long backlogEndOffset;
 
     volatile long appendBytesPerSecond;
+    private final AtomicInteger clientCloseCount = new AtomicInteger();
     private final List<Boolean> producerCloses = new ArrayList<>();
     private LogTopology topology;
     private long topologyVersion;
@@ -82,6 +84,10 @@ final class InMemoryCluster {
         addTopic(name, TopicKind.OUTPUT, 1, 1000);
         topics.add(topics.remove(topics.size() - 1).replaceRowTopics(rowTopics));
         publishTopology();
+    }
+
+    int getClientCloseCount() {
+        return clientCloseCount.get();
     }
 
     /** The argument {@code orderly} of each {@code closeProducerConnection}. */
@@ -248,6 +254,11 @@ final class InMemoryCluster {
         @Override
         public Runnable addBlockedProducer() {
             return () -> {};
+        }
+
+        @Override
+        public void recordClientClose() {
+            clientCloseCount.incrementAndGet();
         }
 
         @Override

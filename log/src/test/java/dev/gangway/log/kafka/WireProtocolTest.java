@@ -271,6 +271,18 @@ class WireProtocolTest {
     }
 
     @Test
+    void reportsTheCloseOfAClientThatEndsInItsHandshake() {
+        RawClient client = connectClient();
+        client.sendRequest(new ApiVersionsRequestData(), 0);
+        waitForResponses(client, 1);
+        client.connection.close();
+        simulator.runFor(Duration.ofSeconds(1));
+
+        assertThat(cluster.getClientCloseCount()).isOne();
+        assertThat(cluster.getProducerCloses()).isEmpty();
+    }
+
+    @Test
     void longPollReadsOnlyThePartitionThatReceivedData() {
         RawClient consumer = connectClient();
         consumer.sendRequest(createFetch(), 11);

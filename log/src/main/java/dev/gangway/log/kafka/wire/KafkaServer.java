@@ -55,6 +55,7 @@ public final class KafkaServer {
                 new ChangeSender(connectionId, connection, service, environment.loop()),
                 (produced, orderly) -> {
                     connectionsById.remove(connectionId);
+                    service.recordClientClose();
                     if (produced) {
                         service.closeProducerConnection(connectionId, orderly);
                     }
