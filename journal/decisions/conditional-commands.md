@@ -27,6 +27,7 @@ From their sources, and confirmed for the Python clients by failed runs of `Admi
 | refuse and close every older connection | [tried before](../bugs/kafka-clients/bug-second-client-deletion-fails.md): two long-lived librdkafka clients fail in turns |
 | the same, but close idle admin connections when they become outdated | the first version (d7da7caf). The client reconnects before its next request, and the changing request is answered 100 ms later. Safe behind a proxy for librdkafka and aiokafka too, but it is a race |
 | probe after a conflict, and refuse only clients that retry | chosen. No live client depends on timing. librdkafka, aiokafka, kafka-python and kafkajs stay exposed behind a proxy that holds a close |
+| also refuse them, but only if another client has deleted that name since the connection opened | not built. Two long-lived clients that recreate a topic in turns send exactly that, so every second deletion would fail. Sparing only a recreated topic that has records would still leave groups, clients without a handshake, and a deletion that found no topic |
 | close every connection without a handshake before a deletion | kafka-python could never delete a topic |
 | delete only topics that are older than the connection, or its own | chosen, with the probe. It is exact and stateless. Without the probe, a long-lived client could not delete a topic that another has created, unless every creation closed all idle connections, which ends kcat |
 | any foreign commit conflicts | a frequent committer starves the others, since each new connection is older than its next commit. So any commit causes a probe, and after it only a connection's first commit counts |

@@ -10,3 +10,8 @@
 - **Tests:** `BridgeNodeLossTest.exportThatStartsAfterPositionLossRepeatsNoRecord` truncates a real broker's position topic. `exportReportsTheLossOfAPositionWithoutCheckpoint` is the expected failure.
 
 The rest was closed by [numbering the exported rows](../../decisions/export-sequences.md), which replaced `ExportCheckpoints`.
+
+With several tasks, the search for a task's last row ended after 10,000 other rows, which a busy task writes in a fraction of a second. A model found that by reading, and
+`ExportAfterRestoreTest.reportsALostPositionBehindTheRowsOfAnotherTask` reproduced it with 25,000 rows; with 12,000 it passed, because the search grows in steps of four.
+The limit now includes the rows that other tasks have numbered since the task's position. That applies only if the position topic's leader epoch has changed since, as it does in an unclean
+election: otherwise every takeover at 2M rows/s would first read millions of rows.

@@ -56,6 +56,10 @@ final class ExportSequences {
         return lastSequences.merge(partition, (long) count, Long::sum) - count;
     }
 
+    long countRecords() {
+        return lastSequences.values().stream().mapToLong(Long::longValue).sum();
+    }
+
     Header formatHeader(int partition, long sequence) {
         return new RecordHeader(headerName, (partition + ":" + sequence).getBytes(US_ASCII));
     }

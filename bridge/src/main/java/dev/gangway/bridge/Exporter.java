@@ -19,6 +19,7 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidTimestampException;
@@ -125,7 +126,7 @@ public final class Exporter {
             positionTopic.waitUntilVacant(takeover, uncommitted);
             producer.initTransactions();
             // The positions of these records precede the marker.
-            var lastRecords = findLastRecords(committed, targetTopic, sequences);
+            var targetEnds = committed.endOffsets(Endpoint.listPartitions(targetTopic));
             long markerOffset = positionTopic.fenceOtherTasks(producer, uncommitted, target::fenceProducers);
             var records = positionTopic.readPositions(committed, markerOffset, settings);
             Map<Integer, SourcePosition> positions = new HashMap<>();
@@ -137,7 +138,16 @@ public final class Exporter {
                     })));
             boolean lacksPosition = !records.keySet().containsAll(task.listPartitions(partitionCount));
             boolean isLost = lacksPosition && hasCommittedPosition;
-            for (var last : lastRecords) {
+            long maxSkippedCount = MAX_UNNUMBERED_RECORDS;
+            var earlierPositions = positionTopic.readPositionsBeforeElection(committed, records, markerOffset);
+            if (earlierPositions != null) {
+                // An unclean election may have removed a position, and other tasks' rows follow the rows of that
+                // position.
+                ExportSequences earlier = new ExportSequences(source.getTopic());
+                earlierPositions.forEach(earlier::mergeHeader);
+                maxSkippedCount += sequences.countRecords() - earlier.countRecords();
+            }
+            for (var last : findLastRecords(committed, targetEnds, sequences, maxSkippedCount)) {
                 isLost |= sequences.mergeHeader(last);
             }
             if (isLost) {
@@ -153,14 +163,13 @@ public final class Exporter {
     }
 
     private Collection<ConsumerRecord<byte[], byte[]>> findLastRecords(
-            Consumer<byte[], byte[]> consumer, TopicDescription targetTopic, ExportSequences sequences) {
+            Consumer<byte[], byte[]> consumer,
+            Map<TopicPartition, Long> endOffsets,
+            ExportSequences sequences,
+            long maxSkippedCount) {
         try {
-            var endOffsets = consumer.endOffsets(Endpoint.listPartitions(targetTopic));
             return LastRecords.findRecords(
-                            consumer,
-                            endOffsets,
-                            record -> sequences.isNumberedBy(task, record),
-                            MAX_UNNUMBERED_RECORDS)
+                            consumer, endOffsets, record -> sequences.isNumberedBy(task, record), maxSkippedCount)
                     .values();
         } catch (TopicAuthorizationException error) {
             throw CommandException.createFailure(

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,6 +25,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One task's view of the compacted topic in which all tasks of an export store their positions. A consumer group's offsets
@@ -129,6 +131,31 @@ final class PositionTopic {
             LastRecords.reportDeletedPosition(partition, settings);
         }
         return positions;
+    }
+
+    /**
+     * Returns all tasks' last records up to this task's oldest one in {@code positions}, or null if the topic's leader has not
+     * changed between that and the marker.
+     */
+    @Nullable
+    List<ConsumerRecord<byte[], byte[]>> readPositionsBeforeElection(
+            Consumer<byte[], byte[]> committed,
+            Map<Integer, ConsumerRecord<byte[], byte[]>> positions,
+            long markerOffset)
+            throws InterruptedException {
+        var oldest = positions.entrySet().stream()
+                .filter(entry -> task.hasPartition(entry.getKey()))
+                .map(Map.Entry::getValue)
+                .min(Comparator.comparingLong(ConsumerRecord::offset));
+        if (oldest.isEmpty()) {
+            return null;
+        }
+        var marker = readBack(committed, markerOffset, markerOffset + 1, task);
+        return marker.stream()
+                        .allMatch(record ->
+                                record.leaderEpoch().equals(oldest.get().leaderEpoch()))
+                ? null
+                : readBack(committed, 0, oldest.get().offset() + 1, BridgeTask.WHOLE_TOPIC);
     }
 
     private List<Integer> listPositionedPartitions(ConsumerRecord<?, ?> record) {

@@ -180,25 +180,72 @@ class ExportAfterRestoreTest {
         }
     }
 
+    /** An unclean election has removed the last position of task 0, and task 1 has written 25,000 rows behind that task's last row. */
+    @Test
+    void reportsALostPositionBehindTheRowsOfAnotherTask(@TempDir Path directory) throws Exception {
+        try (KafkaBroker broker = new KafkaBroker(directory, TestPorts.getBasePort() + 990)) {
+            Path kafkaConfig = broker.writeClientConfig("secret");
+            sourceTopic = "shared-target";
+            CLUSTER.getClients().createTopic(sourceTopic, 2);
+            broker.getClients().createTopic(TOPIC, 1);
+            String options = " --processes=2 --process-index=0";
+            List<ConsumerRecord<byte[], byte[]>> earlyPositions;
+            try (Command export = startExport(options, kafkaConfig)) {
+                sendRecords(5, 5);
+                waitForRecords(broker, export, sentCount);
+                earlyPositions = readPositions(broker, "position.1-of-2", "read_uncommitted");
+                earlyPositions.addAll(readPositions(broker, "position.0-of-2", "read_uncommitted"));
+                sendRecords(5, 0);
+                waitForRecords(broker, export, sentCount);
+                sendRecords(0, 25_000);
+                waitForRecords(broker, export, sentCount);
+            }
+            var lastPosition = readPositions(broker, "position.1-of-2", "read_uncommitted").stream()
+                    .reduce((first, second) -> second);
+            appendPositions(broker, earlyPositions);
+            broker.killProcess();
+            broker.startProcess();
+            appendPositions(broker, lastPosition.stream().toList());
+
+            try (Command export = startExport(options, kafkaConfig)) {
+                assertThat(Waiting.waitUntil(
+                                export::readStderr, text -> text.matches("(?s).*(0-of-2: copying|lost).*")))
+                        .contains("would repeat records");
+            }
+        }
+    }
+
     /** Leaves the position of an export that was killed after it had written the record with {@code recordIndex}. */
     private void revertPosition(KafkaBroker broker, int recordIndex) throws Exception {
-        List<TopicPartition> partitions = List.of(new TopicPartition(getPositionTopic(), 0));
+        var records = Waiting.waitUntil(
+                () -> readPositions(broker, "position", "read_committed"), list -> list.size() > recordIndex);
+        appendPositions(broker, List.of(records.get(recordIndex)));
+    }
+
+    private List<ConsumerRecord<byte[], byte[]>> readPositions(
+            KafkaBroker broker, String keyPrefix, String isolationLevel) {
+        TopicPartition partition = new TopicPartition(getPositionTopic(), 0);
+        List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
         try (KafkaConsumer<byte[], byte[]> consumer =
-                        broker.getClients().createConsumer(Map.of("isolation.level", "read_committed"));
-                KafkaProducer<byte[], byte[]> producer = broker.getClients().createProducer(Map.of())) {
-            consumer.assign(partitions);
-            consumer.seekToBeginning(partitions);
-            List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
-            Waiting.waitUntil(
-                    () -> {
-                        consumer.poll(Duration.ofMillis(100)).forEach(records::add);
-                        records.removeIf(record -> !isPositionKey(record.key()));
-                        return records.size();
-                    },
-                    count -> count > recordIndex);
-            ConsumerRecord<byte[], byte[]> record = records.get(recordIndex);
-            producer.send(new ProducerRecord<>(record.topic(), 0, record.key(), record.value(), record.headers()))
-                    .get();
+                broker.getClients().createConsumer(Map.of("isolation.level", isolationLevel))) {
+            consumer.assign(List.of(partition));
+            consumer.seekToBeginning(List.of(partition));
+            long endOffset = consumer.endOffsets(List.of(partition)).get(partition);
+            while (consumer.position(partition) < endOffset) {
+                consumer.poll(Duration.ofMillis(100)).forEach(records::add);
+            }
+        }
+        records.removeIf(record -> !new String(record.key(), StandardCharsets.US_ASCII).startsWith(keyPrefix));
+        return records;
+    }
+
+    private static void appendPositions(KafkaBroker broker, List<ConsumerRecord<byte[], byte[]>> records)
+            throws Exception {
+        try (KafkaProducer<byte[], byte[]> producer = broker.getClients().createProducer(Map.of())) {
+            for (var record : records) {
+                producer.send(new ProducerRecord<>(record.topic(), 0, record.key(), record.value(), record.headers()))
+                        .get();
+            }
         }
     }
 
