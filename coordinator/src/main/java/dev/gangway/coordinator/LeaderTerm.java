@@ -135,7 +135,7 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
             if (change instanceof Change.CommitEpoch commit) {
                 Job job = metadata.getJob(commit.jobId());
                 executor.handleCommit(job);
-                if (metadata.findFence(job).boundsAttempts()) {
+                if (metadata.findFence(job).hasImminentSwitch()) {
                     clock.scheduleNs(0, switches::advanceSwitches);
                 }
             }

@@ -61,7 +61,7 @@ class BlockedMovesTest {
     }
 
     @Test
-    void deferredSwitchBlocksNoDrain() {
+    void bootstrapOfARemovedStageBlocksNoDrain() {
         cluster.behavior.bootstrapsPaused = true;
         cluster.updateJob(JobSpecs.createSpec("job", 1));
         cluster.runForMs(5_000);
@@ -69,6 +69,6 @@ class BlockedMovesTest {
 
         assertOtherJobLeavesADrainedWorker();
         assertThat(cluster.getJob("job").coverage())
-                .anyMatch(limit -> limit.detail().contains("the update takes effect when"));
+                .anyMatch(limit -> limit.detail().contains("by its former definition"));
     }
 }

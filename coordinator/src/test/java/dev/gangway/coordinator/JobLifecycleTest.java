@@ -3,6 +3,7 @@ package dev.gangway.coordinator;
 import static dev.gangway.coordinator.fixtures.SimulatedCluster.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.gangway.coordinator.fixtures.FakeWorker;
 import dev.gangway.coordinator.fixtures.JobSpecs;
@@ -21,6 +22,7 @@ import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.protocol.job.Corrections;
 import dev.gangway.protocol.job.JobFileParser;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
@@ -34,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class JobLifecycleTest {
+    private static final long MAX_LATENESS_MS = 2_000;
 
     private final SimulatedCluster cluster = new SimulatedCluster(1, 4, 4, 3);
 
@@ -187,27 +190,29 @@ class JobLifecycleTest {
 
     @Test
     void updateChangesParallelismAndWindowStages() {
-        cluster.submitJob("job", 2);
+        Corrections corrections = new Corrections("job-corrections", false, MAX_LATENESS_MS);
+        cluster.submitJob(JobSpecs.createSpec("job", 2).replaceCorrections(corrections));
         cluster.runForMs(500);
         List<JobSpec.Window> windows =
                 List.of(JobSpecs.createWindow(1, "job-new"), JobSpecs.createWindow(2, "job-cards"));
         cluster.behavior.bootstrapsPaused = true;
         long updateWatermark =
                 cluster.changeJob("job", AdminService::suspendJob).committedWatermark();
-        cluster.updateJob(JobSpecs.createSpec("job", 4, windows));
+        cluster.updateJob(JobSpecs.createSpec("job", 4, windows).replaceCorrections(corrections));
         cluster.changeJob("job", AdminService::resumeJob);
         cluster.runForMs(500);
         JobStatus job = cluster.getJob("job");
         assertThat(job.runningTasks()).isEqualTo(16);
         assertThat(job.maxParallelism()).isEqualTo(32);
         assertThat(cluster.checker.getLastDeployment("job").stages())
-                .extracting(Deployment.Stage::stageId)
-                .containsExactly(0, 1);
+                .extracting(Deployment.Stage::stageId, Deployment.Stage::isRetired)
+                .containsExactly(tuple(0, false), tuple(1, false), tuple(2, true));
         assertThat(job.coverage()).singleElement().returns("job-new", JobStatus.Coverage::outputTopic);
         assertThat(job.committedWatermark()).isEqualTo(updateWatermark);
 
         cluster.behavior.bootstrapsPaused = false;
         cluster.waitUntilRunning("job", status -> status.coverage().isEmpty(), 2);
+        cluster.runForMs(MAX_LATENESS_MS + 1_000);
         Deployment deployment = cluster.checker.getLastDeployment("job");
         assertThat(deployment.stages()).extracting(Deployment.Stage::stageId).containsExactly(0, 3, 1);
         assertThat(deployment.stages())

@@ -182,13 +182,13 @@ class CompleteRowsTest {
 
         List<String> expected = fixture.readRows("expected");
         long firstRowMs = findFirstRowTime(fixture.readRows("added"));
-        String removalNotice =
-                "; not corrected in the former rows of a stage that an update has removed or resized since";
-        assertThat(fixture.readRows("job-exceptions"))
-                .anyMatch(row -> row.contains(removalNotice))
-                .map(row -> row.replace(removalNotice, ""))
-                .isEqualTo(fixture.readRows("reference-exceptions"));
+        assertThat(fixture.readRows("job-exceptions")).isEqualTo(fixture.readRows("reference-exceptions"));
         assertThat(fixture.readRows("restored")).containsExactlyElementsOf(expected);
+        assertThat(fixture.readRows("job-corrections"))
+                .filteredOn(row -> row.contains("restored"))
+                .map(row -> row.replace("restored", "expected"))
+                .isNotEmpty()
+                .isEqualTo(fixture.readRows("reference-corrections"));
         assertThat(fixture.readRows("added"))
                 .containsExactlyElementsOf(expected.stream()
                         .filter(row -> findFirstRowTime(List.of(row)) >= firstRowMs)

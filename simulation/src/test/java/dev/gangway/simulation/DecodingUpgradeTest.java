@@ -81,7 +81,7 @@ class DecodingUpgradeTest {
     /** Under the former rules, an included event time is late in the reader. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void readerHasTheCurrentRulesForTheBacklogOfItsWriter(boolean defersSwitch) {
+    void readerHasTheCurrentRulesForTheBacklogOfItsWriter(boolean removesStage) {
         WindowRules rules = new WindowRules(List.of(), null, List.of(), null, List.of("time", "merchant"));
         JobSpec.Window window = new JobSpec.Window(
                 0, "card", List.of(4_000L), List.of("count_4s"), 1_000, JobSpec.Emit.ON_EVENT, "cards", rules);
@@ -90,20 +90,20 @@ class DecodingUpgradeTest {
         fixture.submitJob(ChainedJobsTest.createReader("cards", "time", "merchant"));
         base.runForSeconds(2);
         suspendJob("reader");
-        if (defersSwitch) {
+        if (removesStage) {
             updateWriter(window, extraWindow);
             updateWriter(window);
             base.runForSeconds(5);
         }
         suspendJob("writer");
-        if (defersSwitch) {
+        if (removesStage) {
             updateWriter(window, extraWindow);
             base.runForSeconds(1);
             updateWriter(window);
             fixture.waitForJob(
                     "writer",
                     status -> status.coverage().stream()
-                            .anyMatch(limit -> limit.detail().contains("the update takes effect when")));
+                            .anyMatch(limit -> limit.detail().contains("by its former definition")));
         }
         base.runForSeconds(2);
         fixture.startTraffic();

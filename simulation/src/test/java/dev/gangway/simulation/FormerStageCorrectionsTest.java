@@ -10,7 +10,6 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.simulation.client.EventSource;
 import dev.gangway.simulation.client.PartitionWriter;
 import dev.gangway.simulation.client.ProducerSettings;
-import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -27,7 +26,7 @@ class FormerStageCorrectionsTest {
 
     @ParameterizedTest(name = "resizes={0}")
     @ValueSource(booleans = {false, true})
-    void rowOfARemovedOrResizedStageIsCorrectedOrReported(boolean resizes) throws Exception {
+    void rowOfARemovedOrResizedStageIsCorrected(boolean resizes) throws Exception {
         JobSpec.Window resized = new JobSpec.Window(
                 2,
                 "merchant_id",
@@ -51,11 +50,17 @@ class FormerStageCorrectionsTest {
                 .toList();
         List<String> exceptions = listValues(JOB + "-exceptions");
         assertThat(corrections).anyMatch(value -> value.contains(CARDS.outputTopic()));
-        assertThat(exceptions).singleElement().asString().contains("\"reason\":\"late\"");
-        assertThat(corrections.stream().anyMatch(value -> value.contains(MERCHANTS.outputTopic()))
-                        || exceptions.get(0).contains("not corrected"))
-                .as("the merchant's row is corrected or reported")
-                .isTrue();
+        assertThat(exceptions)
+                .singleElement()
+                .asString()
+                .contains("\"reason\":\"late\"")
+                .doesNotContain("not corrected");
+        assertThat(corrections)
+                .contains("{\"topic\":\"merchant_id-counts\",\"deleted\":false,\"merchant_id\":1," + windowEnd
+                        + ",\"count_1s\":1}");
+        assertThat(fixture.cluster.refreshTopology().topics())
+                .as("the former stage is deleted after corrections.max_lateness")
+                .noneMatch(topic -> topic.name().contains("changelog-2"));
     }
 
     /** The exception precedes the update, and the stage ends before the round that would correct its row. */
@@ -83,18 +88,15 @@ class FormerStageCorrectionsTest {
                 Duration.ofSeconds(5));
         JobSpec update = RecoveryFixture.createSpec(JOB, List.of(CARDS));
         fixture.callAdmin((service, id) -> service.updateJob(new AdminRequest.UpdateJob(id, update)));
-        fixture.runForSeconds(6);
+        fixture.runForSeconds(12);
         fixture.verifyRecords();
 
         List<String> corrections = listValues(JOB + "-corrections");
         assertThat(corrections).anyMatch(value -> value.contains(CARDS.outputTopic()));
         assertThat(listValues(JOB + "-exceptions")).singleElement().asString().doesNotContain("not corrected");
-        KnownIssue.expectFailure(
-                "uncorrected-last-round",
-                "is corrected",
-                () -> assertThat(corrections)
-                        .as("the merchant's row is corrected")
-                        .anyMatch(value -> value.contains(MERCHANTS.outputTopic())));
+        assertThat(corrections)
+                .contains("{\"topic\":\"merchant_id-counts\",\"deleted\":false,\"merchant_id\":1,\"window_end\":"
+                        + roundStartMs + ",\"count_20s\":1}");
     }
 
     private void sendEvent(long eventTimeMs) {

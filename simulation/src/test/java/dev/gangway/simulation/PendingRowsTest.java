@@ -146,7 +146,7 @@ class PendingRowsTest {
         base.runForSeconds(1);
 
         assertThat(fixture.updateJob(createJob(CARDS, MERCHANTS)).coverage())
-                .anyMatch(limit -> limit.detail().contains("the update takes effect when"));
+                .anyMatch(limit -> limit.detail().contains("by its former definition"));
         base.runForSeconds(2);
         assertThat(base.getJob("job").copies().get(0).emittedWatermark()).isGreaterThan(fixture.getTimeMs() - 1_000);
         base.cluster.removeSlowKeyGroup();
@@ -314,20 +314,20 @@ class PendingRowsTest {
         assertThat(base.getJob("job").coverage()).isEmpty();
     }
 
-    /** If the update that adds the stage also removes the one that is being bootstrapped, its switch is still deferred. */
+    /** The update that adds the stage may also remove the one that is being bootstrapped. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void stageThatIsRemovedWhileItWaitsForAnotherBootstrapWritesItsRowsUpToTheSwitch(boolean isDeferred) {
+    void stageThatIsRemovedWhileItWaitsForAnotherBootstrapWritesItsRowsUpToTheSwitch(boolean removesBoth) {
         JobSpec.Window added = createWindow("card", "added");
         throttleStage(2, 4);
         startJob(MERCHANTS);
         fixture.updateJob(createJob(MERCHANTS, CARDS));
         base.runForSeconds(6);
         long additionMs = fixture.getTimeMs();
-        fixture.updateJob(isDeferred ? createJob(MERCHANTS, added) : createJob(MERCHANTS, CARDS, added));
+        fixture.updateJob(removesBoth ? createJob(MERCHANTS, added) : createJob(MERCHANTS, CARDS, added));
         base.runForSeconds(3);
         long removalMs = fixture.getTimeMs();
-        fixture.updateJob(isDeferred ? createJob(MERCHANTS) : createJob(MERCHANTS, CARDS));
+        fixture.updateJob(removesBoth ? createJob(MERCHANTS) : createJob(MERCHANTS, CARDS));
         long returnMs = fixture.getTimeMs();
         base.runForSeconds(3);
 
@@ -337,7 +337,7 @@ class PendingRowsTest {
         fixture.stopSending("job");
         assertThat(findFirstRowTime(fixture.readRows("added"))).isLessThan(additionMs);
         assertThat(assertContiguousRows("added")).isBetween(removalMs - 1_000, returnMs);
-        assertThat(assertContiguousRows("cards")).isGreaterThan(isDeferred ? additionMs - 1_000 : returnMs + 5_000);
+        assertThat(assertContiguousRows("cards")).isGreaterThan(removesBoth ? additionMs - 1_000 : returnMs + 5_000);
         fixture.assertRows("merchants", "merchant", EARLIEST);
         assertThat(base.getJob("job").coverage()).isEmpty();
     }
@@ -458,7 +458,7 @@ class PendingRowsTest {
 
     /** The update also removes a stage that the job itself computes. */
     @Test
-    void jobLeavesADrainedWorkerWhileItsSwitchIsDeferred() {
+    void jobLeavesADrainedWorkerWhileARemovedStageIsBootstrapped() {
         throttleStage(3, 4);
         startJob(MERCHANTS, createWindow("card", "removed"));
         fixture.updateJob(createJob(MERCHANTS, createWindow("card", "removed"), CARDS));
@@ -470,7 +470,7 @@ class PendingRowsTest {
 
         assertThat(base.getJob("job").workers()).doesNotContain(workerId);
         assertThat(base.getJob("job").coverage())
-                .anyMatch(limit -> limit.detail().contains("the update takes effect when"));
+                .anyMatch(limit -> limit.detail().contains("by its former definition"));
         fixture.stopSending("job");
         fixture.assertRows("merchants", "merchant", EARLIEST);
         assertThat(assertContiguousRows("cards")).isGreaterThan(updateMs - 1_000);

@@ -89,7 +89,8 @@ final class JobOperations {
         }
         long jobId = metadata.getNextJobId();
         Topic input = metadata.findTopic(file.source().topic());
-        JobSpec spec = RowTimes.adoptRowTimes(metadata, input, JobSchemas.resolveSchema(input, file));
+        JobSpec spec = RowTimes.adoptRowTimes(
+                metadata, input, JobSchemas.resolveSchema(input, file.replaceFormerWindows(List.of())));
         if (input != null) {
             ChainedJobs.requireBoundedEventTime(metadata, input, spec);
         }
@@ -157,10 +158,11 @@ final class JobOperations {
         if (JobSwitches.hasStarted(job)) {
             spec = spec.replaceDecoding(
                     merged.decoding().replaceUpdates(merged.decoding().updates().addChanges(job.spec(), spec)));
-            spec = spec.retainMaxLateness(job.spec()).recordStageEnds(job.spec());
+            spec = spec.retainMaxLateness(job.spec());
         }
         spec = JobSchemas.moveRegistry(transaction, job, spec, update);
         validateSpec(spec);
+        JobUpdates.requireFormerFields(job, spec);
         applyUpdate(transaction, job, spec);
         TopicOperations.applyOutputRetentions(transaction, update);
         String topicSchema = input.schema() == null ? null : input.schema().schema();
@@ -255,16 +257,16 @@ final class JobOperations {
         // The order of the windows is that of the fields in a missing_key exception.
         boolean changesRows = rulesChanged || !spec.windows().equals(job.spec().windows());
         if (changesRows) {
-            // A bootstrap with rows continues, since retention may have deleted the input that it has read.
+            // A bootstrap with rows continues, since retention may have deleted the input that it has read. One without
+            // rows starts again with the new stages and settings.
+            boolean changesState = rulesChanged || !listStageIds(spec).equals(listStageIds(job.spec()));
             for (Job bootstrap : metadata.listBootstraps(job)) {
-                if (!(StageBootstraps.mayHaveRows(bootstrap) && JobSwitches.hasStarted(job))) {
+                if (!JobSwitches.hasStarted(job) || (changesState && !StageBootstraps.mayHaveRows(bootstrap))) {
                     StageBootstraps.deleteBootstrap(transaction, bootstrap);
                 }
             }
             if (JobSwitches.mayHaveRows(job)) {
-                JobSwitches.retainInterimStages(transaction, job, spec);
-                JobSwitches.beginSwitch(
-                        transaction, metadata.getJob(job.id()), null, "updating", clock.getWallClockMs());
+                JobSwitches.beginSwitch(transaction, job, null, "updating", clock.getWallClockMs());
             }
         }
         JobDefinition definition = JobDefinitions.redefineJob(transaction, metadata.getJob(job.id()), spec);
@@ -292,6 +294,10 @@ final class JobOperations {
                 requireFullGroups(metadata, job.id());
             }
         }
+    }
+
+    private static List<Integer> listStageIds(JobSpec spec) {
+        return spec.windows().stream().map(JobSpec.Window::stageId).toList();
     }
 
     /** A group that was planned during the switch may have the stages of a definition that an update has replaced since. */

@@ -40,6 +40,7 @@ import dev.gangway.protocol.admin.ShardStatus;
 import dev.gangway.protocol.admin.TopicSchema;
 import dev.gangway.protocol.admin.TopicStatus;
 import dev.gangway.protocol.admin.UpdatePlan;
+import dev.gangway.protocol.cluster.LookupRoute;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.runtime.Environment;
 import java.util.Comparator;
@@ -60,6 +61,7 @@ public final class LeaderAdminService implements AdminService {
     private static final long TRANSFER_INTERVAL_MS = 500;
 
     private final Environment environment;
+    private final LeaderClock clock;
     private final Membership membership;
     private final MetadataStore store;
     private final MovePlanner movePlanner;
@@ -85,6 +87,7 @@ public final class LeaderAdminService implements AdminService {
             TopicLimit topicLimit,
             Consumer<String> onTopicDeletion) {
         this.environment = environment;
+        this.clock = clock;
         this.onTopicDeletion = onTopicDeletion;
         this.membership = membership;
         this.store = store;
@@ -408,7 +411,11 @@ public final class LeaderAdminService implements AdminService {
     /** The status must say when an added stage has its first row, which its bootstrap's first commit decides. */
     private Optional<JobStatus> findUpdatedJob(String name) {
         Job job = JobOperations.requireJob(store.getCommitted(), name);
-        boolean undecided = job.fence().boundsAttempts()
+        Fence.Switch pending = job.fence().pendingSwitch();
+        // A deferred switch takes longer only while the job's watermark stands.
+        boolean undecided = job.fence().hasImminentSwitch()
+                || (pending != null
+                        && Math.abs(clock.getWallClockMs() - pending.timeMs()) < 2 * LookupRoute.MAX_LEAD_MS)
                 || movePlanner.isRescaling(job)
                 || (!job.definition().listBootstrappingStages().isEmpty()
                         && store.getCommitted().listBootstraps(job).stream()

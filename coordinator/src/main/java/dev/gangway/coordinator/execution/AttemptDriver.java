@@ -17,6 +17,7 @@ import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.registry.SchemaRegistry;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -176,8 +177,9 @@ public final class AttemptDriver {
         SchemaRegistry registry =
                 store.getCommitted().findRegistry(store.getCommitted().getJob(getJobId()));
         return registry == null
-                || deployment.listRunningWindows().stream()
-                        .allMatch(window -> registry.outputIdsByStageId().containsKey(window.stageId()));
+                || deployment.listStatefulStages().stream()
+                        .allMatch(stage -> stage.stageId() == JobSpec.DEDUPLICATE_STAGE_ID
+                                || registry.outputIdsByStageId().containsKey(stage.stageId()));
     }
 
     /** Why the job's last request to its schema registry has failed; null if it has not. */

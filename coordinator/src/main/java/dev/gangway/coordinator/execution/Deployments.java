@@ -91,7 +91,7 @@ final class Deployments {
         }
         return Math.min(
                 job.findBootstrapEndWatermark(),
-                !fence.boundsAttempts() || fence.endWatermark() == null ? Watermarks.MAX : fence.endWatermark());
+                fence.pendingSwitch() == null || fence.endWatermark() == null ? Watermarks.MAX : fence.endWatermark());
     }
 
     private static Deployment.Stage buildStage(JobDefinition.Stage stage, TaskGroup group) {
@@ -103,7 +103,7 @@ final class Deployments {
                 stage.historyStart(),
                 stage.correctionsStart(),
                 toArray(tasks.owners()),
-                toArray(tasks.standbys()));
+                toArray(stage.isRetired() ? List.of() : tasks.standbys()));
     }
 
     private static TaskGroup.Stage findFirstKeyedStage(TaskGroup group) {

@@ -126,7 +126,7 @@ final class EpochCommitter {
             }
         }
         boolean urgent = job.state() == JobState.RECOVERING
-                || store.getProposed().findFence(job).boundsAttempts();
+                || store.getProposed().findFence(job).hasImminentSwitch();
         boolean staysIdle = !urgent && collector.isIdle();
         // The committed watermark is that of the previous request, and so up to two intervals old.
         driver.getMetrics().recordIdleLag(idle ? 2 * IDLE_INTERVAL_MS : 0);

@@ -101,7 +101,7 @@ public final class LookupRoutePublisher {
         for (Job job : metadata.getJobs()) {
             // Until a pending switch, a topic's running stage replaces its new one.
             for (JobDefinition definition : List.of(job.findRunningDefinition(), job.definition())) {
-                for (JobDefinition.Stage stage : definition.stages()) {
+                for (JobDefinition.Stage stage : definition.listCurrentStages()) {
                     if (stage.stageId() != JobSpec.DEDUPLICATE_STAGE_ID
                             && metadata.findTopic(stage.outputTopicId()) != null) {
                         routesByTopicId.computeIfAbsent(

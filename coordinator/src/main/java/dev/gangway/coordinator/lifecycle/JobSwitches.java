@@ -10,14 +10,9 @@ import dev.gangway.coordinator.topic.CorrectionTopics;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.cluster.LookupRoute;
 import dev.gangway.protocol.job.Decoding;
-import dev.gangway.protocol.job.InvalidJobException;
 import dev.gangway.protocol.job.JobSpec;
-import dev.gangway.protocol.job.JobSpecValidator;
 import dev.gangway.protocol.job.Watermarks;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,60 +40,25 @@ public final class JobSwitches {
         return hasStarted(job) || job.definition().rebuilt();
     }
 
-    /**
-     * Precedes the change of the definition, if there is one. A pending switch keeps its watermark, unless a stage is
-     * being bootstrapped: the change may remove it, and its rows are owed until now.
-     */
+    /** Precedes the change of the definition, if there is one. A pending switch keeps its watermark. */
     public static void beginSwitch(
             Transaction transaction, Job job, @Nullable JobState stopState, String reason, long timeMs) {
         Fence.Switch pending = job.fence().pendingSwitch();
         if (pending == null) {
-            fenceJob(transaction, job, new Fence.Switch(job.definition(), stopState, timeMs), reason);
-        } else if (stopState == null
-                && !pending.definition().listBootstrappingStages().isEmpty()) {
-            transaction
-                    .getMetadata()
-                    .listBootstraps(job)
-                    .forEach(bootstrap -> StageBootstraps.clearEndWatermark(transaction, bootstrap));
-            fenceJob(transaction, job, pending, reason);
+            fenceJob(transaction, job, new Fence.Switch(job.definition(), stopState, timeMs, Watermarks.MIN), reason);
         } else if (stopState != null && pending.stopState() != JobState.CANCELED) {
             transaction.addChange(new Change.UpdateFence(
-                    job.id(), job.fence().endWatermark(), new Fence.Switch(pending.definition(), stopState, timeMs)));
+                    job.id(), job.fence().endWatermark(), pending.replaceStopState(stopState, timeMs)));
         }
     }
 
-    /** A stage that was added during the pending switch owes rows since then, also if {@code update} removes it. */
-    public static void retainInterimStages(Transaction transaction, Job job, JobSpec update) {
-        Fence.Switch pending =
-                transaction.getMetadata().getJob(job.id()).fence().pendingSwitch();
-        if (pending == null) {
-            return;
-        }
-        JobDefinition running = pending.definition();
-        for (JobDefinition.Stage stage : job.definition().listBootstrappingStages()) {
-            JobSpec.Window window = job.definition().findWindow(stage.stageId());
-            if (Stream.concat(running.spec().windows().stream(), update.windows().stream())
-                            .noneMatch(other -> other.outputTopic().equals(window.outputTopic()))
-                    && canComputeWindow(running.spec(), window)) {
-                running = running.addInterimStage(window, stage);
-            }
-        }
-        if (!running.equals(pending.definition())) {
-            transaction.addChange(new Change.UpdateFence(
-                    job.id(),
-                    job.fence().endWatermark(),
-                    new Fence.Switch(running, pending.stopState(), pending.timeMs())));
-        }
-    }
-
-    /** False if {@code window} needs a newer schema. The job has then stalled since its addition, so it owes no rows. */
-    private static boolean canComputeWindow(JobSpec spec, JobSpec.Window window) {
-        try {
-            JobSpecValidator.validateSpec(spec.replaceStages(spec.name(), spec.deduplicate(), List.of(window)));
-            return true;
-        } catch (InvalidJobException e) {
-            return false;
-        }
+    /** Lets the previous definition run up to {@code watermark}, which is above the end of the pending switch. */
+    public static void deferSwitch(Transaction transaction, Job job, Fence.Switch pending, long watermark) {
+        transaction.addChange(new Change.UpdateFence(
+                job.id(),
+                watermark,
+                new Fence.Switch(pending.definition(), pending.stopState(), pending.timeMs(), watermark)));
+        restartCopies(transaction, job, "updating");
     }
 
     /**
@@ -115,9 +75,13 @@ public final class JobSwitches {
         fenceJob(transaction, job, job.fence().pendingSwitch(), "adding the corrections topic");
     }
 
-    /** Restarts each copy with tasks on the same members. */
     public static void fenceJob(Transaction transaction, Job job, Fence.@Nullable Switch pendingSwitch, String reason) {
         transaction.addChange(new Change.FenceJob(job.id(), pendingSwitch));
+        restartCopies(transaction, job, reason);
+    }
+
+    /** Restarts each copy with tasks on the same members. */
+    static void restartCopies(Transaction transaction, Job job, String reason) {
         for (Job copy : transaction.getMetadata().listCopies(job)) {
             if (copy.state().occupiesSlots()) {
                 transaction.addChange(
@@ -135,76 +99,30 @@ public final class JobSwitches {
     public static void endSwitch(Transaction transaction, Job job, boolean reached, long timeMs) {
         long watermark = job.findCommittedEpoch().watermark();
         List<Job> bootstraps = transaction.getMetadata().listBootstraps(job);
+        JobDefinition ended = FormerStages.endDefinitions(job, bootstraps, watermark);
         List<Job> completeBootstraps = bootstraps.stream()
-                .filter(bootstrap -> StageBootstraps.canTakeOver(job, bootstrap, watermark))
+                .filter(bootstrap -> StageBootstraps.canTakeOver(ended, bootstrap, watermark))
                 .toList();
         completeBootstraps.forEach(bootstrap -> StageBootstraps.deleteBootstrap(transaction, bootstrap));
         job.listAllStages().stream()
-                .filter(stage -> job.definition().findStage(stage.stageId()) == null)
+                .filter(stage -> ended.findStage(stage.stageId()) == null)
                 .forEach(stage -> transaction.addChange(new Change.DeleteTopic(stage.changelogTopicId())));
+        JobDefinition started = ended.replaceStages(stage -> stage.historyStart() == JobDefinition.Stage.NEXT_SWITCH
+                ? stage.replaceHistory(watermark, false)
+                : stage.replaceHistory(
+                        stage.historyStart(),
+                        stage.bootstrapping() && Job.findBootstrap(completeBootstraps, stage) == null));
+        transaction.addChange(new Change.DefineJob(
+                job.id(), FormerStages.retireStages(started, stage -> !stage.bootstrapping()), timeMs));
         transaction.addChange(
                 reached
                         ? new Change.UpdateFence(job.id(), job.fence().endWatermark(), null)
                         : new Change.FenceJob(job.id(), null));
-
-        Map<Integer, Long> endsByTopicId = reached ? findRemovedStageEnds(job, bootstraps) : Map.of();
-        JobDefinition old = job.definition();
-        List<JobDefinition.Stage> stages = old.stages().stream()
-                .map(stage -> {
-                    if (stage.historyStart() == JobDefinition.Stage.NEXT_SWITCH) {
-                        return stage.replaceHistory(watermark, false);
-                    }
-                    Long endWatermark = endsByTopicId.get(stage.outputTopicId());
-                    long historyStart = endWatermark == null
-                            ? Watermarks.MIN
-                            : old.findWindow(stage.stageId()).findWindowStart(endWatermark);
-                    JobDefinition.Stage next = stage.replaceHistory(
-                            Math.max(stage.historyStart(), historyStart),
-                            stage.bootstrapping() && Job.findBootstrap(completeBootstraps, stage) == null);
-                    return endWatermark != null && keepsSizes(job, old.findWindow(stage.stageId()))
-                            ? next.replaceCorrectionsStart(stage.correctionsStart())
-                            : next;
-                })
-                .toList();
-        List<JobDefinition.RemovedStage> removedStages = old.removedStages().stream()
-                .map(removed -> {
-                    Long endWatermark = endsByTopicId.get(removed.outputTopicId());
-                    return endWatermark == null
-                            ? removed
-                            : removed.replaceHistoryStart(Math.max(
-                                    removed.historyStart(), removed.window().findWindowStart(endWatermark)));
-                })
-                .toList();
-        transaction.addChange(
-                new Change.DefineJob(job.id(), old.replaceStageLists(old.spec(), stages, removedStages), timeMs));
+        FormerStages.deleteObsoleteStages(transaction, transaction.getMetadata().getJob(job.id()), timeMs);
         Long endWatermark = job.fence().endWatermark();
-        if (endWatermark != null && !job.fence().defersSwitch()) {
+        if (endWatermark != null && !job.fence().needsRenewal()) {
             completeHistory(transaction, job.id(), Math.max(watermark, endWatermark), timeMs);
         }
-    }
-
-    /** Whether the rows that the running stages have written to the topic of {@code window} are rows of that window. */
-    private static boolean keepsSizes(Job job, JobSpec.Window window) {
-        return job.findRunningDefinition().spec().windows().stream()
-                .filter(running -> running.outputTopic().equals(window.outputTopic()))
-                .allMatch(running -> running.hasSameSizes(window));
-    }
-
-    /** By output topic, the watermark up to which a removed stage has written every row. A later stage begins there. */
-    private static Map<Integer, Long> findRemovedStageEnds(Job job, List<Job> bootstraps) {
-        Map<Integer, Long> endsByTopicId = new HashMap<>();
-        long watermark = job.findCommittedEpoch().watermark();
-        for (JobDefinition.Stage stage : job.findRunningDefinition().stages()) {
-            Job bootstrap = Job.findBootstrap(bootstraps, stage);
-            long endWatermark =
-                    bootstrap == null ? watermark : Math.min(watermark, bootstrap.findBootstrapEndWatermark());
-            if (job.definition().findStage(stage.stageId()) == null
-                    && (!stage.bootstrapping()
-                            || (bootstrap != null && StageBootstraps.hasReached(bootstrap, endWatermark)))) {
-                endsByTopicId.put(stage.outputTopicId(), endWatermark);
-            }
-        }
-        return endsByTopicId;
     }
 
     /** Fixes the times from which the updated settings apply. No row at or after {@code watermark} is written. */
@@ -225,10 +143,7 @@ public final class JobSwitches {
         if (!definition.equals(old)) {
             transaction.addChange(new Change.DefineJob(jobId, definition, timeMs));
         }
-        for (Job bootstrap : transaction.getMetadata().listBootstraps(job)) {
-            StageBootstraps.updateBootstrap(
-                    transaction, transaction.getMetadata().getJob(jobId), bootstrap, timeMs);
-        }
+        StageBootstraps.updateBootstraps(transaction, job, timeMs);
     }
 
     /** Whether the job may have answered lookups, which the updated settings must not contradict. */
@@ -246,7 +161,11 @@ public final class JobSwitches {
      */
     private static JobDefinition resolveFinalSwitch(JobDefinition definition, long startMs) {
         return definition.replaceStageLists(
-                definition.spec(),
+                definition
+                        .spec()
+                        .replaceFormerWindows(definition.spec().formerWindows().stream()
+                                .map(former -> former.limitEnd(startMs))
+                                .toList()),
                 definition.stages().stream()
                         .map(stage -> stage.historyStart() == JobDefinition.Stage.NEXT_SWITCH
                                 ? stage.replaceHistory(startMs, false)

@@ -2,12 +2,14 @@ package dev.gangway.coordinator.lifecycle;
 
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.Submission;
 import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.job.Watermarks;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -30,10 +32,17 @@ public final class JobTransitions {
             if (watermark < job.progress().visibleWatermark()) {
                 transaction.addChange(new Change.RetractWatermark(job.id(), watermark));
             }
+            List<Job> bootstraps = transaction.getMetadata().listBootstraps(job);
             StageBootstraps.deleteBootstraps(transaction, job);
             job.listAllStages()
                     .forEach(stage -> transaction.addChange(new Change.DeleteTopic(stage.changelogTopicId())));
             if (job.fence().pendingSwitch() != null) {
+                // The update never takes effect, unless a live job continues this one.
+                JobDefinition ended = FormerStages.endDefinitions(job, bootstraps, Watermarks.MAX);
+                transaction.addChange(new Change.DefineJob(
+                        job.id(),
+                        FormerStages.retireStages(ended, stage -> state == JobState.FINISHED),
+                        job.submittedAtMs()));
                 transaction.addChange(new Change.FenceJob(job.id(), null));
             }
             removeEndedJobs(transaction, job.firstCopyId());

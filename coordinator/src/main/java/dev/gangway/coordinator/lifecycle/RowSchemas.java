@@ -4,18 +4,82 @@ import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.protocol.admin.AdminError;
+import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.OutputSchemas;
 import dev.gangway.protocol.admin.TopicSchema;
+import dev.gangway.protocol.job.AvroSchemas;
 import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.registry.SchemaRegistry;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import org.apache.avro.Schema;
+import org.apache.avro.SchemaCompatibility;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the schemas that name a job's count rows equal to the rows' layout, which copies types of the input. */
 public final class RowSchemas {
     private RowSchemas() {}
+
+    /**
+     * Refuses {@code update} unless the consumers of {@code topic} can decode its rows like the earlier ones. A JSON row names its
+     * fields, and so does the schema id of an Avro row.
+     */
+    public static void requireCompatibleRows(Topic topic, JobSpec job, JobSpec.Window update) {
+        String oldText = topic.schema() == null ? null : topic.schema().schema();
+        String newText = OutputSchemas.buildCountSchema(job, update).schema();
+        if (oldText == null || newText == null) {
+            return;
+        }
+        Schema old = AvroSchemas.parseWriterSchema(oldText);
+        Schema schema = AvroSchemas.parseWriterSchema(newText);
+        String problem = job.source().decoding().registry() == null
+                ? describeRawConflict(old, schema)
+                : describeConflict(old, schema);
+        if (problem != null) {
+            throw new AdminException(
+                    AdminError.Kind.INVALID,
+                    "the rows of topic " + topic.info().name() + " cannot change: " + problem
+                            + "; give the stage a new output");
+        }
+    }
+
+    private static @Nullable String describeRawConflict(Schema old, Schema update) {
+        List<String> oldNames = old.getFields().stream().map(Schema.Field::name).toList();
+        List<String> newNames =
+                update.getFields().stream().map(Schema.Field::name).toList();
+        return oldNames.equals(newNames)
+                ? describeConflict(old, update)
+                : "its sizes, aggregates or include would change the fields from " + oldNames + " to " + newNames
+                        + ", and a raw Avro row does not name its fields";
+    }
+
+    /** Avro's resolution ignores the scale of a decimal, so a field keeps its logical type too. */
+    private static @Nullable String describeConflict(Schema old, Schema update) {
+        for (Schema.Field field : update.getFields()) {
+            Schema.Field oldField = old.getField(field.name());
+            if (oldField == null && !field.hasDefaultValue()) {
+                return "the added field " + field.name()
+                        + " has no default, so the new Avro schema could not read the earlier rows";
+            } else if (oldField != null && !isCompatible(oldField.schema(), field.schema())) {
+                return "the Avro type of field " + field.name() + " would change from " + oldField.schema() + " to "
+                        + field.schema();
+            }
+        }
+        return null;
+    }
+
+    private static boolean isCompatible(Schema old, Schema update) {
+        return SchemaCompatibility.checkReaderWriterCompatibility(update, old).getType()
+                        == SchemaCompatibility.SchemaCompatibilityType.COMPATIBLE
+                && old.isUnion() == update.isUnion()
+                && Objects.equals(
+                        AvroSchemas.removeNullBranch(old).getObjectProp("scale"),
+                        AvroSchemas.removeNullBranch(update).getObjectProp("scale"));
+    }
 
     /**
      * Gives each count topic its stage's current schema, and removes the stage's schema id if that is a change. The next

@@ -3,7 +3,6 @@ package dev.gangway.coordinator.lifecycle;
 import static java.util.Objects.requireNonNull;
 
 import dev.gangway.coordinator.metadata.Change;
-import dev.gangway.coordinator.metadata.Fence;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Metadata;
@@ -30,56 +29,36 @@ public final class StageBootstraps {
     private StageBootstraps() {}
 
     /**
-     * The stages for the next bootstrap of {@code parent}, among those that {@code bootstraps} lack. During a switch at {@code endWatermark}, those are the
-     * removed stages that owe rows. One with new sizes owes none, since its successor writes them, unless a rebuild may
-     * have left its partitions at different positions.
+     * The stages for the next bootstrap of {@code parent}. Each waits for the rows of the former stages of its topic. A current
+     * stage also waits for the other {@code bootstraps}, since each has its own copy of the ids.
      */
-    static List<JobDefinition.Stage> listDueStages(Job parent, List<Job> bootstraps, long endWatermark) {
-        JobDefinition running = parent.findRunningDefinition();
-        List<JobDefinition.Stage> queuedStages = running.listBootstrappingStages().stream()
-                .filter(stage -> Job.findBootstrap(bootstraps, stage) == null)
-                .toList();
-        if (parent.fence().pendingSwitch() == null) {
-            return queuedStages;
-        }
-        return queuedStages.stream()
-                .filter(stage -> parent.definition().findStage(stage.stageId()) == null
-                        && running.findWindow(stage.stageId()).findRowTime(stage.historyStart()) < endWatermark
-                        && (running.rebuilt()
-                                || parent.definition().stages().stream()
-                                        .noneMatch(other -> other.outputTopicId() == stage.outputTopicId())))
+    public static List<JobDefinition.Stage> listDueStages(Job parent, List<Job> bootstraps) {
+        JobDefinition definition = parent.definition();
+        return definition.listBootstrappingStages().stream()
+                .filter(stage -> Job.findBootstrap(bootstraps, stage) == null
+                        && (bootstraps.isEmpty() || definition.isFormerStage(stage)))
+                .filter(stage -> definition.stages().stream()
+                        .noneMatch(other -> FormerStages.hasPendingRows(definition, other)
+                                && other.outputTopicId() == stage.outputTopicId()
+                                && other.stageId() < stage.stageId()))
                 .toList();
     }
 
-    /** Creates and starts a bootstrap for the {@link #listDueStages due stages}, if there are any. */
+    /** Creates and starts a bootstrap for {@code dueStages}. No switch of {@code parent} is pending. */
     public static void createBootstrap(
-            Transaction transaction, Job parent, JobDefinition.ReadBack readBack, long endWatermark, long timeMs) {
-        List<JobDefinition.Stage> dueStages =
-                listDueStages(parent, transaction.getMetadata().listBootstraps(parent), endWatermark);
-        if (dueStages.isEmpty()) {
-            return;
-        }
+            Transaction transaction,
+            Job parent,
+            List<JobDefinition.Stage> dueStages,
+            JobDefinition.ReadBack readBack,
+            long timeMs) {
         long bootstrapId = transaction.getMetadata().getNextJobId();
         // An earlier bootstrap may have written a stage's changelog, and released its beginning.
-        JobDefinition definition = parent.findRunningDefinition()
+        JobDefinition definition = parent.definition()
                 .replaceStages(stage -> dueStages.contains(stage)
-                        ? new JobDefinition.Stage(
-                                stage.stageId(),
-                                stage.outputTopicId(),
-                                addChangelog(transaction, parent, bootstrapId, stage.stageId()),
-                                stage.historyStart(),
-                                stage.correctionsStart(),
-                                stage.historyMs(),
-                                true)
+                        ? stage.replaceTopics(
+                                stage.outputTopicId(), addChangelog(transaction, parent, bootstrapId, stage.stageId()))
                         : stage);
-        Fence.Switch pending = parent.fence().pendingSwitch();
-        transaction.addChange(
-                pending == null
-                        ? new Change.DefineJob(parent.id(), definition, timeMs)
-                        : new Change.UpdateFence(
-                                parent.id(),
-                                parent.fence().endWatermark(),
-                                new Fence.Switch(definition, pending.stopState(), pending.timeMs())));
+        transaction.addChange(new Change.DefineJob(parent.id(), definition, timeMs));
         dueStages.forEach(stage -> transaction.addChange(new Change.DeleteTopic(stage.changelogTopicId())));
         List<JobDefinition.Stage> stages = new ArrayList<>();
         JobSpec.Deduplicate deduplicate = definition.spec().deduplicate();
@@ -117,7 +96,7 @@ public final class StageBootstraps {
                 readBack);
         transaction.addChange(new Change.DefineJob(bootstrapId, bootstrap, timeMs));
         transaction.addChange(new Change.InheritCheckpoints(bootstrapId, parent.id()));
-        setEndWatermark(transaction, parent, transaction.getMetadata().getJob(bootstrapId), endWatermark);
+
         restartBootstrap(transaction, parent, transaction.getMetadata().getJob(bootstrapId));
     }
 
@@ -159,67 +138,58 @@ public final class StageBootstraps {
     }
 
     /**
-     * Whether {@code parent} can continue the bootstrap's stages at {@code watermark}. Before its start, the parent may not
-     * know the ids that the bootstrap has read back.
+     * Whether the job with the definition {@code parent} can continue the bootstrap's stages at {@code watermark}. Before its start, the
+     * job may not know the ids that the bootstrap has read back.
      */
-    public static boolean canTakeOver(Job parent, Job bootstrap, long watermark) {
+    public static boolean canTakeOver(JobDefinition parent, Job bootstrap, long watermark) {
         return hasReached(bootstrap, watermark)
-                && (watermark >= parent.definition().startMs()
-                        || watermark <= bootstrap.definition().findReadFromMs());
+                && (watermark >= parent.startMs()
+                        || watermark <= bootstrap.definition().findReadFromMs())
+                && listStages(parent, bootstrap).stream()
+                        .noneMatch(stage -> FormerStages.hasPendingRows(parent, stage));
     }
 
-    /** Whether an update of {@code parent} removes or resizes a stage of the bootstrap. */
-    public static boolean hasRemovedStage(Job parent, Job bootstrap) {
-        return bootstrap.definition().stages().stream()
-                .anyMatch(stage -> parent.definition().findStage(stage.stageId()) == null);
-    }
-
-    /**
-     * Makes a bootstrap with a removed stage stop at {@code watermark}, unless it already has an end. The parent's switch may
-     * come later, and a bootstrap that is slower than its input would never reach that.
-     */
-    public static void setEndWatermark(Transaction transaction, Job parent, Job bootstrap, long watermark) {
-        if (hasRemovedStage(parent, bootstrap) && bootstrap.findBootstrapEndWatermark() == Watermarks.MAX) {
-            transaction.addChange(new Change.UpdateFence(bootstrap.id(), watermark, null));
-        }
-    }
-
-    /** Takes effect in the bootstrap's next attempt. */
-    static void clearEndWatermark(Transaction transaction, Job bootstrap) {
-        transaction.addChange(new Change.UpdateFence(bootstrap.id(), null, null));
-    }
-
-    /**
-     * Whether a bootstrap still has to write rows below {@code watermark} for a stage that an update of {@code parent} removes
-     * or resizes. Removing the stage is the remedy for a failed bootstrap, so such a bootstrap is not awaited.
-     */
-    public static boolean hasPendingRows(Metadata metadata, Job parent, long watermark) {
-        return metadata.listBootstraps(parent).stream()
-                .anyMatch(bootstrap -> bootstrap.state() != JobState.FAILED
-                        && !hasReached(bootstrap, Math.min(watermark, bootstrap.findBootstrapEndWatermark()))
-                        && hasRemovedStage(parent, bootstrap));
-    }
-
-    /** Gives the bootstrap its parent's settings, and removes the stages that the parent no longer has. It keeps its commit. */
-    static void updateBootstrap(Transaction transaction, Job parent, Job bootstrap, long timeMs) {
-        List<JobSpec.Window> windows = bootstrap.spec().windows().stream()
-                .filter(window -> parent.definition().findStage(window.stageId()) != null)
+    /** The window stages of {@code parent} that {@code bootstrap} computes. */
+    public static List<JobDefinition.Stage> listStages(JobDefinition parent, Job bootstrap) {
+        return parent.listBootstrappingStages().stream()
+                .filter(stage -> bootstrap.definition().findStage(stage.stageId()) != null)
                 .toList();
-        if (windows.isEmpty()) {
-            deleteBootstrap(transaction, bootstrap);
-            return;
+    }
+
+    /** Whether an update of {@code parent} has replaced or removed a stage of the bootstrap. */
+    public static boolean hasFormerStage(Job parent, Job bootstrap) {
+        return bootstrap.spec().windows().stream()
+                .anyMatch(window -> parent.spec().findWindow(window.stageId()) == null);
+    }
+
+    /** Gives each bootstrap of {@code job} the job's settings and definitions. Each keeps its commit. */
+    static void updateBootstraps(Transaction transaction, Job job, long timeMs) {
+        Job parent = transaction.getMetadata().getJob(job.id());
+        transaction
+                .getMetadata()
+                .listBootstraps(parent)
+                .forEach(bootstrap -> updateBootstrap(transaction, parent, bootstrap, timeMs));
+    }
+
+    private static void updateBootstrap(Transaction transaction, Job parent, Job bootstrap, long timeMs) {
+        List<JobSpec.Window> windows = new ArrayList<>();
+        List<JobDefinition.Stage> stages = new ArrayList<>();
+        for (JobDefinition.Stage stage : bootstrap.definition().stages()) {
+            JobDefinition.Stage current = parent.definition().findStage(stage.stageId());
+            if (stage.stageId() == JobSpec.DEDUPLICATE_STAGE_ID) {
+                stages.add(stage);
+            } else if (current != null) {
+                stages.add(stage.replaceTopics(current.outputTopicId(), stage.changelogTopicId()));
+                windows.add(parent.definition().findWindow(stage.stageId()));
+            }
         }
         JobDefinition definition = bootstrap
                 .definition()
-                .replaceStageLists(
-                        buildSpec(parent.spec(), windows),
-                        bootstrap.definition().stages().stream()
-                                .filter(stage -> parent.definition().findStage(stage.stageId()) != null)
-                                .toList(),
-                        List.of());
-        if (!definition.equals(bootstrap.definition())) {
+                .replaceStageLists(buildSpec(parent.spec(), windows), List.copyOf(stages), List.of());
+        if (windows.isEmpty()) {
+            deleteBootstrap(transaction, bootstrap);
+        } else if (!definition.equals(bootstrap.definition())) {
             transaction.addChange(new Change.DefineJob(bootstrap.id(), definition, timeMs));
-            clearEndWatermark(transaction, bootstrap);
             restartBootstrap(transaction, parent, transaction.getMetadata().getJob(bootstrap.id()));
         }
     }
@@ -241,7 +211,7 @@ public final class StageBootstraps {
         long watermark = parent.findCommittedEpoch().watermark();
         if (historyStart > watermark
                 && watermark >= parent.definition().startMs()
-                && !hasRemovedStage(parent, bootstrap)) {
+                && !hasFormerStage(parent, bootstrap)) {
             abandonBootstrap(transaction, parent, timeMs);
             return;
         }

@@ -2,6 +2,7 @@ package dev.gangway.coordinator.metadata;
 
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.cluster.JobFence;
+import dev.gangway.protocol.job.Watermarks;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +17,8 @@ public record Fence(
         long baseEpoch,
         @Nullable Long endWatermark,
         @Nullable Switch pendingSwitch) {
-    /** An {@code endWatermark}: the previous definition runs without a bound, until another fence finds one. */
-    public static final long DEFERRED = Long.MAX_VALUE;
+    /** The {@code endWatermark} with which releases up to 0.5.0 let the previous definition run on. */
+    private static final long UNBOUNDED = Long.MAX_VALUE;
 
     static final Fence NONE = new Fence(0, 0, null, null);
 
@@ -25,15 +26,30 @@ public record Fence(
      * Attempts run {@code definition} up to the end watermark.
      *
      * @param stopState the job's state afterwards, unless it continues
+     * @param minEndWatermark lookups may have answered up to it by the stages that end; {@link Watermarks#MIN} until that is known
      */
-    public record Switch(JobDefinition definition, @Nullable JobState stopState, long timeMs) {}
+    public record Switch(JobDefinition definition, @Nullable JobState stopState, long timeMs, long minEndWatermark) {
+        public Switch replaceDefinition(JobDefinition newDefinition) {
+            return new Switch(newDefinition, stopState, timeMs, minEndWatermark);
+        }
 
-    public boolean defersSwitch() {
-        return endWatermark != null && endWatermark == DEFERRED;
+        public Switch replaceStopState(@Nullable JobState newStopState, long newTimeMs) {
+            return new Switch(definition, newStopState, newTimeMs, minEndWatermark);
+        }
     }
 
-    /** Whether attempts stop at {@code endWatermark}. */
-    public boolean boundsAttempts() {
+    /** Whether an earlier release stored the fence, and writers may have passed it. */
+    public boolean needsRenewal() {
+        return number == 0 || (endWatermark != null && endWatermark == UNBOUNDED);
+    }
+
+    /** Whether the pending switch waits for input that may not have arrived yet. */
+    public boolean defersSwitch() {
+        return pendingSwitch != null && pendingSwitch.minEndWatermark() != Watermarks.MIN;
+    }
+
+    /** Whether a switch is pending that needs only the input that the job has already read. */
+    public boolean hasImminentSwitch() {
         return pendingSwitch != null && !defersSwitch();
     }
 

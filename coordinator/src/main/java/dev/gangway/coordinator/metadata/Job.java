@@ -8,6 +8,7 @@ import dev.gangway.protocol.cluster.Deployment.CommittedEpoch;
 import dev.gangway.protocol.cluster.EmitPosition;
 import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
+import dev.gangway.protocol.job.FormerWindow;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
@@ -220,9 +221,15 @@ public record Job(
         return limit;
     }
 
-    /** Where this bootstrap stops, or {@link Watermarks#MAX}. It writes with its parent's fence, and its own holds only this. */
+    /** This bootstrap stops at the first end of a former stage that still writes rows; {@link Watermarks#MAX} without one. */
     public long findBootstrapEndWatermark() {
-        return definition.parentId() == 0 || fence.endWatermark() == null ? Watermarks.MAX : fence.endWatermark();
+        return definition.parentId() == 0
+                ? Watermarks.MAX
+                : definition.stages().stream()
+                        .filter(stage -> !stage.isRetired())
+                        .flatMap(stage -> Stream.ofNullable(spec().findStageEnd(stage.stageId())))
+                        .mapToLong(FormerWindow::endMs)
+                        .reduce(Watermarks.MAX, Math::min);
     }
 
     /** Whether the job is still checking its read-back. It has then written no row since its start. */

@@ -2,6 +2,7 @@ package dev.gangway.coordinator.metadata;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.job.JobSpec;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A job's specification and the topics and shards that were created for it.
  *
- * @param stages deduplication first, then the windows in the order of {@code spec}
+ * @param stages deduplication first, then the windows in the order of {@code spec}, then the former stages that still write rows or corrections
  * @param lastStageId the largest stage id that the job has ever used
  * @param startMs the effective time of the first rows. {@link Watermarks#MIN} for a job that starts with the earliest
  *     input, or that an earlier release stored
@@ -54,6 +55,7 @@ public record JobDefinition(
     /**
      * One keyed stage.
      *
+     * @param outputTopicId {@link Deployment#NO_TOPIC} for deduplication without unique rows, and for a {@linkplain #isRetired retired} stage
      * @param historyStart as in {@link Deployment.Stage}, or {@link #NEXT_SWITCH}
      * @param correctionsStart as in {@link Deployment.Stage}
      * @param historyMs how far behind the watermark a restore of a window stage reads the changelog
@@ -104,17 +106,45 @@ public record JobDefinition(
                     bootstrapping);
         }
 
+        /** Whether this is a former window stage that has all of its rows, and only writes their corrections. */
+        @JsonIgnore
+        public boolean isRetired() {
+            return outputTopicId == Deployment.NO_TOPIC && stageId != JobSpec.DEDUPLICATE_STAGE_ID;
+        }
+
+        public Stage replaceTopics(int newOutputTopicId, int newChangelogTopicId) {
+            return new Stage(
+                    stageId,
+                    newOutputTopicId,
+                    newChangelogTopicId,
+                    historyStart,
+                    correctionsStart,
+                    historyMs,
+                    bootstrapping);
+        }
+
+        /** The result emits and corrects no window that starts before {@code minStart}. */
+        public Stage limitStart(long minStart) {
+            return new Stage(
+                    stageId,
+                    outputTopicId,
+                    changelogTopicId,
+                    Math.max(historyStart, minStart),
+                    Math.max(correctionsStart, minStart),
+                    historyMs,
+                    bootstrapping);
+        }
+
         /** Whether the stage has started again, and corrects rows that it has emitted before. */
         public boolean correctsEarlierRows() {
             return correctionsStart < historyStart;
         }
     }
 
-    /** The output topic may lack the rows of windows that start at or after {@code historyStart}. It has those from {@code correctionsStart} on. */
-    public record RemovedStage(JobSpec.Window window, int outputTopicId, long historyStart, long correctionsStart) {
+    /** The output topic may lack the rows of windows that start at or after {@code historyStart}. */
+    public record RemovedStage(JobSpec.Window window, int outputTopicId, long historyStart) {
         public RemovedStage replaceHistoryStart(long newHistoryStart) {
-            return new RemovedStage(
-                    window, outputTopicId, newHistoryStart, Math.min(correctionsStart, newHistoryStart));
+            return new RemovedStage(window, outputTopicId, newHistoryStart);
         }
     }
 
@@ -125,31 +155,38 @@ public record JobDefinition(
                 .orElse(null);
     }
 
+    /** The last definition of the stage. */
     public JobSpec.Window findWindow(int stageId) {
-        return spec.windows().stream()
-                .filter(window -> window.stageId() == stageId)
-                .findFirst()
-                .orElseThrow();
+        JobSpec.Window window = spec.findWindow(stageId);
+        return window != null
+                ? window
+                : requireNonNull(spec.findStageEnd(stageId)).window();
+    }
+
+    /** Whether an update has replaced or removed {@code stage}. */
+    public boolean isFormerStage(Stage stage) {
+        return spec.findStageEnd(stage.stageId()) != null;
+    }
+
+    /** The stages of the job file. Only they take slots. */
+    public List<Stage> listCurrentStages() {
+        return stages.stream().filter(stage -> !isFormerStage(stage)).toList();
     }
 
     /**
-     * Adds an <b>interim</b> stage to the definition before a pending switch: one that updates have added and removed since.
-     * Only a bootstrap runs it. Its id stays above {@code lastStageId}.
+     * Has a window for each stage that the job's tasks run or report exceptions for. Before a pending switch of release 0.5.0,
+     * stages above {@code lastStageId} are neither.
      */
-    public JobDefinition addInterimStage(JobSpec.Window window, Stage stage) {
-        return replaceStageLists(
-                replaceWindows(Stream.concat(spec.windows().stream(), Stream.of(window))),
-                Stream.concat(stages.stream(), Stream.of(stage)).toList(),
-                removedStages);
-    }
-
-    /** Omits interim stages, so that the job's tasks write the same exception rows as before. */
     public JobSpec buildTaskSpec() {
-        return replaceWindows(spec.windows().stream().filter(window -> window.stageId() <= lastStageId));
-    }
-
-    private JobSpec replaceWindows(Stream<JobSpec.Window> windows) {
-        return spec.replaceStages(spec.name(), spec.deduplicate(), windows.toList());
+        List<JobSpec.Window> windows = stages.stream()
+                .filter(stage -> stage.stageId() != JobSpec.DEDUPLICATE_STAGE_ID && stage.stageId() <= lastStageId)
+                .filter(stage -> spec.findWindow(stage.stageId()) != null || !stage.bootstrapping())
+                .map(stage -> findWindow(stage.stageId()))
+                .toList();
+        return spec.replaceStages(spec.name(), spec.deduplicate(), windows)
+                .replaceFormerWindows(spec.formerWindows().stream()
+                        .filter(former -> findStage(former.window().stageId()) != null)
+                        .toList());
     }
 
     /** Topic ids ascend, and every release creates the exceptions topic as the last one of a submission. */
@@ -185,7 +222,7 @@ public record JobDefinition(
 
     /** The append time from which the job would read for its rows from {@code timeMs} on. */
     public long findReadFromMs(long timeMs) {
-        long durationMs = spec.computeReadBackMs(timeMs);
+        long durationMs = buildTaskSpec().computeReadBackMs(timeMs);
         if (readBack != ReadBack.UNCHECKED && spec.deduplicate() != null) {
             // The ids of the first retention are uncertain, and the check needs their copies in the second.
             long retentionMs = spec.buildRetention().findLargestFrom(timeMs - durationMs);
@@ -251,6 +288,10 @@ public record JobDefinition(
                 removedStages,
                 rebuilt,
                 newReadBack);
+    }
+
+    public JobDefinition replaceSpec(JobSpec newSpec) {
+        return replaceStageLists(newSpec, stages, removedStages);
     }
 
     public JobDefinition replaceStages(UnaryOperator<Stage> replacement) {

@@ -103,9 +103,12 @@ final class MetadataUpgrade {
             record.findParents("lossAcceptedEpoch").forEach(position -> ((ObjectNode) position).put("offsetFloor", 0));
         }
         if (version < 9) {
-            record.findParents("exceptionsTopic").forEach(spec -> ((ObjectNode) spec).putNull("corrections"));
+            record.findParents("exceptionsTopic")
+                    .forEach(spec -> ((ObjectNode) spec).putNull("corrections").putArray("formerWindows"));
+            record.findParents("stopState")
+                    .forEach(pending -> ((ObjectNode) pending).put("minEndWatermark", Watermarks.MIN));
             record.findParents("partitionRetentionBytes").forEach(topic -> ((ObjectNode) topic).putArray("rowTopics"));
-            record.findParents("historyStart")
+            record.findParents("historyMs")
                     .forEach(stage -> ((ObjectNode) stage).set("correctionsStart", stage.get("historyStart")));
             LossUpgrade.convertLosses(record);
         }

@@ -39,11 +39,12 @@ public record TaskGroup(int parallelism, List<Member> members, List<Stage> stage
     }
 
     public boolean hasStages(JobDefinition definition) {
-        return stages.size() == definition.stages().size() + 1
-                && definition.stages().stream().allMatch(stage -> findStage(stage.stageId()) != null);
+        List<JobDefinition.Stage> currentStages = definition.listCurrentStages();
+        return stages.size() == currentStages.size() + 1
+                && currentStages.stream().allMatch(stage -> findStage(stage.stageId()) != null);
     }
 
-    /** A group that was planned during a switch has no tasks for a removed stage, so those of the first keyed one run it. */
+    /** A stage that an update has replaced or removed takes no slots, so the tasks of the first keyed stage run it. */
     public Stage getStageTasks(int stageId) {
         Stage stage = findStage(stageId);
         return stage == null ? stages.get(1) : stage;

@@ -260,7 +260,7 @@ public final class GroupPlanner {
 
     private static List<Integer> listStageIds(Job job) {
         List<Integer> stageIds = new ArrayList<>(List.of(TaskGroup.SOURCE_STAGE_ID));
-        job.definition().stages().forEach(stage -> stageIds.add(stage.stageId()));
+        job.definition().listCurrentStages().forEach(stage -> stageIds.add(stage.stageId()));
         return stageIds;
     }
 

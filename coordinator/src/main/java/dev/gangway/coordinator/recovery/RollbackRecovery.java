@@ -371,7 +371,7 @@ final class RollbackRecovery {
         if (definition.exceptionsTopicId() == topicId || info.hasCorrections()) {
             return OutputSchemas.JSON;
         }
-        for (JobDefinition.Stage stage : definition.stages()) {
+        for (JobDefinition.Stage stage : definition.listCurrentStages()) {
             if (stage.outputTopicId() == topicId) {
                 return stage.stageId() == JobSpec.DEDUPLICATE_STAGE_ID
                         ? OutputSchemas.getInputSchema(writer.spec())

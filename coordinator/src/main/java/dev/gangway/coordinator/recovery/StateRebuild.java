@@ -52,10 +52,7 @@ public final class StateRebuild {
                 job.id(),
                 pending == null
                         ? null
-                        : new Fence.Switch(
-                                pending.definition().restartAt(startMs, changelogIds),
-                                pending.stopState(),
-                                pending.timeMs())));
+                        : pending.replaceDefinition(pending.definition().restartAt(startMs, changelogIds))));
         JobTransitions.restartWithoutState(transaction, job, "computing lost state again from the input");
     }
 }

@@ -2,6 +2,7 @@ package dev.gangway.coordinator.recovery;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.gangway.coordinator.lifecycle.FormerStages;
 import dev.gangway.coordinator.lifecycle.JobTransitions;
 import dev.gangway.coordinator.lifecycle.RowTimes;
 import dev.gangway.coordinator.metadata.Change;
@@ -17,6 +18,7 @@ import dev.gangway.protocol.admin.Succession;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.Decoding;
+import dev.gangway.protocol.job.FormerWindow;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.registry.SchemaRegistry;
@@ -172,15 +174,24 @@ public final class Successors {
                 candidate -> metadata.findJob(candidate) != null);
         Map<String, String> topicNames = new TreeMap<>();
         String inputTopic = job.spec().source().topic();
+        long watermark = metadata.findNewestCopy(job).findCommittedEpoch().watermark();
+        // The former definitions of the current stages define their earlier rows. A former stage ends with the job.
+        List<FormerWindow> formerWindows =
+                FormerStages.endDefinitions(job, List.of(), watermark).spec().formerWindows().stream()
+                        .filter(former -> job.spec().findWindow(former.window().stageId()) != null)
+                        .toList();
         JobSpec renamed = job.spec()
+                .replaceFormerWindows(formerWindows)
                 .replaceNames(
                         name,
                         topic -> topic.equals(inputTopic)
                                 ? newTopicNames.getOrDefault(topic, topic)
-                                : chooseTopicName(topic, SuccessorNames.readNumber(name), topicNames));
+                                : topicNames.containsKey(topic)
+                                        ? topicNames.get(topic)
+                                        : chooseTopicName(topic, SuccessorNames.readNumber(name), topicNames));
         newTopicNames.putAll(topicNames);
         JobSpec spec = RowTimes.adoptRowTimes(
-                metadata, metadata.findTopic(renamed.source().topic()), inheritSettings(job, renamed, timeMs));
+                metadata, metadata.findTopic(renamed.source().topic()), inheritSettings(renamed, watermark, timeMs));
         Succession succession =
                 new Succession(job.spec().name(), name, cause, topicNames, startMs, findRowsEndMs(job, timeMs));
 
@@ -246,9 +257,8 @@ public final class Successors {
     }
 
     /** Keeps the former settings and the registry's answers, so that equal input gives equal rows in the overlap. */
-    private JobSpec inheritSettings(Job job, JobSpec renamed, long timeMs) {
-        JobSpec spec = renamed.completeSwitch(
-                metadata.findNewestCopy(job).findCommittedEpoch().watermark(), timeMs, 0);
+    private static JobSpec inheritSettings(JobSpec renamed, long watermark, long timeMs) {
+        JobSpec spec = renamed.completeSwitch(watermark, timeMs, 0);
         Decoding old = spec.source().decoding();
         SchemaRegistry registry = old.registry();
         return spec.replaceDecoding(new Decoding(

@@ -327,7 +327,7 @@ public final class MovePlanner {
     private boolean isSteady(Job job) {
         Execution execution = executor.findExecution(job);
         return job.state() == JobState.RUNNING
-                && !job.fence().boundsAttempts()
+                && !job.fence().hasImminentSwitch()
                 && execution != null
                 && execution.findError() == null;
     }

@@ -32,7 +32,7 @@ final class PlannedMove {
         this.preloadId = preloadId;
         startWatermark = job.findEmittedWatermark();
         TaskGroup current = driver.getGroup();
-        for (Deployment.Stage stage : driver.buildCurrentDeployment().stages()) {
+        for (Deployment.Stage stage : driver.buildCurrentDeployment().listStatefulStages()) {
             List<Integer> oldOwners = current.getStageTasks(stage.stageId()).owners();
             List<Integer> newOwners = target.getStageTasks(stage.stageId()).owners();
             for (int keyGroup = 0; keyGroup < newOwners.size(); keyGroup++) {

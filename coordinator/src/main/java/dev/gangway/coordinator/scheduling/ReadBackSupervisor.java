@@ -68,10 +68,7 @@ public final class ReadBackSupervisor {
                 job,
                 pending == null
                         ? null
-                        : new Fence.Switch(
-                                pending.definition().limitCorrections(deletedThroughMs),
-                                pending.stopState(),
-                                pending.timeMs()),
+                        : pending.replaceDefinition(pending.definition().limitCorrections(deletedThroughMs)),
                 "retention has deleted input of the rows that it could correct");
     }
 
@@ -92,10 +89,7 @@ public final class ReadBackSupervisor {
         if (pending != null) {
             transaction.addChange(new Change.FenceJob(
                     job.id(),
-                    new Fence.Switch(
-                            pending.definition().replaceReadBack(JobDefinition.ReadBack.ALL),
-                            pending.stopState(),
-                            pending.timeMs())));
+                    pending.replaceDefinition(pending.definition().replaceReadBack(JobDefinition.ReadBack.ALL))));
         }
         scheduler.deployJob(
                 transaction,

@@ -4,6 +4,7 @@ import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.execution.AttemptFailure;
 import dev.gangway.coordinator.execution.Execution;
 import dev.gangway.coordinator.execution.JobExecutor;
+import dev.gangway.coordinator.lifecycle.FormerStages;
 import dev.gangway.coordinator.lifecycle.JobSteps;
 import dev.gangway.coordinator.lifecycle.JobSwitches;
 import dev.gangway.coordinator.lifecycle.JobTransitions;
@@ -27,6 +28,7 @@ import dev.gangway.protocol.job.UpdateHistory;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -79,12 +81,12 @@ public final class SwitchSupervisor {
         proposeStep(jobId, "corrections", this::superviseCorrections);
         proposeStep(jobId, "fence", this::superviseFence);
         proposeStep(jobId, "switch", this::superviseSwitch);
-        List<Job> bootstraps =
-                store.getProposed().listBootstraps(store.getProposed().getJob(jobId));
-        bootstraps.forEach(bootstrap -> proposeStep(jobId, "fill", job -> superviseBootstrap(job, bootstrap.id())));
-        if (bootstraps.isEmpty()) {
-            proposeStep(jobId, "fill", this::superviseQueuedStages);
+        proposeStep(jobId, "former stages", this::superviseFormerStages);
+        for (Job bootstrap :
+                store.getProposed().listBootstraps(store.getProposed().getJob(jobId))) {
+            proposeStep(jobId, "bootstrap", job -> superviseBootstrap(job, bootstrap.id()));
         }
+        proposeStep(jobId, "bootstrap", this::superviseQueuedStages);
     }
 
     /** {@code decision} gets the newest copy, since its commit is where the next attempts start. */
@@ -105,7 +107,7 @@ public final class SwitchSupervisor {
     /** A job of an earlier release has no fence, and one that was restored from a backup may have an outdated one. */
     private @Nullable Consumer<Transaction> superviseFence(Job job) {
         Fence fence = job.fence();
-        boolean outdated = fence.number() == 0;
+        boolean outdated = fence.needsRenewal();
         boolean confirmed = true;
         long endWatermark = store.getProposed().listBootstraps(job).stream()
                 .mapToLong(bootstrap -> bootstrap.findCommittedEpoch().watermark())
@@ -130,39 +132,13 @@ public final class SwitchSupervisor {
                 : null;
     }
 
-    private void confirmFence(Transaction transaction, Job fencedJob, long endWatermark) {
-        Metadata metadata = transaction.getMetadata();
-        if (fencedJob.fence().pendingSwitch() != null) {
-            StageBootstraps.createBootstrap(
-                    transaction, fencedJob, JobDefinition.ReadBack.CHECKED, endWatermark, clock.getWallClockMs());
-        }
-        Job job = metadata.getJob(fencedJob.id());
-        // This must imply the condition in superviseSwitch, which otherwise fences the job again before any attempt
-        // starts.
-        boolean deferred = shouldDefer(metadata, job, 2 * MAX_BOOTSTRAP_LAG_MS);
+    private void confirmFence(Transaction transaction, Job job, long endWatermark) {
+        Fence.Switch pending = job.fence().pendingSwitch();
         transaction.addChange(new Change.UpdateFence(
-                job.id(), deferred ? Fence.DEFERRED : endWatermark, job.fence().pendingSwitch()));
-        metadata.listBootstraps(job)
-                .forEach(bootstrap -> StageBootstraps.setEndWatermark(transaction, job, bootstrap, endWatermark));
-        if (job.fence().pendingSwitch() == null) {
+                job.id(), pending == null ? endWatermark : Math.max(endWatermark, pending.minEndWatermark()), pending));
+        if (pending == null) {
             JobSwitches.completeHistory(transaction, job.id(), endWatermark, estimateLogTimeMs());
         }
-    }
-
-    /**
-     * Whether the job keeps running while its bootstrap writes the rows of a removed stage, up to the bootstrap's end or
-     * {@code maxLagMs} before the job's commit. A new schema must apply when its command returns, so the job stalls for
-     * the bootstrap instead.
-     */
-    private static boolean shouldDefer(Metadata metadata, Job job, long maxLagMs) {
-        long watermark = job.findCommittedEpoch().watermark() - maxLagMs;
-        Fence.Switch pending = job.fence().pendingSwitch();
-        return pending != null
-                && pending.stopState() == null
-                && Objects.equals(
-                        pending.definition().spec().source().schema(),
-                        job.spec().source().schema())
-                && StageBootstraps.hasPendingRows(metadata, job, watermark);
     }
 
     private @Nullable Consumer<Transaction> superviseSwitch(Job job) {
@@ -170,11 +146,7 @@ public final class SwitchSupervisor {
         if (pending == null) {
             return null;
         }
-        if (job.fence().defersSwitch()) {
-            return shouldDefer(store.getProposed(), job, MAX_BOOTSTRAP_LAG_MS)
-                    ? null
-                    : transaction -> JobSwitches.fenceJob(transaction, job, pending, "updating");
-        }
+
         long nowMs = clock.getWallClockMs();
         boolean timedOut = Math.abs(nowMs - pending.timeMs()) >= TIMEOUT_MS;
         Long endWatermark = job.fence().endWatermark();
@@ -183,13 +155,17 @@ public final class SwitchSupervisor {
                 && !hasUnfinishedStage(job)
                 && !awaitsLogTime(job)
                 && !awaitsFormerLookups(job, pending);
+        long answeredWatermark = committed ? findAnsweredWatermark(job, pending) : Watermarks.MIN;
+        if (answeredWatermark > job.findCommittedEpoch().watermark()) {
+            return transaction -> JobSwitches.deferSwitch(transaction, job, pending, answeredWatermark);
+        }
         boolean running = store.getProposed().findActiveCopy(job) != null;
         JobState stopState = pending.stopState();
         if (stopState != null) {
             boolean reached =
                     committed && job.findCommittedEpoch().emitPositions().isEmpty();
             return reached || timedOut || !running
-                    ? transaction -> stopJob(transaction, job, stopState, reached)
+                    ? transaction -> stopJob(transaction, job, pending, stopState, reached)
                     : null;
         }
 
@@ -230,17 +206,38 @@ public final class SwitchSupervisor {
                 && membership.estimateLogTimeMs().isEmpty();
     }
 
-    /**
-     * Whether an unbounded attempt may still read input and answer lookups by settings that the switch replaces. It has ended once
-     * its workers have prepared the next. If they are cut off, its answers end {@link LookupRoute#MAX_LEAD_MS} after its last epoch.
-     */
+    /** Whether an unbounded attempt may still answer lookups by settings of the source or of deduplication that the switch replaces. */
     private boolean awaitsFormerLookups(Job job, Fence.Switch pending) {
         JobSpec former = pending.definition().spec();
-        if (!JobSwitches.mayHaveAnswered(store.getProposed(), job)
-                || (former.source().equals(job.spec().source())
-                        && Objects.equals(former.deduplicate(), job.spec().deduplicate()))) {
-            return false;
+        return JobSwitches.mayHaveAnswered(store.getProposed(), job)
+                && !(former.source().equals(job.spec().source())
+                        && Objects.equals(former.deduplicate(), job.spec().deduplicate()))
+                && mayHaveUnboundedAttempt(job, pending);
+    }
+
+    /**
+     * The last window end for which a stage that the switch ends may have answered a lookup. No other stage may define that window.
+     * It is {@link Watermarks#MIN} once the switch has been deferred to it.
+     */
+    private long findAnsweredWatermark(Job job, Fence.Switch pending) {
+        if (job.fence().defersSwitch()
+                || !JobSwitches.mayHaveAnswered(store.getProposed(), job)
+                || !FormerStages.endsRunningStage(job)) {
+            return Watermarks.MIN;
         }
+        OptionalLong logTimeMs = membership.estimateLogTimeMs();
+        long maxWatermark = logTimeMs.isEmpty() || mayHaveUnboundedAttempt(job, pending)
+                ? Watermarks.MAX
+                : pending.definition().spec().findMaxWatermark(logTimeMs.getAsLong());
+        return Watermarks.roundDownToStep(
+                Math.min(job.findCommittedEpoch().watermark() + LookupRoute.MAX_LEAD_MS, maxWatermark));
+    }
+
+    /**
+     * Whether an attempt from before the switch may still read input and answer lookups. It has ended once its workers have
+     * prepared the next. If they are cut off, its answers end {@link LookupRoute#MAX_LEAD_MS} after its last epoch.
+     */
+    private boolean mayHaveUnboundedAttempt(Job job, Fence.Switch pending) {
         LongPredicate isRecent = timeMs -> Math.abs(clock.getWallClockMs() - timeMs) < LookupRoute.MAX_LEAD_MS;
         return store.getProposed().listCopies(job).stream().anyMatch(copy -> {
             Execution execution = executor.findExecution(copy);
@@ -252,33 +249,31 @@ public final class SwitchSupervisor {
         });
     }
 
-    /** Whether a removed stage still has rows to emit below the committed watermark. */
-    private boolean hasUnfinishedStage(Job job) {
+    /** Whether a stage that the switch ends still has rows to emit below the committed watermark. */
+    private static boolean hasUnfinishedStage(Job job) {
         return job.findCommittedEpoch().emitPositions().stream()
-                        .anyMatch(position -> job.definition().findStage(position.stageId()) == null)
-                || StageBootstraps.hasPendingRows(
-                        store.getProposed(), job, job.findCommittedEpoch().watermark());
+                .anyMatch(
+                        position -> !position.corrections() && job.definition().findStage(position.stageId()) == null);
     }
 
     private boolean isBootstrapAlmostComplete(Job job) {
         long watermark = job.findCommittedEpoch().watermark();
         return store.getProposed().listBootstraps(job).stream()
-                .anyMatch(bootstrap -> bootstrap.findBootstrapEndWatermark() >= watermark
+                .anyMatch(bootstrap -> bootstrap.findBootstrapEndWatermark() == Watermarks.MAX
                         && StageBootstraps.hasReached(bootstrap, watermark - 2 * MAX_BOOTSTRAP_LAG_MS)
                         && !StageBootstraps.hasReached(bootstrap, watermark));
     }
 
-    private void stopJob(Transaction transaction, Job job, JobState state, boolean reached) {
+    private void stopJob(Transaction transaction, Job job, Fence.Switch pending, JobState state, boolean reached) {
         // A bootstrap that has not caught up keeps committed_watermark behind the other stages' rows.
         boolean endsTogether = reached
                 && job.progress().visibleWatermark() >= job.findCommittedEpoch().watermark();
-        JobDefinition previous = job.findRunningDefinition();
-        if (reached || previous.equals(job.definition())) {
+        if (reached || pending.definition().equals(job.definition())) {
             JobSwitches.endSwitch(transaction, job, reached, estimateLogTimeMs());
         } else if (!state.hasEnded()) {
             // The update's switch continues when the job is resumed.
             transaction.addChange(
-                    new Change.FenceJob(job.id(), new Fence.Switch(previous, null, clock.getWallClockMs())));
+                    new Change.FenceJob(job.id(), pending.replaceStopState(null, clock.getWallClockMs())));
         }
         JobTransitions.stopJob(
                 transaction,
@@ -287,16 +282,29 @@ public final class SwitchSupervisor {
                 JobTransitions.describeOperatorStop(state, endsTogether));
     }
 
+    private @Nullable Consumer<Transaction> superviseFormerStages(Job job) {
+        boolean due = isBetweenSwitches(job)
+                && !job.state().hasEnded()
+                && !FormerStages.listObsoleteStages(job, store.getProposed().listBootstraps(job))
+                        .isEmpty();
+        return due ? transaction -> FormerStages.releaseStages(transaction, job, clock.getWallClockMs()) : null;
+    }
+
+    /** A bootstrap copies the job's updated settings, whose start is known only once the fence is confirmed. */
+    private static boolean isBetweenSwitches(Job job) {
+        return job.fence().endWatermark() != null && job.fence().pendingSwitch() == null;
+    }
+
     private @Nullable Consumer<Transaction> superviseQueuedStages(Job job) {
-        // The bootstrap copies the job's updated settings, whose start is known only once the fence is confirmed.
-        boolean due = store.getProposed().findActiveCopy(job) != null
+        List<JobDefinition.Stage> dueStages =
+                StageBootstraps.listDueStages(job, store.getProposed().listBootstraps(job));
+        boolean due = !dueStages.isEmpty()
+                && store.getProposed().findActiveCopy(job) != null
                 && JobSwitches.hasStarted(job)
-                && job.fence().endWatermark() != null
-                && job.fence().pendingSwitch() == null
-                && !job.definition().listBootstrappingStages().isEmpty();
+                && isBetweenSwitches(job);
         return due
                 ? transaction -> StageBootstraps.createBootstrap(
-                        transaction, job, JobDefinition.ReadBack.CHECKED, Watermarks.MAX, clock.getWallClockMs())
+                        transaction, job, dueStages, JobDefinition.ReadBack.CHECKED, clock.getWallClockMs())
                 : null;
     }
 
@@ -307,10 +315,9 @@ public final class SwitchSupervisor {
         }
         long nowMs = clock.getWallClockMs();
         List<Job> copies = store.getProposed().listCopies(job);
-        boolean steady = copies.stream().anyMatch(copy -> copy.state() == JobState.RUNNING)
-                && job.fence().pendingSwitch() == null;
-        if (bootstrap.state() == JobState.FAILED && StageBootstraps.hasRemovedStage(job, bootstrap)) {
-            // The switch would wait for a new attempt, and its next fence would start another.
+
+        if (bootstrap.state() == JobState.FAILED && StageBootstraps.hasFormerStage(job, bootstrap)) {
+            // It continues once its former stages are deleted.
             return null;
         }
         Execution execution = executor.findExecution(bootstrap);
@@ -318,29 +325,37 @@ public final class SwitchSupervisor {
         if (failure != null && failure.fatal()) {
             LOG.warn("The added stages of job {} wait: {}", job.spec().name(), failure.cause());
             return transaction -> StageBootstraps.failBootstrap(transaction, bootstrap, failure.cause());
-        } else if (execution != null
-                && execution.getDriver().hasAmbiguousStart()
-                && (job.fence().pendingSwitch() == null || StageBootstraps.hasRemovedStage(job, bootstrap))) {
+        } else if (execution != null && execution.getDriver().hasAmbiguousStart() && isBetweenSwitches(job)) {
             LOG.info(
                     "The added stages of job {} read all retained input",
                     job.spec().name());
             return transaction -> {
                 StageBootstraps.deleteBootstrap(transaction, bootstrap);
                 StageBootstraps.createBootstrap(
-                        transaction, job, JobDefinition.ReadBack.ALL, bootstrap.findBootstrapEndWatermark(), nowMs);
+                        transaction,
+                        job,
+                        StageBootstraps.listStages(job.definition(), bootstrap),
+                        JobDefinition.ReadBack.ALL,
+                        nowMs);
             };
         } else if (copies.stream()
                         .anyMatch(copy ->
                                 bootstrap.attempt().number() < copy.attempt().number())
                 || (execution != null && failure != null && execution.getAgeMs() >= BOOTSTRAP_RESTART_DELAY_MS)) {
             return transaction -> StageBootstraps.restartBootstrap(transaction, job, bootstrap);
+        } else if (!isBetweenSwitches(job)) {
+            return null;
         } else if (!StageBootstraps.hasStarted(bootstrap)
                 && bootstrap.findCommittedEpoch().epoch() > 0) {
             return transaction -> StageBootstraps.startStages(transaction, job, bootstrap, nowMs);
-        } else if (steady
+        } else if (StageBootstraps.hasStarted(bootstrap)
+                && bootstrap.findBootstrapEndWatermark() != Watermarks.MAX
+                && bootstrap.findRowWatermark() >= bootstrap.findBootstrapEndWatermark()) {
+            return transaction -> FormerStages.retireBootstrappedStages(transaction, job, bootstrap, nowMs);
+        } else if (copies.stream().anyMatch(copy -> copy.state() == JobState.RUNNING)
                 && bootstrap.state() == JobState.RUNNING
                 && StageBootstraps.canTakeOver(
-                        job, bootstrap, job.findCommittedEpoch().watermark() - MAX_BOOTSTRAP_LAG_MS)) {
+                        job.definition(), bootstrap, job.findCommittedEpoch().watermark() - MAX_BOOTSTRAP_LAG_MS)) {
             return transaction ->
                     JobSwitches.beginSwitch(transaction, job, null, "taking over the added stages", nowMs);
         }

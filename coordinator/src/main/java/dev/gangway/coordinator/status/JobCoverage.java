@@ -3,11 +3,12 @@ package dev.gangway.coordinator.status;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.gangway.coordinator.lifecycle.StageBootstraps;
+import dev.gangway.coordinator.metadata.Fence;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.job.Decoding;
+import dev.gangway.protocol.job.FormerWindow;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.UpdateHistory;
 import dev.gangway.protocol.job.Watermarks;
@@ -15,7 +16,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -101,17 +101,25 @@ final class JobCoverage {
                                 + " on; that has reached " + formatTime(bootstrappedMs)));
             }
         }
-        OptionalLong removedStageWatermark = bootstraps.stream()
-                .filter(bootstrap -> StageBootstraps.hasRemovedStage(job, bootstrap))
-                .mapToLong(Job::findEmittedWatermark)
-                .min();
-        if (removedStageWatermark.isPresent() && job.fence().defersSwitch()) {
+        for (JobDefinition.Stage stage : job.definition().listBootstrappingStages()) {
+            FormerWindow end = job.spec().findStageEnd(stage.stageId());
+            if (end != null && !job.state().hasEnded()) {
+                limits.add(new JobStatus.Coverage(
+                        end.window().outputTopic(),
+                        watermark,
+                        "the " + (stage.isRetired() ? "corrections" : "rows") + " of "
+                                + end.window().outputTopic() + " up to window_end " + formatTime(end.endMs())
+                                + " are being computed from retained input, by its former definition; that has reached "
+                                + formatTime(Job.findBootstrappedWatermark(bootstraps, stage))));
+            }
+        }
+        Fence.Switch pending = job.fence().pendingSwitch();
+        if (pending != null && job.fence().defersSwitch()) {
             limits.add(new JobStatus.Coverage(
                     null,
-                    watermark,
-                    "the update takes effect when a stage that it removes or resizes has caught up. That stage is"
-                            + " being computed from retained input, and has reached "
-                            + formatTime(removedStageWatermark.getAsLong())));
+                    pending.minEndWatermark(),
+                    "the update takes effect after window_end " + formatTime(pending.minEndWatermark())
+                            + ", because lookups may have answered up to it by a stage that ends"));
         }
         return limits;
     }
@@ -143,7 +151,7 @@ final class JobCoverage {
     /** Every stage that an update has added or resized has a higher id. A topic that was deleted since may be left out. */
     private static long countSubmittedWindows(JobDefinition definition) {
         return Stream.concat(
-                        definition.stages().stream()
+                        definition.listCurrentStages().stream()
                                 .filter(stage -> stage.stageId() != JobSpec.DEDUPLICATE_STAGE_ID)
                                 .map(JobDefinition.Stage::outputTopicId),
                         definition.removedStages().stream().map(JobDefinition.RemovedStage::outputTopicId))

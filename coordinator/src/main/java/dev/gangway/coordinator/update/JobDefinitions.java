@@ -3,6 +3,7 @@ package dev.gangway.coordinator.update;
 import static java.util.Objects.requireNonNull;
 
 import dev.gangway.coordinator.lifecycle.JobSwitches;
+import dev.gangway.coordinator.lifecycle.RowSchemas;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
@@ -106,9 +107,8 @@ public final class JobDefinitions {
         removedStages.removeIf(removed -> transaction.getMetadata().findTopic(removed.outputTopicId()) == null);
 
         List<Change> changelogDeletions = new ArrayList<>();
-        for (JobDefinition.Stage stage : old.stages()) {
-            if (stage.stageId() != JobSpec.DEDUPLICATE_STAGE_ID
-                    && spec.windows().stream().noneMatch(window -> window.stageId() == stage.stageId())) {
+        for (JobDefinition.Stage stage : old.listCurrentStages()) {
+            if (stage.stageId() != JobSpec.DEDUPLICATE_STAGE_ID && spec.findWindow(stage.stageId()) == null) {
                 ChainedJobs.requireNoReader(transaction.getMetadata(), stage.outputTopicId());
                 removedStages.add(describeRemovedStage(job, stage));
                 if (job.fence().pendingSwitch() == null
@@ -117,11 +117,12 @@ public final class JobDefinitions {
                 }
             }
         }
-        // A stage with new sizes replaces the removed one in its topic.
+        // A stage with other state replaces the removed one in its topic.
         for (JobSpec.Window window : spec.windows()) {
             JobDefinition.Stage stage = old.findStage(window.stageId());
             stages.add(stage != null ? stage : factory.addWindowStage(job, window, removedStages));
         }
+        old.stages().stream().filter(old::isFormerStage).forEach(stages::add);
         // These follow the new changelogs, because the deletion of a shard's last topic deletes the shard.
         changelogDeletions.forEach(transaction::addChange);
         return new JobDefinition(
@@ -147,8 +148,7 @@ public final class JobDefinitions {
         if (stage.historyStart() != JobDefinition.Stage.NEXT_SWITCH) {
             missingFrom = stage.bootstrapping() ? stage.historyStart() : Math.max(missingFrom, stage.historyStart());
         }
-        return new JobDefinition.RemovedStage(
-                window, stage.outputTopicId(), missingFrom, Math.min(stage.correctionsStart(), missingFrom));
+        return new JobDefinition.RemovedStage(window, stage.outputTopicId(), missingFrom);
     }
 
     /**
@@ -167,9 +167,8 @@ public final class JobDefinitions {
                     job.findCommittedEpoch().watermark(), job.definition().startMs());
             stage = createWindowStage(window, createCountTopic(window), window.findWindowStart(startMs));
         } else {
-            JobUpdates.requireSameTopicRows(
+            JobUpdates.requireSameRowIdentity(
                     "the stage that wrote " + window.outputTopic() + " had another definition, and its ",
-                    spec,
                     removed.window(),
                     window);
             ChainedJobs.requireNoReader(transaction.getMetadata(), removed.outputTopicId());
@@ -178,10 +177,9 @@ public final class JobDefinitions {
                     window,
                     removed.outputTopicId(),
                     window.findWindowStart(removed.window().findRowTime(removed.historyStart())));
-            if (removed.window().hasSameSizes(window)) {
-                stage = stage.replaceCorrectionsStart(removed.correctionsStart());
-            }
+
             Topic topic = transaction.getMetadata().getTopic(removed.outputTopicId());
+            RowSchemas.requireCompatibleRows(topic, spec, window);
             transaction.addChange(
                     new Change.PutTopic(topic.replaceSchema(OutputSchemas.buildCountSchema(spec, window))));
         }

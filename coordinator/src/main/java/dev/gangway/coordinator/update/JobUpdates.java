@@ -1,15 +1,19 @@
 package dev.gangway.coordinator.update;
 
+import dev.gangway.coordinator.lifecycle.JobSwitches;
+import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.AdminRequest;
+import dev.gangway.protocol.job.AvroSchemas;
 import dev.gangway.protocol.job.Corrections;
 import dev.gangway.protocol.job.JobSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** The rules of {@code job update}: which fields may change, and which stages continue. */
@@ -51,7 +55,8 @@ public final class JobUpdates {
                 old.exceptionsTopic(),
                 old.outputRetentions(),
                 update.replicas(),
-                mergeCorrections(old.corrections(), update.corrections()));
+                mergeCorrections(old.corrections(), update.corrections()),
+                old.formerWindows());
     }
 
     /** The topic stays when the last window is removed, and keeps the name that the coordinator has chosen. */
@@ -63,11 +68,7 @@ public final class JobUpdates {
             requireEqual("corrections.output", old, update, Corrections::outputTopic);
         }
         return new Corrections(
-                old.outputTopic(),
-                old.explicitOutput(),
-                update.maxLatenessMs(),
-                old.formerMaxLateness(),
-                old.stageEndsMs());
+                old.outputTopic(), old.explicitOutput(), update.maxLatenessMs(), old.formerMaxLateness());
     }
 
     private static void requireEqualSource(JobSpec.Source old, JobSpec.Source update) {
@@ -105,9 +106,9 @@ public final class JobUpdates {
                     .filter(window -> window.outputTopic().equals(update.outputTopic()))
                     .findFirst();
             String prefix = "windows[" + windows.size() + "].";
-            old.ifPresent(window -> requireSameTopicRows(prefix, job.spec(), window, update));
-            if (old.isPresent() && old.get().hasSameSizes(update)) {
-                windows.add(old.get());
+            old.ifPresent(window -> requireSameRowIdentity(prefix, window, update));
+            if (old.isPresent() && old.get().sharesStateWith(update)) {
+                windows.add(update.replaceStageId(old.get().stageId()));
             } else if (++lastStageId > JobSpec.MAX_STAGE_ID) {
                 throw new AdminException(
                         AdminError.Kind.INVALID,
@@ -119,20 +120,39 @@ public final class JobUpdates {
         return List.copyOf(windows);
     }
 
-    /** Refuses {@code update} unless its rows may follow those of {@code old} in one topic. */
-    static void requireSameTopicRows(String prefix, JobSpec job, JobSpec.Window old, JobSpec.Window update) {
+    /** Refuses {@code update} unless it has the keys and the window ends of {@code old}. */
+    static void requireSameRowIdentity(String prefix, JobSpec.Window old, JobSpec.Window update) {
         requireEqual(prefix + "key", old, update, JobSpec.Window::listKeyFields);
-        if (!old.hasSameSizes(update)
-                && job.source().schema() != null
-                && job.source().decoding().registry() == null) {
-            throw new AdminException(
-                    AdminError.Kind.INVALID,
-                    prefix + "sizes cannot be updated in topic " + old.outputTopic()
-                            + ", because a raw Avro row does not name its fields; give the stage a new output");
-        }
         requireEqual(prefix + "slide", old, update, JobSpec.Window::slideMs);
         requireEqual(prefix + "emit", old, update, JobSpec.Window::emit);
-        requireEqual(prefix + "where, aggregates, having or include", old, update, JobSpec.Window::rules);
+    }
+
+    /** Refuses {@code spec} if its schema lacks a field that a former stage of {@code job} reads, or one that the update ends. */
+    public static void requireFormerFields(Job job, JobSpec spec) {
+        if (spec.source().schema() == null || !JobSwitches.mayHaveRows(job)) {
+            return;
+        }
+        Schema schema = AvroSchemas.parseSchema(spec.source().schema());
+        for (JobDefinition definition : List.of(job.definition(), job.findRunningDefinition())) {
+            for (JobDefinition.Stage stage : definition.stages()) {
+                if (stage.stageId() != JobSpec.DEDUPLICATE_STAGE_ID) {
+                    requireFields(spec, schema, definition.findWindow(stage.stageId()));
+                }
+            }
+        }
+    }
+
+    private static void requireFields(JobSpec spec, Schema schema, JobSpec.Window window) {
+        for (String field :
+                spec.replaceStages(spec.name(), null, List.of(window)).listInputFields()) {
+            if (AvroSchemas.findFieldType(schema, field) == null) {
+                throw new AdminException(
+                        AdminError.Kind.INVALID,
+                        "source.schema lacks the field " + field + ", which the corrections of earlier rows of "
+                                + window.outputTopic()
+                                + " need; update the windows first, and remove the field corrections.max_lateness later");
+            }
+        }
     }
 
     private static <T> void requireEqual(String field, T old, T update, Function<T, Object> accessor) {
@@ -141,7 +161,7 @@ public final class JobUpdates {
                     AdminError.Kind.INVALID,
                     field + " cannot be updated; an update may change parallelism, min_parallelism, replicas,"
                             + " source.schema, source.max_out_of_orderness, deduplicate.retention, corrections.max_lateness"
-                            + " and the sizes of windows,"
+                            + " and the sizes, where, aggregates, having and include of a window,"
                             + " and add or remove entries of windows");
         }
     }

@@ -8,9 +8,13 @@ import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.protocol.job.AvroSchemas;
 import dev.gangway.protocol.job.JobSpec;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
 
 /** Describes the difference that an update makes to a job and its topics. */
 public final class UpdateChanges {
@@ -62,14 +66,20 @@ public final class UpdateChanges {
             changes.add("replace source.schema");
         }
         for (JobSpec.Window window : old.spec().windows()) {
-            if (update.findStage(window.stageId()) == null) {
+            if (findWindow(update, window.outputTopic()) == null) {
                 changes.add("remove " + describeWindow(window) + "; the topic and its rows stay");
             }
         }
         for (JobSpec.Window window : update.spec().windows()) {
-            if (old.findStage(window.stageId()) == null) {
-                changes.add("add " + describeWindow(window) + "; "
-                        + describeStart(old, requireNonNull(update.findStage(window.stageId()))));
+            JobSpec.Window former = findWindow(old, window.outputTopic());
+            JobDefinition.Stage stage = requireNonNull(update.findStage(window.stageId()));
+            if (former == null) {
+                changes.add("add " + describeWindow(window) + "; " + describeStart(old, stage));
+            } else if (!former.equals(window)) {
+                changes.add("change " + describeDifference(former, window) + " of " + describeWindow(window) + "; "
+                        + (former.stageId() == window.stageId()
+                                ? "it keeps its topic and its state"
+                                : describeStart(old, stage)));
             }
         }
         for (Topic topic : after.getTopics()) {
@@ -101,6 +111,24 @@ public final class UpdateChanges {
         return schema == null ? List.of() : AvroSchemas.parseSchema(schema).getFields();
     }
 
+    private static JobSpec.@Nullable Window findWindow(JobDefinition definition, String outputTopic) {
+        return definition.spec().windows().stream()
+                .filter(window -> window.outputTopic().equals(outputTopic))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static String describeDifference(JobSpec.Window old, JobSpec.Window update) {
+        Map<String, Function<JobSpec.Window, @Nullable Object>> accessors = new LinkedHashMap<>();
+        accessors.put("sizes", JobSpec.Window::countFields);
+        accessors.put("where", window -> window.rules().where());
+        accessors.put("aggregates", window -> window.rules().aggregates());
+        accessors.put("having", window -> window.rules().having());
+        accessors.put("include", window -> window.rules().includedFields());
+        accessors.values().removeIf(accessor -> Objects.equals(accessor.apply(old), accessor.apply(update)));
+        return String.join(", ", accessors.keySet());
+    }
+
     private static String describeWindow(JobSpec.Window window) {
         return "the window stage " + window.outputTopic() + " (" + String.join(", ", window.countFields()) + " by "
                 + window.describeKey() + ")";
@@ -109,10 +137,10 @@ public final class UpdateChanges {
     private static String describeStart(JobDefinition old, JobDefinition.Stage stage) {
         boolean continues =
                 old.removedStages().stream().anyMatch(removed -> removed.outputTopicId() == stage.outputTopicId());
-        if (old.stages().stream().anyMatch(former -> former.outputTopicId() == stage.outputTopicId())) {
-            return "it replaces that stage in its topic";
-        }
-        String topic = continues ? "it continues in its old topic" : "its topic is new";
+        boolean replaces =
+                old.listCurrentStages().stream().anyMatch(former -> former.outputTopicId() == stage.outputTopicId());
+        String topic =
+                replaces ? "it keeps its topic" : continues ? "it continues in its old topic" : "its topic is new";
         if (stage.historyStart() == JobDefinition.Stage.NEXT_SWITCH) {
             return topic + ", and it emits only the windows that start after the update";
         }

@@ -70,14 +70,8 @@ public final class DecodingUpgrade {
     private static long findInputEndMs(Metadata metadata, Job job, long timeMs) {
         Job writer = findWriter(metadata, job);
         long clockEndMs = Math.max(timeMs, job.progress().commitTimeMs()) + CLOCK_MARGIN_MS;
-        if (writer == null) {
-            return clockEndMs;
-        }
-        // The bootstrap that a deferred switch waits for has stored the fence's watermark.
-        return writer.fence().defersSwitch()
-                ? metadata.listBootstraps(writer).stream()
-                        .mapToLong(bootstrap -> bootstrap.findBootstrapEndWatermark() + 1)
-                        .reduce(clockEndMs, Math::min)
+        return writer == null
+                ? clockEndMs
                 : Math.min(requireNonNull(writer.fence().endWatermark()) + 1, DecodingRules.PENDING - 1);
     }
 

@@ -12,6 +12,7 @@ import dev.gangway.operators.state.StateEntry;
 import dev.gangway.operators.window.Increments;
 import dev.gangway.operators.window.TupleLayout;
 import dev.gangway.operators.window.WindowKeyGroup;
+import dev.gangway.protocol.job.FormerWindow;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.RowLayout;
 import dev.gangway.protocol.job.UpdatedDuration;
@@ -39,7 +40,9 @@ public final class CorrectionRules {
     private final RowEncoder encoder;
     private final long intervalMs;
     private final long largestSizeMs;
+    private final List<FormerWindow> formerWindows;
     private final long minWindowEnd;
+    private final long maxWindowEnd;
     private final byte[] valuePrefix;
     private final byte[] deletionPrefix;
 
@@ -55,6 +58,9 @@ public final class CorrectionRules {
         intervalMs = window.computeCorrectionIntervalMs();
         largestSizeMs = window.findLargestSizeMs();
         minWindowEnd = findSlideEnd(window.findRowTime(minWindowStart));
+        formerWindows = job.listFormerWindows(stage.stageId());
+        FormerWindow end = job.findStageEnd(stage.stageId());
+        maxWindowEnd = end == null ? Long.MAX_VALUE : Watermarks.roundDown(end.endMs(), window.slideMs());
         valuePrefix = encodePrefix(false);
         deletionPrefix = encodePrefix(true);
     }
@@ -110,7 +116,7 @@ public final class CorrectionRules {
     long findLastWindowEnd(StateEntry lateEntry) {
         long ownWindowEnd = findSlideEnd(lateEntry.getTime());
         long lastEnd = window.emit() == JobSpec.Emit.ON_EVENT ? ownWindowEnd : ownWindowEnd - window.slideMs();
-        return Math.min(lastEnd, findEventSlideStart(lateEntry) + largestSizeMs);
+        return Math.min(Math.min(lastEnd, maxWindowEnd), findEventSlideStart(lateEntry) + largestSizeMs);
     }
 
     long findWindowStart(long windowEnd) {
@@ -140,7 +146,7 @@ public final class CorrectionRules {
 
     /** An empty window state, which writes JSON rows from {@code firstWindowEnd} on. */
     DeferredState createWindow(long firstWindowEnd, MemoryAccount memory) {
-        return new WindowKeyGroup(window, encoder, 0, findWindowStart(firstWindowEnd), memory);
+        return new WindowKeyGroup(formerWindows, window, encoder, 0, findWindowStart(firstWindowEnd), memory);
     }
 
     void writeRecordKey(Key key, ByteWriter output) {

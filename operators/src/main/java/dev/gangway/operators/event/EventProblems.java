@@ -45,7 +45,7 @@ public final class EventProblems {
         clearDetails();
     }
 
-    private void clearDetails() {
+    public void clearDetails() {
         details.forEach(Set::clear);
         empty = true;
     }

@@ -7,9 +7,13 @@ import dev.gangway.operators.format.encoder.RowEncoder;
 import dev.gangway.operators.format.encoder.RowResults;
 import dev.gangway.operators.format.value.FieldValue;
 import dev.gangway.operators.format.value.Key;
+import dev.gangway.protocol.job.Expression;
+import dev.gangway.protocol.job.FormerWindow;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.RowLayout;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Appends the rows of a key group that satisfy {@code having} to {@link WindowScratch#rows}. */
 final class RowWriter {
@@ -18,9 +22,17 @@ final class RowWriter {
 
     private final RecordBatchWriter batches = WindowScratch.getCurrent().rows;
     private final TupleLayout tuples;
-    private final Condition having;
-    /** The arguments of {@link #having}; empty if the stage has no such condition. */
+    /** The arguments of {@link #having}. */
     private final FieldValue[] resultValues;
+
+    private JobSpec.Window window;
+    private List<FormerWindow> formerWindows = List.of();
+
+    /** The condition of the window ends after {@code havingStartMs} through {@code havingEndMs}; null if they have none. */
+    private @Nullable Condition having;
+
+    private long havingStartMs;
+    private long havingEndMs;
 
     private final ByteReader includedFields = new ByteReader();
     private RowEncoder encoder;
@@ -30,17 +42,21 @@ final class RowWriter {
         this.encoder = encoder;
         tuples = new TupleLayout(window.rules());
         RowLayout layout = encoder.getLayout();
-        having = new Condition(
-                window.rules().having(),
-                layout.results().stream().map(RowLayout.Result::name).toList());
+        this.window = window;
         results = new RowResults(layout);
-        resultValues = new FieldValue
-                [window.rules().having() == null ? 0 : layout.results().size()];
+        resultValues = new FieldValue[layout.results().size()];
         Arrays.setAll(resultValues, index -> new FieldValue());
     }
 
     void replaceEncoder(RowEncoder newEncoder) {
         encoder = newEncoder;
+    }
+
+    /** The stage's definitions, which differ only in {@code having}. */
+    void replaceDefinitions(List<FormerWindow> newFormerWindows, JobSpec.Window newWindow) {
+        formerWindows = newFormerWindows;
+        window = newWindow;
+        havingEndMs = havingStartMs;
     }
 
     long getRowCount() {
@@ -55,16 +71,40 @@ final class RowWriter {
 
     /** The key's words start at {@code keyOffset}. */
     void writeRow(long[] words, int keyOffset, long windowEnd) {
-        if (resultValues.length == 0 || satisfiesHaving()) {
+        if (windowEnd <= havingStartMs || windowEnd > havingEndMs) {
+            selectHaving(windowEnd);
+        }
+        if (having == null || satisfiesCondition(having)) {
             rowCount++;
             encoder.appendRow(words, keyOffset, windowEnd, results, includedFields, batches);
         }
     }
 
-    private boolean satisfiesHaving() {
+    private void selectHaving(long windowEnd) {
+        Expression condition = window.rules().having();
+        havingStartMs = Long.MIN_VALUE;
+        havingEndMs = Long.MAX_VALUE;
+        for (FormerWindow former : formerWindows) {
+            if (windowEnd <= former.endMs()) {
+                condition = former.window().rules().having();
+                havingEndMs = former.endMs();
+                break;
+            }
+            havingStartMs = Math.max(havingStartMs, former.endMs());
+        }
+        having = condition == null
+                ? null
+                : new Condition(
+                        condition,
+                        encoder.getLayout().results().stream()
+                                .map(RowLayout.Result::name)
+                                .toList());
+    }
+
+    private boolean satisfiesCondition(Condition condition) {
         for (int index = 0; index < resultValues.length; index++) {
             results.copyResult(index, resultValues[index]);
         }
-        return having.isSatisfied(resultValues);
+        return condition.isSatisfied(resultValues);
     }
 }

@@ -12,8 +12,10 @@ import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.format.bytes.Bytes;
 import dev.gangway.operators.format.encoder.ExceptionRows;
 import dev.gangway.operators.format.value.Key;
+import dev.gangway.operators.format.value.MissingKeyCause;
 import dev.gangway.operators.stage.OperatorContext;
 import dev.gangway.protocol.job.CanonicalPosition;
+import dev.gangway.protocol.job.FormerWindow;
 import dev.gangway.protocol.job.JobSpec;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -49,8 +51,27 @@ public final class WindowEdges implements EventEdge {
     /** What the source must encode for {@link #routeEvent}: one projection for each window stage. */
     public static List<EventProjection> createProjections(JobSpec job) {
         return IntStream.range(0, job.windows().size())
-                .mapToObj(index -> createProjection(job, index))
+                .mapToObj(index -> limitProjection(
+                        createProjection(job, index),
+                        job.findStageEnd(job.windows().get(index).stageId())))
                 .toList();
+    }
+
+    /** A stage that has ended gets only the events of its own windows, and reports no problems. */
+    private static EventProjection limitProjection(EventProjection projection, @Nullable FormerWindow end) {
+        if (end == null) {
+            return projection;
+        }
+        Key noKey = new Key().setMissing(MissingKeyCause.ABSENT);
+        EventProblems ignoredProblems = new EventProblems();
+        return (event, record, problems) -> {
+            if (event.getEventTimeMs() < end.endMs()) {
+                projection.projectEvent(event, record, ignoredProblems);
+                ignoredProblems.clearDetails();
+            } else {
+                noKey.writeEncoding(record);
+            }
+        };
     }
 
     private static EventProjection createProjection(JobSpec job, int windowIndex) {

@@ -7,8 +7,10 @@ import dev.gangway.operators.format.encoder.RowResults;
 import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.stage.DeferredState;
 import dev.gangway.operators.state.MemoryAccount;
+import dev.gangway.protocol.job.FormerWindow;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,14 +70,25 @@ public final class WindowKeyGroup implements DeferredState {
     /** {@code historyStart} is the lowest window start for which the stage receives all events. */
     public WindowKeyGroup(
             JobSpec job, JobSpec.Window window, int keyGroup, long historyStart, MemoryAccount parentMemory) {
-        this(window, RowEncoder.createEncoder(job, window), keyGroup, historyStart, parentMemory);
+        this(
+                job.listFormerWindows(window.stageId()),
+                window,
+                RowEncoder.createEncoder(job, window),
+                keyGroup,
+                historyStart,
+                parentMemory);
         encodingSource = job.source();
         firstRestorableWindowEnd = job.findFirstRestorableWindowEnd();
     }
 
-    /** A state whose rows {@code encoder} writes. */
+    /** A state whose rows {@code encoder} writes. {@code formerWindows} are the earlier definitions of its stage. */
     public WindowKeyGroup(
-            JobSpec.Window window, RowEncoder encoder, int keyGroup, long historyStart, MemoryAccount parentMemory) {
+            List<FormerWindow> formerWindows,
+            JobSpec.Window window,
+            RowEncoder encoder,
+            int keyGroup,
+            long historyStart,
+            MemoryAccount parentMemory) {
         WindowSizes sizes = new WindowSizes(window);
         this.keyGroup = keyGroup;
         this.window = window;
@@ -87,15 +100,20 @@ public final class WindowKeyGroup implements DeferredState {
         entries = new WindowEntries(window, memory);
         slidingWindow = new SlidingWindow(sizes, window.slideMs(), totals, entries, memory);
         rowWriter = new RowWriter(window, encoder);
+        rowWriter.replaceDefinitions(formerWindows, window);
         incompleteThrough = window.findRowTime(historyStart);
     }
 
-    /** An update may append symbols to an enum in the rows, and so give them another schema id. */
+    /** An update may change {@code having}, or append symbols to an enum in the rows and so give them another schema id. */
     @Override
     public void adoptSpec(JobSpec job) {
         firstRestorableWindowEnd = Math.min(firstRestorableWindowEnd, job.findFirstRestorableWindowEnd());
-        if (!job.source().equals(encodingSource)
-                && job.windows().stream().anyMatch(other -> other.stageId() == window.stageId())) {
+        JobSpec.Window update = job.findWindow(window.stageId());
+        if (update == null) {
+            return;
+        }
+        rowWriter.replaceDefinitions(job.listFormerWindows(window.stageId()), update);
+        if (!job.source().equals(encodingSource)) {
             encodingSource = job.source();
             rowWriter.replaceEncoder(RowEncoder.createEncoder(job, window));
         }

@@ -55,8 +55,8 @@ class CorrectionPropertiesTest {
                 random.nextInt(4) == 0 ? events.get(events.size() / 2).effectiveTime() : Watermarks.MIN;
         JobSpec job = generated
                 .job()
-                .replaceCorrections(new Corrections(
-                        "corrections", true, maxLatenessMs, List.of(new FormerValue(0, upgradeTime)), List.of()));
+                .replaceCorrections(
+                        new Corrections("corrections", true, maxLatenessMs, List.of(new FormerValue(0, upgradeTime))));
         Predicate<Event> isCorrectable =
                 event -> event.eventTime() >= Math.max(upgradeTime, event.effectiveTime() - maxLatenessMs);
 

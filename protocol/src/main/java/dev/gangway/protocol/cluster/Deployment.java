@@ -1,5 +1,6 @@
 package dev.gangway.protocol.cluster;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
@@ -59,6 +60,11 @@ public record Deployment(
         Map<String, Integer> countsByHost = new HashMap<>();
         members.forEach(member -> countsByHost.merge(member.address().host(), 1, Integer::sum));
         return Collections.max(countsByHost.values());
+    }
+
+    /** The stages that have state, and write rows. */
+    public List<Stage> listStatefulStages() {
+        return stages.stream().filter(stage -> !stage.isRetired()).toList();
     }
 
     /** The windows of {@code spec} that are among {@code stages}. */
@@ -121,6 +127,14 @@ public record Deployment(
             long correctionsStart,
             int[] keyGroupOwners,
             int[] standbyMembers) {
+        /** Whether this is a window stage that has all of its rows. It has no state, and only writes corrections. */
+        @JsonIgnore
+        public boolean isRetired() {
+            return outputTopicId == NO_TOPIC
+                    && stageId != JobSpec.DEDUPLICATE_STAGE_ID
+                    && stageId != JobSpec.EXCEPTIONS_STAGE_ID;
+        }
+
         /** A stage that corrects the windows that it emits. */
         public Stage(
                 int stageId,

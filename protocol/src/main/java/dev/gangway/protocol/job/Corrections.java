@@ -11,26 +11,19 @@ import org.jspecify.annotations.Nullable;
  * @param explicitOutput whether the job file names {@code outputTopic}. Otherwise the coordinator chooses an unused name
  * @param formerMaxLateness the values of {@code maxLatenessMs} before updates, by effective time. It was 0 while an
  *     earlier release ran the job
- * @param stageEndsMs the watermarks of the latest updates that have removed or resized a stage, whose rows then get no
- *     further correction. The last may be {@link UpdateHistory#PENDING}
  */
 public record Corrections(
-        String outputTopic,
-        boolean explicitOutput,
-        long maxLatenessMs,
-        List<FormerValue> formerMaxLateness,
-        List<Long> stageEndsMs) {
+        String outputTopic, boolean explicitOutput, long maxLatenessMs, List<FormerValue> formerMaxLateness) {
     private static final long DEFAULT_MAX_LATENESS_MS = 300_000;
 
     public Corrections {
         // A request may omit the field.
         formerMaxLateness = Objects.requireNonNullElse(formerMaxLateness, List.of());
-        stageEndsMs = Objects.requireNonNullElse(stageEndsMs, List.of());
     }
 
     /** The corrections of a job without updates. */
     public Corrections(String outputTopic, boolean explicitOutput, long maxLatenessMs) {
-        this(outputTopic, explicitOutput, maxLatenessMs, List.of(), List.of());
+        this(outputTopic, explicitOutput, maxLatenessMs, List.of());
     }
 
     public static Corrections createDefault(String jobName, JobSpec.@Nullable Deduplicate deduplicate) {
@@ -41,30 +34,11 @@ public record Corrections(
     }
 
     public Corrections replaceOutputTopic(String newOutputTopic) {
-        return new Corrections(newOutputTopic, explicitOutput, maxLatenessMs, formerMaxLateness, stageEndsMs);
+        return new Corrections(newOutputTopic, explicitOutput, maxLatenessMs, formerMaxLateness);
     }
 
     public Corrections replaceFormerMaxLateness(List<FormerValue> newFormerMaxLateness) {
-        return new Corrections(outputTopic, explicitOutput, maxLatenessMs, newFormerMaxLateness, stageEndsMs);
-    }
-
-    /** The latest end of a stage that is at most {@code watermark}, or {@link Watermarks#MIN}. */
-    public long findStageEndMs(long watermark) {
-        long latestEndMs = Watermarks.MIN;
-        for (long endMs : stageEndsMs) {
-            latestEndMs = endMs <= watermark ? Math.max(latestEndMs, endMs) : latestEndMs;
-        }
-        return latestEndMs;
-    }
-
-    /** Records that a stage ends at the next switch. Only the latest earlier end applies to a record until then. */
-    Corrections addStageEnd() {
-        return new Corrections(
-                outputTopic,
-                explicitOutput,
-                maxLatenessMs,
-                formerMaxLateness,
-                List.of(findStageEndMs(UpdateHistory.PENDING - 1), UpdateHistory.PENDING));
+        return new Corrections(outputTopic, explicitOutput, maxLatenessMs, newFormerMaxLateness);
     }
 
     Corrections completeSwitch(long watermark) {
@@ -72,9 +46,6 @@ public record Corrections(
                 outputTopic,
                 explicitOutput,
                 maxLatenessMs,
-                UpdateHistory.endPendingValue(formerMaxLateness, durationMs -> watermark),
-                stageEndsMs.stream()
-                        .map(endMs -> endMs == UpdateHistory.PENDING ? watermark : endMs)
-                        .toList());
+                UpdateHistory.endPendingValue(formerMaxLateness, durationMs -> watermark));
     }
 }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxParallelism the number of key groups, and of partitions of each output topic
  * @param replicas the number of copies of the task group
  * @param corrections null if the job has never had a window, or until a job of an earlier release is upgraded
+ * @param formerWindows oldest first. The coordinator sets them, and ignores those of a request
  */
 public record JobSpec(
         String name,
@@ -29,7 +30,9 @@ public record JobSpec(
         String exceptionsTopic,
         List<OutputRetention> outputRetentions,
         Integer replicas,
-        @Nullable Corrections corrections) {
+        @Nullable Corrections corrections,
+        List<FormerWindow> formerWindows) {
+
     public static final int DEDUPLICATE_STAGE_ID = 0;
     public static final int MAX_REPLICAS = 2;
     public static final int MAX_STAGE_ID = 254;
@@ -45,6 +48,35 @@ public record JobSpec(
         // A request of an earlier client omits these fields.
         outputRetentions = Objects.requireNonNullElse(outputRetentions, List.of());
         replicas = Objects.requireNonNullElse(replicas, 1);
+        formerWindows = Objects.requireNonNullElse(formerWindows, List.of());
+    }
+
+    /** Has no former windows. */
+    public JobSpec(
+            String name,
+            int parallelism,
+            int minParallelism,
+            int maxParallelism,
+            Source source,
+            @Nullable Deduplicate deduplicate,
+            List<Window> windows,
+            String exceptionsTopic,
+            List<OutputRetention> outputRetentions,
+            Integer replicas,
+            @Nullable Corrections corrections) {
+        this(
+                name,
+                parallelism,
+                minParallelism,
+                maxParallelism,
+                source,
+                deduplicate,
+                windows,
+                exceptionsTopic,
+                outputRetentions,
+                replicas,
+                corrections,
+                List.of());
     }
 
     /** Has one copy, and the defaults of the corrections and of the output topics' retention. */
@@ -166,7 +198,8 @@ public record JobSpec(
                 exceptionsTopic,
                 List.of(),
                 replicas,
-                corrections);
+                corrections,
+                formerWindows);
     }
 
     /** Applies {@code renameTopic} to the input topic and to every output topic. */
@@ -193,7 +226,15 @@ public record JobSpec(
                 replicas,
                 corrections == null
                         ? null
-                        : corrections.replaceOutputTopic(renameTopic.apply(corrections.outputTopic())));
+                        : corrections.replaceOutputTopic(renameTopic.apply(corrections.outputTopic())),
+                formerWindows.stream()
+                        .map(former -> new FormerWindow(
+                                former.window()
+                                        .replaceOutputTopic(renameTopic.apply(
+                                                former.window().outputTopic())),
+                                former.endMs(),
+                                former.endsStage()))
+                        .toList());
     }
 
     public JobSpec replaceReplicas(int newReplicas) {
@@ -208,7 +249,8 @@ public record JobSpec(
                 exceptionsTopic,
                 outputRetentions,
                 newReplicas,
-                corrections);
+                corrections,
+                formerWindows);
     }
 
     /** Keeps the {@code corrections.max_lateness} of {@code old}, if that has any corrected rows, until the next switch. */
@@ -221,28 +263,24 @@ public record JobSpec(
                         corrections.maxLatenessMs())));
     }
 
-    /** Records whether a window stage of {@code old} ends at the next switch. */
-    public JobSpec recordStageEnds(JobSpec old) {
-        boolean keepsStages = old.windows.stream()
-                .allMatch(former -> windows.stream().anyMatch(window -> window.stageId() == former.stageId()));
-        return corrections == null || keepsStages ? this : replaceCorrections(corrections.addStageEnd());
-    }
-
     /**
      * Applies the updated settings from {@code watermark} on, before which the log's clock was at most {@code timeMs}.
      *
      * @param maxLeadMs how far beyond {@code watermark} a lookup may have been answered. The former retention decides the counts up to there
      */
     public JobSpec completeSwitch(long watermark, long timeMs, long maxLeadMs) {
+        long retentionEndMs = Math.max(watermark, Math.min(watermark + maxLeadMs, findMaxWatermark(timeMs)));
+        return replaceDecoding(source.decoding().completeSwitch(watermark, timeMs, retentionEndMs))
+                .replaceCorrections(corrections == null ? null : corrections.completeSwitch(watermark));
+    }
+
+    /** An upper bound of a live job's watermark while the log's clock is about {@code timeMs}. */
+    public long findMaxWatermark(long timeMs) {
         long clockMs = timeMs + UpdateHistory.CLOCK_MARGIN_MS;
         boolean trailsClock = source.mode() == Mode.LIVE
                 && source.eventTimeField() != null
                 && !source.decoding().readsOutput();
-        long maxWindowEnd = Math.min(
-                watermark + maxLeadMs,
-                trailsClock ? source.buildOutOfOrderness().subtractFrom(clockMs) : clockMs);
-        return replaceDecoding(source.decoding().completeSwitch(watermark, timeMs, Math.max(watermark, maxWindowEnd)))
-                .replaceCorrections(corrections == null ? null : corrections.completeSwitch(watermark));
+        return trailsClock ? source.buildOutOfOrderness().subtractFrom(clockMs) : clockMs;
     }
 
     public JobSpec replaceSource(Source newSource) {
@@ -257,7 +295,8 @@ public record JobSpec(
                 exceptionsTopic,
                 outputRetentions,
                 replicas,
-                corrections);
+                corrections,
+                formerWindows);
     }
 
     public JobSpec replaceCorrections(@Nullable Corrections newCorrections) {
@@ -272,7 +311,46 @@ public record JobSpec(
                 exceptionsTopic,
                 outputRetentions,
                 replicas,
-                newCorrections);
+                newCorrections,
+                formerWindows);
+    }
+
+    public JobSpec replaceFormerWindows(List<FormerWindow> newFormerWindows) {
+        return new JobSpec(
+                name,
+                parallelism,
+                minParallelism,
+                maxParallelism,
+                source,
+                deduplicate,
+                windows,
+                exceptionsTopic,
+                outputRetentions,
+                replicas,
+                corrections,
+                newFormerWindows);
+    }
+
+    public @Nullable Window findWindow(int stageId) {
+        return windows.stream()
+                .filter(window -> window.stageId() == stageId)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** The former definitions of one stage, oldest first. */
+    public List<FormerWindow> listFormerWindows(int stageId) {
+        return formerWindows.stream()
+                .filter(former -> former.window().stageId() == stageId)
+                .toList();
+    }
+
+    /** The last definition of a stage that an update has replaced or removed; null for any other stage. */
+    public @Nullable FormerWindow findStageEnd(int stageId) {
+        return listFormerWindows(stageId).stream()
+                .filter(FormerWindow::endsStage)
+                .findFirst()
+                .orElse(null);
     }
 
     public JobSpec replaceRegistry(@Nullable SchemaRegistry registry) {
@@ -422,8 +500,9 @@ public record JobSpec(
             return new Window(stageId, keyField, sizesMs, countFields, slideMs, emit, outputTopic, newRules);
         }
 
-        public boolean hasSameSizes(Window other) {
-            return sizesMs.equals(other.sizesMs) && countFields.equals(other.countFields);
+        /** Whether one stage can compute the rows of both: they differ at most in {@code having} and in their stage ids. */
+        public boolean sharesStateWith(Window other) {
+            return equals(other.replaceStageId(stageId).replaceRules(other.rules.replaceHaving(rules.having())));
         }
 
         public long findLargestSizeMs() {

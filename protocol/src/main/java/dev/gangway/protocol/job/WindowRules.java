@@ -50,6 +50,10 @@ public record WindowRules(
             @Nullable Integer scale,
             @Nullable Expression where) {}
 
+    public WindowRules replaceHaving(@Nullable Expression newHaving) {
+        return new WindowRules(extraKeyFields, where, aggregates, newHaving, includedFields);
+    }
+
     /** The input fields whose values are read as keys, apart from the stage's own key. */
     public Stream<String> streamDistinctFields() {
         return aggregates.stream()

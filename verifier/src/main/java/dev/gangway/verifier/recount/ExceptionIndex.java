@@ -88,7 +88,7 @@ final class ExceptionIndex {
                 value.path("watermark").asLong(),
                 readEventId(record, value),
                 record.packLocation(),
-                reason == Reason.LATE && detail.contains("not corrected") && !detail.contains("former rows"),
+                reason == Reason.LATE && detail.contains("not corrected"),
                 hasRegistry && reason == Reason.MALFORMED && detail.endsWith("does not exist in the registry"),
                 !hasRegistry && reason == Reason.MALFORMED && trailingBytes.lookingAt() ? trailingBytes.group(1) : "");
         storeRow(value.path("partition").asInt(), value.path("offset").asLong(), row, record.timestampMs(), detail);

@@ -43,7 +43,7 @@ public final class KeyGroupStore {
         Map<KeyGroupId, Long> positions =
                 KeyGroupId.indexPositions(deployment.base().emitPositions(), false);
         List<VersionedKeyGroup> owned = new ArrayList<>();
-        for (Deployment.Stage stage : deployment.stages()) {
+        for (Deployment.Stage stage : deployment.listStatefulStages()) {
             for (int keyGroup = 0; keyGroup < stage.keyGroupOwners().length; keyGroup++) {
                 if (stage.keyGroupOwners()[keyGroup] == memberIndex) {
                     KeyGroupId id = new KeyGroupId(stage.stageId(), keyGroup);

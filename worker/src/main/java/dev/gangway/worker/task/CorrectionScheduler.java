@@ -12,6 +12,7 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -90,7 +91,7 @@ final class CorrectionScheduler {
                 deployment.findStage(stageId).correctionsStart());
     }
 
-    /** A stage that was added again has written the rounds before its first row under its former id. */
+    /** The earlier rounds belong to a former stage of the topic, or to the job before it started again. */
     private long findStartMs(int stageId) {
         Deployment deployment = context.getDeployment();
         return Math.max(
@@ -99,10 +100,7 @@ final class CorrectionScheduler {
     }
 
     private JobSpec.Window findWindow(int stageId) {
-        return context.getDeployment().spec().windows().stream()
-                .filter(candidate -> candidate.stageId() == stageId)
-                .findFirst()
-                .orElseThrow();
+        return Objects.requireNonNull(context.getDeployment().spec().findWindow(stageId));
     }
 
     private void queueTask(CorrectionTask task) {

@@ -4,7 +4,7 @@ import dev.gangway.worker.state.KeyGroupId;
 import java.util.Map;
 
 /** Connects one key group of a stage to its replica and to its partitions in the log. */
-sealed interface KeyGroupTask permits DirectKeyGroupTask, DeferredKeyGroupTask {
+sealed interface KeyGroupTask permits DirectKeyGroupTask, DeferredKeyGroupTask, RetiredKeyGroupTask {
     /** Processes the records below {@code watermark}, and seals the ranges that a commit there needs. */
     void advanceWatermark(long watermark);
 

@@ -164,6 +164,9 @@ final class PlanTasks {
             return task;
         } else if (replica != null) {
             directReplicas.add(replica);
+        } else if (context.getDeployment().findStage(stage.getStageId()).isRetired()) {
+            return new RetiredKeyGroupTask(
+                    context, new KeyGroupId(stage.getStageId(), keyGroup), processor, corrections);
         }
         return new DirectKeyGroupTask(context, stage, keyGroup, processor, replica);
     }

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.format.json.JsonText;
 import dev.gangway.operators.format.value.Key;
-import dev.gangway.protocol.job.Corrections;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.UpdatedDuration;
 import dev.gangway.protocol.job.Watermarks;
@@ -27,8 +26,6 @@ public final class ExceptionRows {
     private static final byte[] LATE_DETAIL_SUFFIX = JsonText.escapeText(" ms late");
     private static final byte[] UNCORRECTED_DETAIL_SUFFIX =
             JsonText.escapeText(" ms late; not corrected, because it is later than corrections.max_lateness");
-    private static final byte[] ENDED_STAGE_DETAIL_SUFFIX = JsonText.escapeText(
-            " ms late; not corrected in the former rows of a stage that an update has removed or resized since");
 
     public enum Reason {
         MALFORMED,
@@ -41,21 +38,20 @@ public final class ExceptionRows {
 
     private final ByteWriter row = new ByteWriter(256);
     private final byte[] lateDetailPrefix;
-    /** Null for a job without windows, which has no row to correct. */
+    /** Null for a job that has never had a window, which has no row to correct. */
     private final @Nullable UpdatedDuration correctedLateness;
 
-    private final @Nullable Corrections corrections;
     private final long idHiddenFromMs;
     private long maxLatenessMs;
 
     public ExceptionRows(JobSpec job) {
         lateDetailPrefix = JsonText.escapeText(job.source().describeEventTime() + " is ");
-        correctedLateness = job.windows().isEmpty() ? null : job.buildMaxLateness();
-        corrections = job.corrections();
+        correctedLateness = job.corrections() == null && job.windows().isEmpty() ? null : job.buildMaxLateness();
         JobSpec.Deduplicate deduplicate = job.deduplicate();
         boolean isWindowKey = deduplicate != null
                 && job.windows().stream()
-                        .anyMatch(window -> window.listKeyFields().contains(deduplicate.keyField()));
+                        .anyMatch(window -> window.listKeyFields().contains(deduplicate.keyField())
+                                && job.findStageEnd(window.stageId()) == null);
         idHiddenFromMs = isWindowKey ? job.source().decoding().rules().currentFromMs() : Long.MAX_VALUE;
     }
 
@@ -70,11 +66,8 @@ public final class ExceptionRows {
         row.writeBytes(lateDetailPrefix);
         row.writeDecimal(watermark - eventTimeMs);
         maxLatenessMs = Math.max(maxLatenessMs, watermark - eventTimeMs);
-        if (correctedLateness != null && eventTimeMs < correctedLateness.subtractFrom(watermark)) {
-            return endRow(UNCORRECTED_DETAIL_SUFFIX);
-        }
-        boolean precedesStageEnd = corrections != null && eventTimeMs < corrections.findStageEndMs(watermark);
-        return endRow(precedesStageEnd ? ENDED_STAGE_DETAIL_SUFFIX : LATE_DETAIL_SUFFIX);
+        boolean isUncorrected = correctedLateness != null && eventTimeMs < correctedLateness.subtractFrom(watermark);
+        return endRow(isUncorrected ? UNCORRECTED_DETAIL_SUFFIX : LATE_DETAIL_SUFFIX);
     }
 
     /** The largest distance behind the watermark that {@link #encodeLateRow} has reported, or 0. */

@@ -1,0 +1,194 @@
+package dev.gangway.coordinator.lifecycle;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.JobDefinition;
+import dev.gangway.coordinator.metadata.JobDefinition.Stage;
+import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.job.FormerWindow;
+import dev.gangway.protocol.job.JobSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/**
+ * Builds the changes by which a definition of a window stage ends. Each definition is immutable, and defines a range of window
+ * ends. A stage whose last definition has ended is a <b>former stage</b>:
+ *
+ * <ol>
+ *   <li>It writes its rows up to that end. Only one in a bootstrap has any left after the switch.
+ *   <li>It is <b>retired</b>: it drops its state, and leaves its topic to the next stage. It still writes corrections.
+ *   <li>It is deleted when no late record can change its rows any more.
+ * </ol>
+ */
+public final class FormerStages {
+    /** The status lists this many former definitions, and any earlier ones that corrections still need. */
+    private static final int MAX_FORMER_WINDOW_COUNT = 64;
+
+    private FormerStages() {}
+
+    /** The definition of {@code job}, in which the running definitions that it lacks end at {@code watermark}. */
+    public static JobDefinition endDefinitions(Job job, List<Job> bootstraps, long watermark) {
+        JobDefinition running = job.findRunningDefinition();
+        JobDefinition next = job.definition();
+        List<FormerWindow> formerWindows = new ArrayList<>(next.spec().formerWindows());
+        List<Stage> stages = new ArrayList<>(next.stages());
+        for (JobSpec.Window window : running.spec().windows()) {
+            Stage stage = requireNonNull(running.findStage(window.stageId()));
+            JobSpec.Window update = next.spec().findWindow(window.stageId());
+            if (update == null && isReplacedWithoutRows(job, bootstraps, stage)) {
+                formerWindows.removeAll(next.spec().listFormerWindows(stage.stageId()));
+            } else if (!window.equals(update)) {
+                // A job that has started again has the rows up to its start.
+                long endMs = stage.bootstrapping() ? watermark : Math.max(watermark, running.startMs());
+                formerWindows.add(new FormerWindow(window, endMs, update == null));
+                if (update == null) {
+                    stages.add(stage);
+                }
+            }
+        }
+        return next.replaceStageLists(
+                next.spec().replaceFormerWindows(List.copyOf(formerWindows)),
+                List.copyOf(stages),
+                next.removedStages());
+    }
+
+    /** The next stage of the topic then writes its range. A rebuild deletes a bootstrap that may have written rows. */
+    private static boolean isReplacedWithoutRows(Job job, List<Job> bootstraps, Stage stage) {
+        return stage.bootstrapping()
+                && Job.findBootstrap(bootstraps, stage) == null
+                && !job.definition().rebuilt()
+                && job.definition().listCurrentStages().stream()
+                        .anyMatch(other -> other.outputTopicId() == stage.outputTopicId());
+    }
+
+    /** Whether the pending switch ends a stage that answers lookups. */
+    public static boolean endsRunningStage(Job job) {
+        return job.findRunningDefinition().listCurrentStages().stream()
+                .anyMatch(stage -> !stage.bootstrapping() && job.definition().findStage(stage.stageId()) == null);
+    }
+
+    /** Whether {@code stage} is a former one that may have rows left to write. */
+    public static boolean hasPendingRows(JobDefinition definition, Stage stage) {
+        return definition.isFormerStage(stage) && !stage.isRetired();
+    }
+
+    /** Retires the former stages that {@code hasAllRows}. What follows one in its topic starts at its end. */
+    static JobDefinition retireStages(JobDefinition old, Predicate<Stage> hasAllRows) {
+        JobDefinition definition = old;
+        for (Stage former : old.stages()) {
+            if (hasPendingRows(old, former) && hasAllRows.test(former)) {
+                definition = retireStage(definition, former);
+            }
+        }
+        return definition;
+    }
+
+    private static JobDefinition retireStage(JobDefinition definition, Stage former) {
+        long endMs = findEndMs(definition, former);
+        UnaryOperator<Stage> replacement = stage -> {
+            if (stage.stageId() == former.stageId()) {
+                return stage.replaceTopics(Deployment.NO_TOPIC, stage.changelogTopicId());
+            }
+            return stage.outputTopicId() == former.outputTopicId() && stage.stageId() > former.stageId()
+                    ? stage.limitStart(definition.findWindow(stage.stageId()).findWindowStart(endMs))
+                    : stage;
+        };
+        return definition.replaceStageLists(
+                definition.spec(),
+                definition.stages().stream().map(replacement).toList(),
+                definition.removedStages().stream()
+                        .map(removed -> removed.outputTopicId() == former.outputTopicId()
+                                ? removed.replaceHistoryStart(Math.max(
+                                        removed.historyStart(), removed.window().findWindowStart(endMs)))
+                                : removed)
+                        .toList());
+    }
+
+    /** Retires the stages with which {@code bootstrap} has reached its end watermark, and lets it continue. */
+    public static void retireBootstrappedStages(Transaction transaction, Job parent, Job bootstrap, long timeMs) {
+        JobDefinition definition = retireStages(
+                parent.definition(),
+                stage -> bootstrap.definition().findStage(stage.stageId()) != null
+                        && findEndMs(parent.definition(), stage) <= bootstrap.findRowWatermark());
+        transaction.addChange(new Change.DefineJob(parent.id(), definition, timeMs));
+        StageBootstraps.updateBootstraps(transaction, parent, timeMs);
+    }
+
+    /**
+     * The former stages that will write nothing more. Removing a stage is the remedy for a failed bootstrap, so its former
+     * stages end where it has failed. A backfill keeps its former stages for the live job that may continue it.
+     */
+    public static List<Stage> listObsoleteStages(Job job, List<Job> bootstraps) {
+        JobDefinition definition = job.definition();
+        return definition.stages().stream()
+                .filter(definition::isFormerStage)
+                .filter(stage -> {
+                    JobSpec.Window window = definition.findWindow(stage.stageId());
+                    Job bootstrap = Job.findBootstrap(bootstraps, stage);
+                    long watermark = stage.bootstrapping()
+                            ? Job.findBootstrappedWatermark(bootstraps, stage)
+                            : job.findEmittedWatermark();
+                    long endMs = findEndMs(definition, stage);
+                    return window.findRowTime(stage.correctionsStart()) >= endMs
+                            || (bootstrap != null && bootstrap.state() == JobState.FAILED)
+                            || (stage.isRetired() && !mayBeCorrected(job.spec(), window, endMs, watermark));
+                })
+                .toList();
+    }
+
+    private static boolean mayBeCorrected(JobSpec spec, JobSpec.Window window, long endMs, long watermark) {
+        return spec.source().mode() == JobSpec.Mode.BACKFILL || spec.findCorrectableMs(window, watermark) < endMs;
+    }
+
+    /** Deletes the {@link #listObsoleteStages}. The caller restarts the attempts that run one, and updates the bootstraps. */
+    static void deleteObsoleteStages(Transaction transaction, Job job, long timeMs) {
+        List<Job> bootstraps = transaction.getMetadata().listBootstraps(job);
+        List<Stage> obsoleteStages = listObsoleteStages(job, bootstraps);
+        JobDefinition old = job.definition();
+        List<FormerWindow> formerWindows = new ArrayList<>(old.spec().formerWindows());
+        for (Stage stage : obsoleteStages) {
+            transaction.addChange(new Change.DeleteTopic(stage.changelogTopicId()));
+            if (!stage.isRetired()) {
+                // The next stage of the topic writes the rows that are missing in its range.
+                formerWindows.removeAll(old.spec().listFormerWindows(stage.stageId()));
+            }
+        }
+        List<Stage> stages = old.stages().stream()
+                .filter(stage -> !obsoleteStages.contains(stage))
+                .toList();
+        long watermark = transaction.getMetadata().findCompleteWatermark(job);
+        formerWindows
+                .subList(0, Math.max(0, formerWindows.size() - MAX_FORMER_WINDOW_COUNT))
+                .removeIf(former -> former.endsStage()
+                        ? stages.stream()
+                                .noneMatch(stage ->
+                                        stage.stageId() == former.window().stageId())
+                        : !mayBeCorrected(old.spec(), former.window(), former.endMs(), watermark));
+        transaction.addChange(new Change.DefineJob(
+                job.id(),
+                old.replaceStageLists(
+                        old.spec().replaceFormerWindows(List.copyOf(formerWindows)), stages, old.removedStages()),
+                timeMs));
+    }
+
+    /** Deletes the {@link #listObsoleteStages} outside a switch. No row changes, so the attempts that restart need no fence. */
+    public static void releaseStages(Transaction transaction, Job job, long timeMs) {
+        boolean runsStage = listObsoleteStages(job, transaction.getMetadata().listBootstraps(job)).stream()
+                .anyMatch(stage -> !stage.bootstrapping());
+        deleteObsoleteStages(transaction, job, timeMs);
+        if (runsStage) {
+            JobSwitches.restartCopies(transaction, job, "releasing a former stage");
+        }
+        StageBootstraps.updateBootstraps(transaction, job, timeMs);
+    }
+
+    private static long findEndMs(JobDefinition definition, Stage former) {
+        return requireNonNull(definition.spec().findStageEnd(former.stageId())).endMs();
+    }
+}

@@ -1,0 +1,14 @@
+package dev.gangway.protocol.job;
+
+/**
+ * A definition of a window stage that an update has replaced or removed. It defines the rows of its topic that follow those of
+ * the previous definition, and their corrections. Definitions that differ only in {@code having} share a stage and its state.
+ *
+ * @param endMs the last window end that it defines
+ * @param endsStage whether no later definition has its stage id
+ */
+public record FormerWindow(JobSpec.Window window, long endMs, boolean endsStage) {
+    public FormerWindow limitEnd(long maxEndMs) {
+        return new FormerWindow(window, Math.min(endMs, maxEndMs), endsStage);
+    }
+}
