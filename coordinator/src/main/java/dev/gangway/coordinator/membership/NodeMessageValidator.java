@@ -84,6 +84,8 @@ final class NodeMessageValidator {
             return request.consumerGroup() != null;
         } else if (message instanceof NodeMessage.FetchJobSchema request) {
             return request.jobName() != null;
+        } else if (message instanceof NodeMessage.FetchJobWatermark request) {
+            return request.jobName() != null;
         } else if (message instanceof NodeMessage.ListGroups request) {
             return request.previousName() != null;
         } else if (message instanceof NodeMessage.DeleteGroup request) {

@@ -78,6 +78,8 @@ public final class KafkaRequestHandler {
             executeRequest(session, request.requestId(), List::of, () -> fetchOffsets(request, version));
         } else if (message instanceof NodeMessage.FetchJobSchema request) {
             executeRequest(session, request.requestId(), List::of, () -> fetchJobSchema(request));
+        } else if (message instanceof NodeMessage.FetchJobWatermark request) {
+            executeRequest(session, request.requestId(), List::of, () -> fetchJobWatermark(request));
         } else if (message instanceof NodeMessage.ListGroups request) {
             executeRequest(session, request.requestId(), List::of, () -> listGroups(request));
         } else if (message instanceof NodeMessage.DeleteGroup request) {
@@ -264,6 +266,15 @@ public final class KafkaRequestHandler {
         return schema == null
                 ? new Reply(request.requestId(), Reply.Status.NOT_FOUND, "no job of that name reads Avro", List.of())
                 : new Reply(request.requestId(), Reply.Status.OK, schema, List.of());
+    }
+
+    private Reply fetchJobWatermark(NodeMessage.FetchJobWatermark request) {
+        Job job = store.getCommitted().findJob(request.jobName());
+        if (job == null || job.state().hasEnded()) {
+            return new Reply(request.requestId(), Reply.Status.NOT_FOUND, "no job of that name is active", List.of());
+        }
+        long watermark = store.getCommitted().findCompleteWatermark(job);
+        return new Reply(request.requestId(), Reply.Status.OK, Long.toString(watermark), List.of());
     }
 
     private Reply listGroups(NodeMessage.ListGroups request) {

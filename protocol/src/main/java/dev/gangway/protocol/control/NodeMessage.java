@@ -46,7 +46,8 @@ public sealed interface NodeMessage {
                     SubscribeLookupRoutes.class,
                     FindLeader.class,
                     Unreachable.class,
-                    FetchVersions.class));
+                    FetchVersions.class,
+                    FetchJobWatermark.class));
 
     /** The first message of a connection. */
     sealed interface Registration extends NodeMessage {
@@ -337,6 +338,9 @@ public sealed interface NodeMessage {
 
     /** The reply's detail is the Avro schema that the job reads. */
     record FetchJobSchema(long requestId, String jobName) implements NodeMessage {}
+
+    /** The reply's detail is the {@code committed_watermark} of a job that has not ended. */
+    record FetchJobWatermark(long requestId, String jobName) implements NodeMessage {}
 
     /** Replaces the membership that {@link FetchOffsets} returns. */
     record StoreMembership(long requestId, long groupVersion, String consumerGroup, GroupMembership membership)

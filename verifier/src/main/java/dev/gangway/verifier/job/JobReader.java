@@ -25,6 +25,10 @@ public final class JobReader {
 
     private JobReader() {}
 
+    public static String readJobName(Path file) throws IOException {
+        return JobYaml.readTree(file).path("name").asText();
+    }
+
     /** With a non-null {@code startFrom}, that value replaces {@code source.start_from}. */
     public static Job readJob(Path file, @Nullable String startFrom) throws IOException {
         return readJobWithSchema(file, startFrom, name -> null);

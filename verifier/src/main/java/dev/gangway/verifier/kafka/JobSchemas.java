@@ -21,15 +21,8 @@ public final class JobSchemas {
 
     /** Returns null, and prints a warning, if the cluster does not answer or does not know the job. */
     public static @Nullable String fetchSchema(ClientOptions client, String jobName, PrintWriter stderr) {
-        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, "job:" + jobName);
         try (Admin admin = Admin.create(client.createProperties(Map.of()))) {
-            Map<ConfigResource, Config> configs = admin.describeConfigs(
-                            List.of(resource), new DescribeConfigsOptions().timeoutMs(TIMEOUT_MS))
-                    .all()
-                    .toCompletionStage()
-                    .toCompletableFuture()
-                    .join();
-            Config chunks = Objects.requireNonNull(configs.get(resource));
+            Config chunks = fetchConfig(admin, "job:" + jobName, TIMEOUT_MS);
             return IntStream.range(0, chunks.entries().size())
                     .mapToObj(index -> chunks.get("schema." + index).value())
                     .collect(Collectors.joining());
@@ -38,5 +31,16 @@ public final class JobSchemas {
                     + "); if the job reads other fields than its file has, pass --job-status");
             return null;
         }
+    }
+
+    /** Throws a {@link CompletionException} with the cluster's error. */
+    static Config fetchConfig(Admin admin, String resourceName, int timeoutMs) {
+        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, resourceName);
+        return Objects.requireNonNull(admin.describeConfigs(List.of(resource), new DescribeConfigsOptions().timeoutMs(timeoutMs))
+                .all()
+                .toCompletionStage()
+                .toCompletableFuture()
+                .join()
+                .get(resource));
     }
 }

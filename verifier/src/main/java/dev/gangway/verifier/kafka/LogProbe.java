@@ -9,12 +9,14 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 
-/** Estimates how far a job has come from the end offsets and the last records of its topics, without reading them. */
+/** Finds how far a job has come from its watermark, and the end offsets and last records of its topics. */
 public final class LogProbe implements AutoCloseable {
     /**
      * The end of the input at one moment.
@@ -36,9 +38,11 @@ public final class LogProbe implements AutoCloseable {
     private final List<TopicPartition> inputPartitions;
     private final List<TopicPartition> probedRowPartitions;
     private final Consumer<byte[], byte[]> consumer;
+    private final Supplier<OptionalLong> committedWatermark;
     private final Job job;
 
-    public LogProbe(Consumers consumers, Job job) {
+    public LogProbe(Consumers consumers, Supplier<OptionalLong> committedWatermark, Job job) {
+ this.committedWatermark = committedWatermark;
         this.job = job;
         consumer = consumers.createConsumer(FETCH_LIMITS);
         inputPartitions = listPartitions(job.source().topic());
@@ -58,6 +62,11 @@ public final class LogProbe implements AutoCloseable {
 
     public Map<TopicPartition, Long> fetchOutputEndOffsets() {
         return consumer.endOffsets(outputPartitions);
+    }
+
+    /** See {@link CommittedWatermarks#fetchWatermarkMs}. */
+    public OptionalLong fetchCommittedWatermarkMs() {
+        return committedWatermark.get();
     }
 
     public InputEnd fetchInputEnd() {

@@ -51,11 +51,12 @@ public record RecountResult(
         return kinds.stream()
                 .filter(kind -> !kind.isMissingFact())
                 .filter(kind -> !(kind.dependsOnSchema() && kinds.contains(Violation.UNVERIFIABLE_SCHEMA)))
+                .filter(kind -> !(kind.dependsOnCanonicalCopy() && kinds.contains(Violation.UNFINISHED_JOB)))
                 .anyMatch(kind -> !(kind.dependsOnCanonicalCopy() && kinds.contains(Violation.AMBIGUOUS_COPY)));
     }
 
-    public RecountResult addUnverifiableSchema(String topic, String cause) {
-        Mismatch added = new Mismatch(Violation.UNVERIFIABLE_SCHEMA, topic, 1, List.of(cause));
+    public RecountResult addMissingFact(Violation kind, String topic, String cause) {
+        Mismatch added = new Mismatch(kind, topic, 1, List.of(cause));
         return new RecountResult(
                 Stream.concat(Stream.of(added), mismatches.stream()).toList(),
                 recordCounts,

@@ -28,6 +28,8 @@ public enum Violation {
     UNVERIFIABLE_SCHEMA,
     /** Acknowledged records share a block with others, and their offsets are unknown or no longer retained. */
     UNVERIFIABLE_ACKNOWLEDGED_RECORD,
+    /** Rows may still arrive. That could explain each violation that {@link #dependsOnCanonicalCopy}. */
+    UNFINISHED_JOB,
     /**
      * Differing copies of an id may each be canonical, and no unique row tells which is. It is reported only together
      * with a violation that {@link #dependsOnCanonicalCopy}.
@@ -41,7 +43,8 @@ public enum Violation {
                     UNVERIFIABLE_SCHEMA_EXTENSION,
                     UNVERIFIABLE_SCHEMA,
                     UNVERIFIABLE_ACKNOWLEDGED_RECORD,
-                    AMBIGUOUS_COPY -> true;
+                    UNFINISHED_JOB,
+ AMBIGUOUS_COPY -> true;
             default -> false;
         };
     }

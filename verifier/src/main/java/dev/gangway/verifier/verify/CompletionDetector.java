@@ -2,11 +2,12 @@ package dev.gangway.verifier.verify;
 
 import dev.gangway.verifier.job.Job;
 import dev.gangway.verifier.kafka.LogProbe;
+import dev.gangway.verifier.recount.Recount;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * Decides when a job has processed an input that no longer grows: its rows have reached the last event, and the
+ * Decides when a job has processed an input that no longer grows: its watermark and rows have reached the last event, and the
  * output has been quiet since the last producer's timeout. After {@code timeoutMs} without output it stops waiting.
  */
 final class CompletionDetector {
@@ -20,6 +21,7 @@ final class CompletionDetector {
     private final long startMs = System.currentTimeMillis();
     private Map<TopicPartition, Long> outputEndOffsets = Map.of();
     private long lastOutputMs = startMs;
+    private boolean isCommitted;
 
     CompletionDetector(LogProbe probe, Job job, VerifyOptions options) {
         this.probe = probe;
@@ -48,6 +50,9 @@ final class CompletionDetector {
         long rowTimeMs = probe.fetchRowTimes().maxMs();
         long holdMs = source.producerTimeoutMs() + source.maxOutOfOrdernessMs();
         long releaseTimeMs = Math.min(inputEnd.maxAppendTimeMs(), startMs) + holdMs;
+        if (!isInputCommitted()) {
+            return hasTimedOut(releaseTimeMs);
+        }
         if (source.isBackfill()) {
             return isOutputQuiet(startMs);
         }
@@ -58,6 +63,16 @@ final class CompletionDetector {
         boolean hasReachedLastEvent =
                 job.listRowTopics().isEmpty() || rowTimeMs >= inputEnd.maxEventTimeMs() - ROW_TIME_TOLERANCE_MS;
         return hasReachedLastEvent ? isOutputQuiet(releaseTimeMs) : hasTimedOut(releaseTimeMs);
+    }
+
+    /** False while the cluster's watermark admits rows of the input that are not visible yet. Once true, it stays so. */
+    boolean isInputCommitted() {
+        long maxWatermarkMs = inputEnd.maxAppendTimeMs() - job.source().maxOutOfOrdernessMs();
+        long lastTimeMs = Math.max(maxWatermarkMs, inputEnd.maxEventTimeMs());
+        isCommitted = isCommitted
+                || lastTimeMs == Recount.START_MS
+                || probe.fetchCommittedWatermarkMs().orElse(Recount.END_MS) > lastTimeMs;
+        return isCommitted;
     }
 
     /** Whether no row has appeared for the quiet period, which ends no earlier than {@code dueTimeMs}. */

@@ -3,6 +3,7 @@ package dev.gangway.verifier.verify;
 import dev.gangway.verifier.job.Job;
 import dev.gangway.verifier.job.JobReader;
 import dev.gangway.verifier.recount.RecountResult;
+import dev.gangway.verifier.recount.Violation;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +37,7 @@ final class JobSchemaCheck implements JobReader.SchemaLookup {
         if (schema == null ? hasInitialSchema : JobReader.parseSchema(schema).equals(source.schema())) {
             return result;
         }
-        return result.addUnverifiableSchema(
+        return result.addMissingFact(Violation.UNVERIFIABLE_SCHEMA,
                 source.topic(),
                 schema == null
                         ? "the cluster did not return the schema of job=" + jobName + "; pass --job-status"

@@ -3,6 +3,8 @@ package dev.gangway.verifier.verify;
 import dev.gangway.verifier.job.Job;
 import dev.gangway.verifier.kafka.LogProbe;
 import dev.gangway.verifier.recount.Recount;
+import dev.gangway.verifier.recount.RecountResult;
+import dev.gangway.verifier.recount.Violation;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -10,7 +12,7 @@ import java.util.Deque;
  * Feeds a recount from a running log in bounded memory, some seconds behind the job.
  *
  * <ol>
- *   <li>The last output rows prove that the job's watermark has reached W. The input's end offsets, fetched afterwards,
+ *   <li>The job's {@code committed_watermark} is W. The input's end offsets, fetched afterwards,
  *       therefore cover every record with an effective time below W. Together they are a checkpoint.
  *   <li>Once the watermark has passed the checkpoint's last append time, all exception rows of its input are visible.
  *   <li>Its input is then read and classified, and the horizon advances to W in steps.
@@ -19,7 +21,7 @@ import java.util.Deque;
 final class RecountDriver {
     private record Checkpoint(long watermarkMs, LogProbe.InputEnd inputEnd) {}
 
-    /** How long an output partition without new rows holds the watermark estimate: it may be idle or failing over. */
+    /** Where the cluster reports no watermark, an output partition that is further behind is assumed to be idle. */
     private static final long MAX_PARTITION_LAG_MS = 30_000;
     /** Covers the disorder of unique rows within an epoch, and topics that publish a commit at different moments. */
     private static final long PUBLISH_MARGIN_MS = 1000;
@@ -39,6 +41,7 @@ final class RecountDriver {
     private final Recount recount;
     private final long assumedDelayMs;
     private boolean hasDecidedEarly;
+    private boolean isJobBehind;
     private long stepMs = MIN_STEP_MS;
     private volatile String progress = "recount: waiting for output";
 
@@ -72,6 +75,7 @@ final class RecountDriver {
         while (!completion.isInputProcessed() && !hasTooManyViolations()) {
             followJob();
         }
+        isJobBehind = !hasTooManyViolations() && !completion.isInputCommitted();
         readers.extendOutput(completion.pollOutputEndOffsets());
         decideCheckpoint(new Checkpoint(Recount.END_MS, completion.getInputEnd()));
         long dueTimeMs = recount.findLatestExpectedTimeMs() + job.source().maxOutOfOrdernessMs();
@@ -93,13 +97,22 @@ final class RecountDriver {
         return hasDecidedEarly && recount.findMaxDelayMs() > assumedDelayMs;
     }
 
+    /** Adds {@code UNFINISHED_JOB} to a mismatch if rows of the input may still arrive. */
+    RecountResult qualifyResult(RecountResult result) {
+        return isJobBehind && result.provesMismatch()
+                ? result.addMissingFact(
+                        Violation.UNFINISHED_JOB,
+                        job.source().topic(),
+                        "committed_watermark has not reached the input's end within --completion-timeout")
+                : result;
+    }
+
     private void followJob() {
         VerifyOptions.sleepPollInterval();
         if (job.source().isBackfill()) {
             return;
         }
-        LogProbe.RowTimes rowTimes = probe.fetchRowTimes();
-        long watermarkMs = Math.max(rowTimes.minMs(), rowTimes.maxMs() - MAX_PARTITION_LAG_MS) - PUBLISH_MARGIN_MS;
+        long watermarkMs = probe.fetchCommittedWatermarkMs().orElseGet(this::estimateWatermarkMs) - PUBLISH_MARGIN_MS;
         if (checkpoints.size() == MAX_CHECKPOINTS) {
             checkpoints.removeLast();
         }
@@ -112,6 +125,11 @@ final class RecountDriver {
             readers.extendOutput(probe.fetchOutputEndOffsets());
             decideCheckpoint(decidable);
         }
+    }
+
+    private long estimateWatermarkMs() {
+        LogProbe.RowTimes rowTimes = probe.fetchRowTimes();
+        return Math.max(rowTimes.minMs(), rowTimes.maxMs() - MAX_PARTITION_LAG_MS);
     }
 
     /**

@@ -13,6 +13,8 @@ import dev.gangway.verifier.recount.RecountResult;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the recount, the log and the load reports for one job. */
@@ -26,11 +28,11 @@ final class Verification implements AutoCloseable {
     private volatile @Nullable RecountDriver driver;
     private long acknowledgedCount;
 
-    Verification(Consumers consumers, Job job, VerifyOptions options) {
+    Verification(Consumers consumers, Supplier<OptionalLong> committedWatermark, Job job, VerifyOptions options) {
         this.consumers = consumers;
         this.job = job;
         this.options = options;
-        probe = new LogProbe(consumers, job);
+        probe = new LogProbe(consumers, committedWatermark, job);
     }
 
     /** Waits until the input has ended and the job has processed it, without reading either. */
@@ -68,7 +70,7 @@ final class Verification implements AutoCloseable {
                             ? recount.finishRecount(readAcknowledged(), inputReader)
                             : recount.abortRecount();
                     if (result.isExact() || !newDriver.hasExceededLookahead()) {
-                        return result;
+                        return newDriver.qualifyResult(result);
                     }
                 }
                 assumedDelayMs = Math.max(recount.findMaxDelayMs(), 2 * assumedDelayMs);

@@ -6,6 +6,7 @@ import dev.gangway.verifier.job.Durations;
 import dev.gangway.verifier.job.Job;
 import dev.gangway.verifier.job.JobReader;
 import dev.gangway.verifier.kafka.ClientOptions;
+import dev.gangway.verifier.kafka.CommittedWatermarks;
 import dev.gangway.verifier.kafka.Consumers;
 import dev.gangway.verifier.kafka.JobSchemas;
 import dev.gangway.verifier.latency.Fault;
@@ -200,7 +201,8 @@ public final class VerifyCommand implements Callable<Integer> {
         Consumers consumers = Consumers.fromOptions(client);
         boolean measuresLatency = mode != Mode.RECOUNT && options.isFollowingInput();
         ScheduledExecutorService progressTimer = Executors.newSingleThreadScheduledExecutor();
-        try (Verification verification = new Verification(consumers, job, options);
+        try (CommittedWatermarks watermarks = new CommittedWatermarks(client, JobReader.readJobName(jobFile));
+ Verification verification = new Verification(consumers, watermarks::fetchWatermarkMs, job, options);
                 LatencyMonitor monitor = new LatencyMonitor();
                 LookupSampler sampler = lookupServers.isEmpty()
                         ? null

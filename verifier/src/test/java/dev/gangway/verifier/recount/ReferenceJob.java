@@ -92,6 +92,16 @@ public final class ReferenceJob {
         return new ArrayList<>(log.stream().map(Published::record).toList());
     }
 
+    /** Returns the watermark at the time before which {@code delayedLog}, a copy of the log, lacks no row at {@code nowMs}. */
+    public long findCommittedWatermarkMs(List<Published> delayedLog, long nowMs) {
+        long completeMs = IntStream.range(0, delayedLog.size())
+                .filter(index -> delayedLog.get(index).visibleFromMs() > nowMs)
+                .mapToLong(index -> log.get(index).visibleFromMs() - 1)
+                .reduce(nowMs, Math::min);
+        var entry = jobWatermarks.floorEntry(completeMs);
+        return entry == null ? Recount.START_MS : entry.getValue();
+    }
+
     private static Job.Window createWindow(long slideMs, boolean emitsEveryWindow, String topic) {
         return new Job.Window(
                 "card", List.of(6 * slideMs, 2 * slideMs), List.of("long", "short"), slideMs, emitsEveryWindow, topic);

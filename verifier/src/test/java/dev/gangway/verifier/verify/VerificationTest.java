@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
@@ -32,21 +33,8 @@ class VerificationTest {
     @CsvSource({"1,true", "2,true", "3,false"})
     void followsRunningJob(long seed, boolean deduplicates, @TempDir Path directory) throws IOException {
         ReferenceJob reference = new ReferenceJob(seed, UNIT_MS, 500, deduplicates, false);
-        long endMs = reference.getLog().stream()
-                .mapToLong(ReferenceJob.Published::visibleFromMs)
-                .max()
-                .orElseThrow();
-        AtomicLong clockMs = new AtomicLong(ReferenceJob.START_MS);
-        options.stopFile = directory.resolve("stop");
-        // Time advances with every look at the log, so records appear between any two steps of the driver.
-        LongSupplier advanceClock = () -> {
-            if (clockMs.addAndGet(UNIT_MS) > endMs) {
-                options.stopFile = directory;
-            }
-            return clockMs.get();
-        };
 
-        RecountResult result = runRecount(reference, reference.getLog(), advanceClock);
+        RecountResult result = followJob(reference, reference.getLog(), directory);
 
         assertThat(result.describeMismatches()).isEmpty();
         assertThat(result.recordCounts().values().stream().reduce(0L, Long::sum))
@@ -60,6 +48,35 @@ class VerificationTest {
         assertThat(VerifyReport.createReport(result, lateness, 0, null, null).formatText())
                 .doesNotContain("EXACT")
                 .endsWith("LATE_UNEXPLAINED");
+    }
+
+    /** One partition stops for 60 s, as behind a starved worker or log leader, while all others continue. */
+    @ParameterizedTest
+    @ValueSource(strings = {"unique", "exceptions"})
+    void rowsOfADelayedPartitionAreNoMismatch(String topic, @TempDir Path directory) throws IOException {
+        ReferenceJob reference = new ReferenceJob(1, UNIT_MS, 500, true, false);
+        long stopMs = ReferenceJob.START_MS + 20_000;
+        List<ReferenceJob.Published> log = reference.getLog().stream()
+                .map(row -> row.record().topic().equals(topic) && row.record().partition() == 0 && row.visibleFromMs() > stopMs
+                        ? new ReferenceJob.Published(row.record(), Math.max(row.visibleFromMs(), stopMs + 60_000))
+                        : row)
+                .toList();
+
+        assertThat(followJob(reference, log, directory).describeMismatches()).isEmpty();
+    }
+
+    @Test
+    void jobThatStaysBehindItsInputIsInconclusive() throws IOException {
+        ReferenceJob reference = new ReferenceJob(1, UNIT_MS, 500, true, false);
+        long stopMs = ReferenceJob.START_MS + 20_000;
+        List<ReferenceJob.Published> log = reference.getLog().stream()
+                .map(row -> row.record().topic().equals("input") ? new ReferenceJob.Published(row.record(), 0) : row)
+                .toList();
+
+        RecountResult result = runRecount(reference, log, () -> stopMs);
+
+        assertThat(result.mismatches()).extracting(RecountResult.Mismatch::kind).contains(Violation.UNFINISHED_JOB, Violation.MISSING_ROW);
+        assertThat(result.provesMismatch()).isFalse();
     }
 
     @Test
@@ -132,11 +149,27 @@ class VerificationTest {
         }
     }
 
+    private RecountResult followJob(ReferenceJob reference, List<ReferenceJob.Published> log, Path directory) throws IOException {
+        long endMs = log.stream().mapToLong(ReferenceJob.Published::visibleFromMs).max().orElseThrow();
+        AtomicLong clockMs = new AtomicLong(ReferenceJob.START_MS);
+        options.stopFile = directory.resolve("stop");
+        // Time advances with every look at the log, so records appear between any two steps of the driver.
+        return runRecount(reference, log, () -> {
+            if (clockMs.addAndGet(UNIT_MS) > endMs) {
+                options.stopFile = directory;
+            }
+            return clockMs.get();
+        });
+    }
+
     private RecountResult runRecount(ReferenceJob reference, List<ReferenceJob.Published> log, LongSupplier clockMs)
             throws IOException {
         options.threadCount = 3;
-        try (var verification =
-                new Verification(limits -> new MemoryConsumer(log, clockMs), reference.getJob(), options)) {
+        try (var verification = new Verification(
+                limits -> new MemoryConsumer(log, clockMs),
+                () -> OptionalLong.of(reference.findCommittedWatermarkMs(log, clockMs.getAsLong())),
+                reference.getJob(),
+                options)) {
             return verification.runRecount(List.of());
         }
     }

@@ -9,6 +9,8 @@ import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.job.JobSpecValidator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
@@ -19,10 +21,12 @@ import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfi
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
 
-/** Handles DescribeConfigs. Only topics have entries, and {@code job:NAME}, from which {@code verify} reads a job's schema. */
+/** Handles DescribeConfigs. Only topics have entries, and {@code job:NAME} and {@code watermark:NAME}, from which {@code verify} reads a job's schema and progress. */
 public final class ConfigHandler {
     /** No topic's name has a colon. */
     private static final String JOB_PREFIX = "job:";
+
+    private static final String WATERMARK_PREFIX = "watermark:";
 
     /** A Kafka string has at most 32,767 bytes, and a code point at most 4. */
     private static final int MAX_CHUNK_CODE_POINTS = Short.MAX_VALUE / 4;
@@ -37,14 +41,19 @@ public final class ConfigHandler {
 
     public void handleDescribeConfigs(KafkaRequest<DescribeConfigsRequestData> request) {
         List<DescribeConfigsResource> resources = request.getBody().resources();
-        if (resources.size() == 1
-                && resources.get(0).resourceType() == ConfigResource.Type.TOPIC.id()
-                && resources.get(0).resourceName().startsWith(JOB_PREFIX)) {
-            String jobName = resources.get(0).resourceName().substring(JOB_PREFIX.length());
-            service.requestCoordinator(
-                    requestId -> new NodeMessage.FetchJobSchema(requestId, jobName),
-                    reply -> request.sendResponse(new DescribeConfigsResponseData()
-                            .setResults(List.of(describeJob(resources.get(0), reply)))));
+        String name = resources.size() == 1 && resources.get(0).resourceType() == ConfigResource.Type.TOPIC.id()
+                ? resources.get(0).resourceName()
+                : "";
+        if (name.startsWith(JOB_PREFIX)) {
+            String jobName = name.substring(JOB_PREFIX.length());
+            forwardRequest(request, id -> new NodeMessage.FetchJobSchema(id, jobName), ConfigHandler::splitSchema);
+            return;
+        } else if (name.startsWith(WATERMARK_PREFIX)) {
+            String jobName = name.substring(WATERMARK_PREFIX.length());
+            forwardRequest(
+                    request,
+                    id -> new NodeMessage.FetchJobWatermark(id, jobName),
+                    watermark -> List.of(createEntry("committed_watermark", watermark)));
             return;
         }
         request.sendResponse(new DescribeConfigsResponseData()
@@ -54,13 +63,29 @@ public final class ConfigHandler {
                         .toList()));
     }
 
-    private static DescribeConfigsResult describeJob(DescribeConfigsResource resource, Reply reply) {
-        if (reply.status() == Reply.Status.OK) {
-            return createResult(resource).setConfigs(splitSchema(reply.detail()));
-        }
-        Errors error =
-                reply.status() == Reply.Status.NOT_FOUND ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.REQUEST_TIMED_OUT;
-        return createResult(resource).setErrorCode(error.code()).setErrorMessage(reply.detail());
+    /** Answers with the entries that {@code parser} makes of the coordinator's reply. */
+    private void forwardRequest(
+            KafkaRequest<DescribeConfigsRequestData> request,
+            LongFunction<NodeMessage> messageFactory,
+            Function<String, List<DescribeConfigsResourceResult>> parser) {
+        service.requestCoordinator(messageFactory, reply -> {
+            DescribeConfigsResult result = createResult(request.getBody().resources().get(0));
+            if (reply.status() == Reply.Status.OK) {
+                result.setConfigs(parser.apply(reply.detail()));
+            } else {
+                Errors error = reply.status() == Reply.Status.NOT_FOUND ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.REQUEST_TIMED_OUT;
+                result.setErrorCode(error.code()).setErrorMessage(reply.detail());
+            }
+            request.sendResponse(new DescribeConfigsResponseData().setResults(List.of(result)));
+        });
+    }
+
+    private static DescribeConfigsResourceResult createEntry(String name, String value) {
+        return new DescribeConfigsResourceResult()
+                .setName(name)
+                .setValue(value)
+                .setReadOnly(true)
+                .setConfigSource(ConfigSource.TOPIC_CONFIG.id());
     }
 
     /** Returns the entries {@code schema.0}, {@code schema.1} and so on, whose concatenation is {@code schema}. */
@@ -72,11 +97,7 @@ public final class ConfigHandler {
             for (int count = 0; count < MAX_CHUNK_CODE_POINTS && endIndex < schema.length(); count++) {
                 endIndex += Character.charCount(schema.codePointAt(endIndex));
             }
-            entries.add(new DescribeConfigsResourceResult()
-                    .setName("schema." + entries.size())
-                    .setValue(schema.substring(startIndex, endIndex))
-                    .setReadOnly(true)
-                    .setConfigSource(ConfigSource.TOPIC_CONFIG.id()));
+            entries.add(createEntry("schema." + entries.size(), schema.substring(startIndex, endIndex)));
         }
         return entries;
     }
