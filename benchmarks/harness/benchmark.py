@@ -195,6 +195,10 @@ def run_in_temporary_directory(parent: Optional[Path], run: Callable[[Path, Exit
         sys.exit(f"error: {failure}")
 
 
+def has_failed(summary: dict[str, Any]) -> bool:
+    return summary["verdict"] in ("MISMATCH", "INCONCLUSIVE", "LATE_UNEXPLAINED") or summary["load"]["failed_count"] > 0
+
+
 def main() -> int:
     options = parse_options()
     if any(fault.action == "cut" for fault in options.fault):
@@ -203,5 +207,4 @@ def main() -> int:
         options.data_parent, lambda directory, cleanup: Benchmark(options, directory, cleanup).run_benchmark()
     )
     print(format_summary(summary))
-    has_failed = summary["verdict"] in ("MISMATCH", "INCONCLUSIVE", "LATE_UNEXPLAINED")
-    return 1 if has_failed or summary["load"]["failed_count"] else 0
+    return int(has_failed(summary))

@@ -34,8 +34,8 @@ public final class LookupSampler implements AutoCloseable {
     private static final long ROUND_INTERVAL_MS = 50;
     private static final int ROUNDS_PER_SERVER = 100;
 
-    /** Bounds the memory of a long run. Later lookups count only for errors and order. */
-    private static final int MAX_KEPT_ANSWERS = 500_000;
+    /** Beyond this many answers a falling share is kept, so memory grows with the logarithm of the run's length. */
+    private static final int FULLY_KEPT_ANSWER_COUNT = 100_000;
 
     private static final class SampledKey {
         final String topic;
@@ -159,7 +159,7 @@ public final class LookupSampler implements AutoCloseable {
         key.windowEnd = windowEnd;
         longestErrorMs = Math.max(longestErrorMs, System.currentTimeMillis() - key.errorStartMs);
         key.errorStartMs = Long.MAX_VALUE;
-        if (answerCount++ < MAX_KEPT_ANSWERS) {
+        if (random.nextLong(++answerCount) < FULLY_KEPT_ANSWER_COUNT) {
             answers.add(answer);
         }
     }
