@@ -182,7 +182,7 @@ def main() -> int:
     parser.add_argument("--next-release", type=Path, help="checkout or release to upgrade to; by default the running one")
     own_options, remaining = parser.parse_known_args()
     sys.argv[1:] = [
-        "--rate", "200000", "--workers", "4", "--partitions", "16", "--topic-retention", "90s", "--lookups", "--recount-heap", "8g",
+        "--rate", "200000", "--workers", "4", "--partitions", "16", "--retention", "3m", "--topic-retention", "90s", "--lookups", "--recount-heap", "8g",
         # On a crowded host, the example's 50 ms would put most events into the send record. Each card takes 100 bytes in the recount.
         "--max-out-of-orderness", "500ms", "--load-options=--late-after 500ms --cards 10000000",
         "--cluster-options=--worker-heap 3g --log-heap 1g", *remaining,

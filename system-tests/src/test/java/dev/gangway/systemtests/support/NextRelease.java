@@ -10,7 +10,8 @@ public final class NextRelease {
 
     public NextRelease(Path directory) throws IOException {
         homeDirectory = directory.resolve("home");
-        Command.runProgram("system-tests/create-next-release", homeDirectory.toString()).requireExitCode(0);
+        Command.runProgram("system-tests/create-next-release", homeDirectory.toString())
+                .requireExitCode(0);
     }
 
     /** Runs this build's launcher with the words of {@code command}. */

@@ -36,11 +36,12 @@ public final class JobSchemas {
     /** Throws a {@link CompletionException} with the cluster's error. */
     static Config fetchConfig(Admin admin, String resourceName, int timeoutMs) {
         ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, resourceName);
-        return Objects.requireNonNull(admin.describeConfigs(List.of(resource), new DescribeConfigsOptions().timeoutMs(timeoutMs))
-                .all()
-                .toCompletionStage()
-                .toCompletableFuture()
-                .join()
-                .get(resource));
+        return Objects.requireNonNull(
+                admin.describeConfigs(List.of(resource), new DescribeConfigsOptions().timeoutMs(timeoutMs))
+                        .all()
+                        .toCompletionStage()
+                        .toCompletableFuture()
+                        .join()
+                        .get(resource));
     }
 }

@@ -42,7 +42,7 @@ public final class LogProbe implements AutoCloseable {
     private final Job job;
 
     public LogProbe(Consumers consumers, Supplier<OptionalLong> committedWatermark, Job job) {
- this.committedWatermark = committedWatermark;
+        this.committedWatermark = committedWatermark;
         this.job = job;
         consumer = consumers.createConsumer(FETCH_LIMITS);
         inputPartitions = listPartitions(job.source().topic());

@@ -44,7 +44,7 @@ public enum Violation {
                     UNVERIFIABLE_SCHEMA,
                     UNVERIFIABLE_ACKNOWLEDGED_RECORD,
                     UNFINISHED_JOB,
- AMBIGUOUS_COPY -> true;
+                    AMBIGUOUS_COPY -> true;
             default -> false;
         };
     }

@@ -37,7 +37,8 @@ final class JobSchemaCheck implements JobReader.SchemaLookup {
         if (schema == null ? hasInitialSchema : JobReader.parseSchema(schema).equals(source.schema())) {
             return result;
         }
-        return result.addMissingFact(Violation.UNVERIFIABLE_SCHEMA,
+        return result.addMissingFact(
+                Violation.UNVERIFIABLE_SCHEMA,
                 source.topic(),
                 schema == null
                         ? "the cluster did not return the schema of job=" + jobName + "; pass --job-status"

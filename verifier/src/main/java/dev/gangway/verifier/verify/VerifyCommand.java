@@ -202,7 +202,7 @@ public final class VerifyCommand implements Callable<Integer> {
         boolean measuresLatency = mode != Mode.RECOUNT && options.isFollowingInput();
         ScheduledExecutorService progressTimer = Executors.newSingleThreadScheduledExecutor();
         try (CommittedWatermarks watermarks = new CommittedWatermarks(client, JobReader.readJobName(jobFile));
- Verification verification = new Verification(consumers, watermarks::fetchWatermarkMs, job, options);
+                Verification verification = new Verification(consumers, watermarks::fetchWatermarkMs, job, options);
                 LatencyMonitor monitor = new LatencyMonitor();
                 LookupSampler sampler = lookupServers.isEmpty()
                         ? null

@@ -57,7 +57,9 @@ class VerificationTest {
         ReferenceJob reference = new ReferenceJob(1, UNIT_MS, 500, true, false);
         long stopMs = ReferenceJob.START_MS + 20_000;
         List<ReferenceJob.Published> log = reference.getLog().stream()
-                .map(row -> row.record().topic().equals(topic) && row.record().partition() == 0 && row.visibleFromMs() > stopMs
+                .map(row -> row.record().topic().equals(topic)
+                                && row.record().partition() == 0
+                                && row.visibleFromMs() > stopMs
                         ? new ReferenceJob.Published(row.record(), Math.max(row.visibleFromMs(), stopMs + 60_000))
                         : row)
                 .toList();
@@ -75,7 +77,9 @@ class VerificationTest {
 
         RecountResult result = runRecount(reference, log, () -> stopMs);
 
-        assertThat(result.mismatches()).extracting(RecountResult.Mismatch::kind).contains(Violation.UNFINISHED_JOB, Violation.MISSING_ROW);
+        assertThat(result.mismatches())
+                .extracting(RecountResult.Mismatch::kind)
+                .contains(Violation.UNFINISHED_JOB, Violation.MISSING_ROW);
         assertThat(result.provesMismatch()).isFalse();
     }
 
@@ -149,8 +153,12 @@ class VerificationTest {
         }
     }
 
-    private RecountResult followJob(ReferenceJob reference, List<ReferenceJob.Published> log, Path directory) throws IOException {
-        long endMs = log.stream().mapToLong(ReferenceJob.Published::visibleFromMs).max().orElseThrow();
+    private RecountResult followJob(ReferenceJob reference, List<ReferenceJob.Published> log, Path directory)
+            throws IOException {
+        long endMs = log.stream()
+                .mapToLong(ReferenceJob.Published::visibleFromMs)
+                .max()
+                .orElseThrow();
         AtomicLong clockMs = new AtomicLong(ReferenceJob.START_MS);
         options.stopFile = directory.resolve("stop");
         // Time advances with every look at the log, so records appear between any two steps of the driver.

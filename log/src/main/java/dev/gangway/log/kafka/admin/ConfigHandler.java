@@ -69,11 +69,14 @@ public final class ConfigHandler {
             LongFunction<NodeMessage> messageFactory,
             Function<String, List<DescribeConfigsResourceResult>> parser) {
         service.requestCoordinator(messageFactory, reply -> {
-            DescribeConfigsResult result = createResult(request.getBody().resources().get(0));
+            DescribeConfigsResult result =
+                    createResult(request.getBody().resources().get(0));
             if (reply.status() == Reply.Status.OK) {
                 result.setConfigs(parser.apply(reply.detail()));
             } else {
-                Errors error = reply.status() == Reply.Status.NOT_FOUND ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.REQUEST_TIMED_OUT;
+                Errors error = reply.status() == Reply.Status.NOT_FOUND
+                        ? Errors.UNKNOWN_TOPIC_OR_PARTITION
+                        : Errors.REQUEST_TIMED_OUT;
                 result.setErrorCode(error.code()).setErrorMessage(reply.detail());
             }
             request.sendResponse(new DescribeConfigsResponseData().setResults(List.of(result)));
