@@ -20,6 +20,7 @@ A late record is in class 1 if some node had evidence in time. That is a bug. It
 | a client waits at its limit of five requests | the unanswered requests | [fixed](../bugs/late-records/bug-K6-unexplained-late-records.md), but not for a lower limit or a slow handshake |
 | an idempotent librdkafka producer stays at that limit | the same, and its batches' ages | [fixed](../bugs/late-records/bug-saturated-producer.md) for waits of up to 1 s, or `retry_timeout` if they grow gradually; also [across a leader change](../bugs/late-records/bug-leader-change-drops-read-clock.md) |
 | another shard's stall blocks a producer's connection | the same | [fixed](../bugs/log/bug-stalled-shard-blocks-connection.md) |
+| a commit stalls for much longer than the stall before it | the age of its oldest entry | [fixed](../bugs/late-records/bug-consecutive-stalls.md) |
 | a removed leader's host shuts down | unanswered connection attempts | [fixed](../bugs/late-records/bug-removed-host-shutdown.md) |
 | a batch is refused for a sequence gap or a full table | the refusal | [fixed](../bugs/late-records/bug-unreported-refusals.md) for up to 5 minutes |
 | short-lived producers write beside steady ones during a fault | the fault, and their earlier starts | [fixed](../bugs/late-records/bug-short-lived-producers.md), except for the first such producer |

@@ -222,7 +222,9 @@ class FaultEventsTest {
         cluster.getHost("log1").resumeProcess();
         cluster.getHost("log2").resumeProcess();
 
-        assertThat(pollReports(300)).extracting(FaultReport::ongoing).containsExactly(Set.of(DELAY), Set.of());
+        List<FaultReport> reports = pollReports(300);
+        assertThat(reports).extracting(FaultReport::ongoing).containsExactly(Set.of(DELAY), Set.of());
+        assertThat(reports.get(0).occurred()).containsExactly(DELAY);
     }
 
     /** log0 leads both shards, and only shard 2 needs log1. The producer sends one or two partitions per request. */
@@ -284,6 +286,31 @@ class FaultEventsTest {
         cluster.getHost("log2").killProcess();
 
         assertThat(getLast(pollReports(1_000)).ongoing()).isEmpty();
+    }
+
+    /** For the connections with unread data of a paused process, its host sends only one reset. */
+    @ParameterizedTest(name = "paused={0} powerLoss={1}")
+    @CsvSource({"false, false", "true, false", "false, true"})
+    void silenceOfANodeThatEndsInAPartitionEndsIfItsHostClosesItsConnections(boolean paused, boolean powerLoss) {
+        SimulatedHost host = cluster.getHost("log1");
+        if (paused) {
+            host.pauseProcess();
+        }
+        pollReports(200);
+        cluster.getSimulator().getNetwork().isolateHost(host);
+        pollReports(1_000);
+        if (powerLoss) {
+            host.cutPower();
+        } else {
+            host.killProcess();
+        }
+        pollReports(3_000);
+        cluster.getSimulator().getNetwork().healAllLinks();
+        host.restartProcess();
+        List<FaultReport> reports = pollReports(3_000);
+
+        assertThat(getLast(reports).ongoing()).isEqualTo(paused || powerLoss ? Set.of(SILENT_NODE) : Set.of());
+        assertThat(collectFaults(reports)).contains(RECONNECT);
     }
 
     /** The new process cannot answer or close the connections on which clients wait. */

@@ -17,7 +17,6 @@ import dev.gangway.simulation.client.ModelConsumers;
 import dev.gangway.simulation.client.PartitionWriter;
 import dev.gangway.simulation.client.ProducerSettings;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -38,15 +37,6 @@ class OverlappingFaultsTest {
 
     /** The faults, {@code reconnect_timeout}, and the recovery of the shards and the job. */
     private static final long MAX_LATER_STALL_MS = FAULT_SPREAD_MS + MAX_FAULT_MS + 12_000 + 10_000;
-
-    private enum FaultKind {
-        PAUSE,
-        CUT,
-        ISOLATION,
-        KILL
-    }
-
-    private record Fault(FaultKind kind, SimulatedHost host, int startMs, int endMs) {}
 
     private RecoveryFixture fixture;
     private RandomGenerator random;
@@ -78,12 +68,9 @@ class OverlappingFaultsTest {
         fixture.awaitReplication();
         fixture.awaitJobProgress();
 
-        List<Fault> faults = scheduleFaults(otherHosts, true);
-        long maxStallMs = hasKillDuringIsolation(faults)
-                ? FAULT_SPREAD_MS + MAX_FAULT_MS + REQUEST_TIMEOUT_MS
-                : MAX_LATER_STALL_MS;
-        assertThat(fixture.measureStallMs(FAULT_SPREAD_MS + maxStallMs + 1_000, 200))
-                .isLessThan(maxStallMs);
+        scheduleFaults(otherHosts, true);
+        assertThat(fixture.measureStallMs(FAULT_SPREAD_MS + MAX_LATER_STALL_MS + 1_000, 200))
+                .isLessThan(MAX_LATER_STALL_MS);
         fixture.awaitJobProgress();
         assertThat(readExceptions()).isEmpty();
     }
@@ -116,41 +103,25 @@ class OverlappingFaultsTest {
         scheduleAction(random.nextInt(1, 200), () -> sendEvents(events, writers));
     }
 
-    /** No client sees such a process close its connections, so a client may wait for its request timeout. */
-    private static boolean hasKillDuringIsolation(List<Fault> faults) {
-        Fault first = faults.get(0);
-        return first.kind == FaultKind.KILL
-                && faults.stream()
-                        .anyMatch(other -> other.kind == FaultKind.ISOLATION
-                                && other.host.equals(first.host)
-                                && other.startMs <= first.startMs
-                                && first.startMs < other.endMs);
-    }
-
-    private List<Fault> scheduleFaults(List<SimulatedHost> hosts, boolean mayRestart) {
-        List<Fault> faults = new ArrayList<>();
+    private void scheduleFaults(List<SimulatedHost> hosts, boolean mayRestart) {
         SimulatedNetwork network = fixture.simulator.getNetwork();
         for (int count = 0; count < 3; count++) {
             int index = random.nextInt(hosts.size());
             SimulatedHost host = hosts.get(index);
             SimulatedHost peer = hosts.get((index + 1) % hosts.size());
-            FaultKind kind = FaultKind.values()[random.nextInt(mayRestart && count == 0 ? 4 : 3)];
-            int startMs = random.nextInt(FAULT_SPREAD_MS);
-            Fault fault = new Fault(kind, host, startMs, startMs + random.nextInt(500, MAX_FAULT_MS));
-            faults.add(fault);
-            switch (kind) {
-                case PAUSE -> scheduleFault(fault, host::pauseProcess, host::resumeProcess);
-                case CUT -> scheduleFault(fault, () -> network.cutLink(host, peer), () -> network.healLink(host, peer));
-                case ISOLATION -> scheduleFault(fault, () -> network.isolateHost(host), network::healAllLinks);
-                case KILL -> scheduleFault(fault, host::killProcess, host::restartProcess);
+            switch (random.nextInt(mayRestart && count == 0 ? 4 : 3)) {
+                case 0 -> scheduleFault(host::pauseProcess, host::resumeProcess);
+                case 1 -> scheduleFault(() -> network.cutLink(host, peer), () -> network.healLink(host, peer));
+                case 2 -> scheduleFault(() -> network.isolateHost(host), network::healAllLinks);
+                default -> scheduleFault(host::killProcess, host::restartProcess);
             }
         }
-        return faults;
     }
 
-    private void scheduleFault(Fault fault, Runnable begin, Runnable end) {
-        scheduleAction(fault.startMs, begin);
-        scheduleAction(fault.endMs, end);
+    private void scheduleFault(Runnable begin, Runnable end) {
+        int delayMs = random.nextInt(FAULT_SPREAD_MS);
+        scheduleAction(delayMs, begin);
+        scheduleAction(delayMs + random.nextInt(500, MAX_FAULT_MS), end);
     }
 
     private void scheduleAction(long delayMs, Runnable action) {

@@ -135,6 +135,7 @@ public final class FaultDetector {
         peersById.forEach((peerId, peer) -> {
             if (!peerIds.contains(peerId)) {
                 recordUnreachability(peer);
+                resolveUnobservedEnd(peer, null);
                 inheritSilences(peerId);
             }
         });
@@ -261,6 +262,8 @@ public final class FaultDetector {
         return new NodeReport(
                 node.getIncarnation(),
                 pauses.getRunningTimeMs(),
+                node.getLoop().getHostUptimeMs(),
+                node.getLoop().getNetworkNamespaceId(),
                 availableShardIds,
                 shardsById.entrySet().stream()
                         .filter(entry -> nowMs - entry.getValue().reportedMs < RELAY_PERIOD_MS)
@@ -293,6 +296,9 @@ public final class FaultDetector {
             recordUnreachability(peer);
         }
         recordContact(peer, answer, false);
+        NetworkIdentity network = NetworkIdentity.createIdentity(node.findAddress(peerId), report, getTimeMs());
+        resolveUnobservedEnd(peer, network);
+        peer.network = network;
         peer.recordAnswer(report, pauses.getRunningTimeMs());
         if (report.producers() != null) {
             failovers.addReports(peer, report.producers());
@@ -414,7 +420,35 @@ public final class FaultDetector {
     /** The peer's earlier process is gone, or the peer was removed. If its host closed nothing, its silence continues for its clients. */
     private void recordUnreachability(PeerPresence peer) {
         if (peer.silence.mayBeUnreachable()) {
-            topicsById.values().forEach(topic -> continueSilence(topic, peer.silence.findSilenceMs()));
+            peer.unobservedEndMs = Math.max(peer.unobservedEndMs, getTimeMs() - peer.silence.findSilenceMs());
+        }
+    }
+
+    /**
+     * A host that has kept its TCP state has closed the connections of the ended process, and retransmits that until each
+     * client has it. So the silence ends like a network partition. But for a connection with unread data it sends one
+     * reset, which the partition may have dropped.
+     */
+    private void resolveUnobservedEnd(PeerPresence peer, @Nullable NetworkIdentity network) {
+        if (peer.unobservedEndMs == Long.MIN_VALUE) {
+            return;
+        }
+        boolean hasClosedConnections = !peer.hasUnreadData && network != null && network.isSameNetwork(peer.network);
+        for (TopicFaults topic : topicsById.values()) {
+            if (hasClosedConnections) {
+                topic.recordFault(Fault.RECONNECT, getTimeMs());
+            } else {
+                topic.recordUnreachability(peer.unobservedEndMs);
+            }
+        }
+        peer.unobservedEndMs = Long.MIN_VALUE;
+    }
+
+    /** The peer's host has acknowledged data that its process has not answered. */
+    public void recordUnreadData(String peerId) {
+        PeerPresence peer = peersById.get(peerId);
+        if (peer != null) {
+            peer.hasUnreadData = true;
         }
     }
 
@@ -513,9 +547,11 @@ public final class FaultDetector {
 
     private long findFormerSilenceMs(TopicFaults topic) {
         long nowMs = getTimeMs();
-        long silenceMs = topic.unreachableSinceMs > nowMs - UNREACHABLE_HISTORY_MS
-                ? nowMs - topic.unreachableSinceMs
-                : NO_SILENCE;
+        long startMs = topic.unreachableSinceMs;
+        for (PeerPresence peer : peersById.values()) {
+            startMs = Math.max(startMs, peer.unobservedEndMs);
+        }
+        long silenceMs = startMs > nowMs - UNREACHABLE_HISTORY_MS ? nowMs - startMs : NO_SILENCE;
         return Math.min(silenceMs, formerAddresses.findSilenceMs());
     }
 

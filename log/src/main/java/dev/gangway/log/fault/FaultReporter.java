@@ -176,6 +176,8 @@ public final class FaultReporter {
                 occurred.contains(Fault.UNAVAILABLE) ? topic.unavailableMs : unavailableMs);
         delayMs = Math.min(Math.max(delayMs, queueDelayMs), FaultReport.MAX_DELAY_MS);
         delayMs = Math.max(delayMs, occurred.contains(Fault.REFUSAL) ? topic.refusedAgeMs : 0);
+        // The stall may have begun during the previous one, whose hold can expire before this one ends.
+        addIf(occurred, Fault.DELAY, !wasDelayed && ongoing.contains(Fault.DELAY));
         return new FaultReport(ongoing, occurred, irregular, delayMs, silenceMs == NO_SILENCE ? 0 : silenceMs);
     }
 

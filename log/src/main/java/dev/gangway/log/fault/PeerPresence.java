@@ -3,6 +3,7 @@ package dev.gangway.log.fault;
 import dev.gangway.log.replication.NodeReport;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What this node observes of another log node on its own connection. Times are running times. */
 final class PeerPresence {
@@ -20,6 +21,16 @@ final class PeerPresence {
 
     long rosterTimeMs = Long.MIN_VALUE;
 
+    /** The monotonic start of a silence in which the peer's process has ended, until its next process answers. */
+    long unobservedEndMs = Long.MIN_VALUE;
+
+    /** That of the last answer. */
+    @Nullable
+    NetworkIdentity network;
+
+    /** Whether the peer's host has acknowledged data since the last answer, as for a paused process. */
+    boolean hasUnreadData;
+
     private long lastAnswerMs;
     private long incarnation;
     private boolean ended;
@@ -35,6 +46,7 @@ final class PeerPresence {
         lastAnswerMs = nowMs;
         incarnation = report.incarnation();
         ended = false;
+        hasUnreadData = false;
         endContradicted = false;
     }
 

@@ -42,7 +42,8 @@ public record NodeServices(
                     faults.addReport(peerId, pong.pingSentNs(), pong.report());
                 },
                 faults::recordPeerEnd,
-                faults::recordConnectTimeout);
+                faults::recordConnectTimeout,
+                faults::recordUnreadData);
         return new NodeServices(node, clock, faults, new DiskBudget(disk, diskLimitBytes), peers, new Semaphore(1));
     }
 

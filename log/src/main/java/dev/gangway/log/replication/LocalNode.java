@@ -121,8 +121,7 @@ public final class LocalNode {
         return scrubRate;
     }
 
-    @Nullable
-    Address findAddress(String nodeId) {
+    public @Nullable Address findAddress(String nodeId) {
         for (LogNodeInfo node : topology.nodes()) {
             if (node.id().equals(nodeId)) {
                 return node.address();

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  * What a log node tells its peers about the input topics.
  *
  * @param runningTimeMs the time since the start of this incarnation, without its pauses
+ * @param hostUptimeMs {@link Long#MAX_VALUE} if it is unknown
+ * @param networkNamespaceId 0 if it is unknown
  * @param availableShardIds the input shards that it leads and that accept producers' batches
  * @param relayedShardIds the input shards that other nodes have just reported to it as available, so that one broken
  *     link is not taken for a fault
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 public record NodeReport(
         long incarnation,
         long runningTimeMs,
+        long hostUptimeMs,
+        long networkNamespaceId,
         List<Integer> availableShardIds,
         List<Integer> relayedShardIds,
         List<PeerState> peers,

@@ -108,6 +108,7 @@ final class PingFormats {
 
     private static void writeReport(ByteBuf out, NodeReport report) {
         out.writeLong(report.incarnation()).writeLong(report.runningTimeMs());
+        out.writeLong(report.hostUptimeMs()).writeLong(report.networkNamespaceId());
         writeIds(out, report.availableShardIds());
         writeIds(out, report.relayedShardIds());
         PEER_STATE.writeList(out, report.peers());
@@ -120,6 +121,8 @@ final class PingFormats {
 
     private static NodeReport readReport(ByteBuf in) {
         return new NodeReport(
+                in.readLong(),
+                in.readLong(),
                 in.readLong(),
                 in.readLong(),
                 readIds(in),

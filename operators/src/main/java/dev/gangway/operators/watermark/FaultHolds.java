@@ -94,8 +94,7 @@ final class FaultHolds {
             if (fault == Fault.SILENT_NODE && report.separatesSilences()) {
                 observeSilence(report, sinceMs, timeMs);
             } else if (report.containsFault(fault) && findOngoingHold(fault) == null) {
-                long holdStartMs = fault == Fault.REFUSAL ? Math.min(sinceMs, findCreationMs(report, timeMs)) : sinceMs;
-                addHold(new Hold(fault, holdStartMs, timeMs), report);
+                addHold(new Hold(fault, Math.min(sinceMs, findStartMs(fault, report, timeMs)), timeMs), report);
             }
         }
         // Newest first, so that a silence ends before the earlier one that contains it.
@@ -130,10 +129,19 @@ final class FaultHolds {
         addHold(hold, report);
     }
 
-    /** When the refused batch was created. A node that resumes may refuse its backlog for longer than any wait. */
-    private long findCreationMs(FaultReport report, long timeMs) {
-        long creationMs = timeMs - report.delayMs();
-        return report.delayMs() != FaultReport.MAX_DELAY_MS ? creationMs : Math.min(creationMs, getEarliestStartMs());
+    /**
+     * When the refused batch was created, or the stalled commit began; otherwise {@code timeMs}. A node that resumes may refuse
+     * its backlog for longer than any wait.
+     */
+    private long findStartMs(Fault fault, FaultReport report, long timeMs) {
+        boolean isStall = !report.legacy()
+                && report.ongoing().contains(fault)
+                && report.occurred().contains(fault);
+        if (fault != Fault.REFUSAL && !(fault == Fault.DELAY && isStall)) {
+            return timeMs;
+        }
+        long startMs = timeMs - report.delayMs();
+        return report.delayMs() != FaultReport.MAX_DELAY_MS ? startMs : Math.min(startMs, getEarliestStartMs());
     }
 
     /** A fault that ends, explains or prolongs another concerns the same waiting producers, so it takes over its start. */

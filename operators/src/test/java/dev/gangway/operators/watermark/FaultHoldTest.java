@@ -45,6 +45,19 @@ class FaultHoldTest extends PartitionDriver {
         assertFollowsClock();
     }
 
+    /** Release 0.5.0 did not list an ongoing stall as occurred, and its reports keep their watermarks. */
+    @ParameterizedTest
+    @CsvSource({"true, 50", "false, 400"})
+    void stallThatOutlastsThePreviousWaitHoldsFromItsOwnStart(boolean listsStart, long expectedHoldMs) {
+        flags = 0;
+        reportOngoingFaults(Fault.DELAY);
+        reportFaults(399, new FaultReport(Set.of(), Set.of(), true, 0, 0));
+        Set<Fault> delay = Set.of(Fault.DELAY);
+        reportFaults(10, new FaultReport(delay, listsStart ? delay : Set.of(), true, 360, 0));
+        advanceTime(2_000);
+        assertHeldAt(startMs + expectedHoldMs);
+    }
+
     @Test
     void freshRecordEndsNoHold() {
         flags = 0;

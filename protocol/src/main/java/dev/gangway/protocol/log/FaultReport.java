@@ -10,7 +10,8 @@ import java.util.Set;
  * <p>Stored layout, from the lowest bit: ongoing (9 bits), separatesSilences (1), occurred (9), whether delayMs is stored in
  * units of 10 ms (1), irregularProducers (1), delayMs (15), silenceMs (27), and a bit that release 0.3.0 left clear. Longer durations are clamped.
  *
- * @param occurred the faults that ended since the previous report, which may not have listed them
+ * @param occurred the faults that ended since the previous report, which may not have listed them. A {@code DELAY} that is also
+ *     ongoing began {@code delayMs} ago; release 0.5.0 and earlier stored no fault in both sets
  * @param irregularProducers whether the topic has recently had a producer that omits partitions, which a partition's
  *     reader may never have seen
  * @param delayMs the longest known duration of a listed {@code DELAY} or {@code UNAVAILABLE}, or age of a batch with a {@code REFUSAL}
