@@ -61,7 +61,10 @@ public final class Coordinator {
         this.config = config;
         this.environment = environment;
         this.log = log;
-        coordinators = new CoordinatorGroup(config.nodeId(), config.addresses(), log, new AtomicBoolean());
+        coordinators = new CoordinatorGroup(
+                config.nodeId(), config.addresses(), log, new AtomicBoolean(), environment.loop()::readProcessUsage);
+        // The first call starts the measurement.
+        environment.loop().readProcessUsage();
         redirector = new NodeRedirector(config.nodeId(), environment, this::findLeaderAddress);
         stateMachine = new MetadataStateMachine(
                 log, () -> environment.loop().getRandom().nextLong(), this::beginTerm);

@@ -1,6 +1,7 @@
 package dev.gangway.runtime;
 
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thread with its clocks, timers and random source. All protocol state belongs to exactly one event loop. An
@@ -22,6 +23,11 @@ public interface EventLoop {
     /** Unique among the network namespaces since the host's last boot, or 0 if that is unknown. */
     default long getNetworkNamespaceId() {
         return 0;
+    }
+
+    /** Changes every few seconds. Null if it is unknown, as in the seconds after the first call. */
+    default @Nullable ProcessUsage readProcessUsage() {
+        return null;
     }
 
     /** Enqueues {@code task}. Tasks run in submission order. This is the only method that other threads may call. */

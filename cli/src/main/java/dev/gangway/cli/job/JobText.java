@@ -183,6 +183,10 @@ final class JobText {
                                         Locale.ROOT, "P50 %.0f ms, P99 %.0f ms", latency.p50Ms(), latency.p99Ms()))
                 .addRow("Steps, P50/P99 ms:", metrics.stepLatencies().isEmpty() ? UNKNOWN : formatSteps(metrics))
                 .addRow("State size:", stateBytes == null ? UNKNOWN : ByteSize.formatBytes(stateBytes));
+        Double backfillRatio = metrics.backfillRatio();
+        if (backfillRatio != null) {
+            summary.addRow("Backfill:", (int) (100 * backfillRatio) + "% of the records have their rows");
+        }
         if (metrics.coveringOutOfOrdernessMs() != null) {
             summary.addRow(
                     "Late events:",

@@ -71,7 +71,10 @@ public final class AttemptDriver {
         deployment = Deployments.buildDeployment(store.getCommitted(), job, fixedIntervalMs);
         group.members().forEach(member -> incarnations.put(member.workerId(), member.incarnation()));
         metrics = new AttemptMetrics(
-                clock, deployment, new BarrierInterval(deployment.barrierIntervalMs(), fixedIntervalMs > 0));
+                clock,
+                deployment,
+                new BarrierInterval(deployment.barrierIntervalMs(), fixedIntervalMs > 0),
+                job.progress().counts().countRecords());
         restartTimer = new RestartTimer(clock, job);
         hasAdvanced = job.state() == JobState.RUNNING;
         if (!hasAdvanced) {

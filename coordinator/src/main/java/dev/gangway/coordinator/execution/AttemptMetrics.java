@@ -49,6 +49,7 @@ public final class AttemptMetrics {
     private final LeaderClock clock;
     private final Deployment deployment;
     private final BarrierInterval barrierInterval;
+    private final long initialRecordCount;
 
     private final StepLatencies steps;
 
@@ -61,7 +62,8 @@ public final class AttemptMetrics {
     private final RecentMaximum recentIdleLagsMs;
     private long emittedWatermark = Watermarks.MIN;
 
-    AttemptMetrics(LeaderClock clock, Deployment deployment, BarrierInterval barrierInterval) {
+    AttemptMetrics(LeaderClock clock, Deployment deployment, BarrierInterval barrierInterval, long initialRecordCount) {
+        this.initialRecordCount = initialRecordCount;
         this.barrierInterval = barrierInterval;
         this.clock = clock;
         this.deployment = deployment;
@@ -77,6 +79,9 @@ public final class AttemptMetrics {
     public JobMetrics summarizeMetrics(Job job, boolean inputAvailable) {
         long watermark = job.findRowWatermark();
         RecordCounts counts = job.progress().counts();
+        HotSpots hotSpots = new HotSpots(
+                deployment,
+                hasAllSamples() ? samples.values().stream().map(Sample::metrics).toList() : List.of());
         return new JobMetrics(
                 counts.valid() - counts.late(),
                 counts.late(),
@@ -96,7 +101,20 @@ public final class AttemptMetrics {
                 outputLatenciesMs.summarizeLatency(1),
                 steps.summarizeSteps(),
                 findSlowestWorker(),
-                findCoveringOutOfOrdernessMs());
+                findCoveringOutOfOrdernessMs(),
+                hotSpots.listPartitions(),
+                hotSpots.listKeyGroups(),
+                computeBackfillRatio(counts));
+    }
+
+    private @Nullable Double computeBackfillRatio(RecordCounts counts) {
+        Long attemptCount = sumMetric(metrics -> metrics.recordCount() + metrics.inputLag());
+        if (attemptCount == null
+                || attemptCount == 0
+                || deployment.spec().source().mode() != JobSpec.Mode.BACKFILL) {
+            return null;
+        }
+        return Math.min(1, (double) counts.countRecords() / (double) (initialRecordCount + attemptCount));
     }
 
     private @Nullable Long findCoveringOutOfOrdernessMs() {

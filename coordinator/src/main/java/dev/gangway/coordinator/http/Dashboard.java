@@ -27,6 +27,7 @@ final class Dashboard {
             "chart.js", "text/javascript",
             "coordinators.js", "text/javascript",
             "history.js", "text/javascript",
+            "capacity.js", "text/javascript",
             "nodes.js", "text/javascript",
             "stages.js", "text/javascript");
 

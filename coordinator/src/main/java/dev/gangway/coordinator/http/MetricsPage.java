@@ -8,6 +8,7 @@ import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.protocol.admin.Timeliness;
 import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.log.WatermarkHold;
+import dev.gangway.runtime.ProcessUsage;
 import dev.gangway.runtime.tls.TlsCredentials;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.prometheus.metrics.model.snapshots.Labels;
@@ -83,6 +84,18 @@ final class MetricsPage {
                 "1 for the current state of the node",
                 labels.add("state", node.state().name()),
                 true);
+        ProcessUsage usage = node.usage();
+        if (usage != null) {
+            metrics.addGauge("node_cpu_cores", "Recent CPU time per elapsed time", labels, usage.cpuCores());
+            metrics.addGauge("node_cpu_limit_cores", "The cores that the JVM may use", labels, usage.coreCount());
+            metrics.addGauge(
+                    "node_busiest_thread_ratio",
+                    "Recent CPU use of the busiest thread",
+                    labels,
+                    usage.busiestThreadRatio());
+            metrics.addGauge("node_heap_bytes", "Used heap, garbage included", labels, usage.heapBytes());
+            metrics.addGauge("node_heap_limit_bytes", "The largest heap", labels, usage.heapLimitBytes());
+        }
         if (!node.alive() || node.role() == NodeStatus.NodeRole.COORDINATOR) {
             return;
         }

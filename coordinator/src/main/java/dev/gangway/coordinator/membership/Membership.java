@@ -346,6 +346,9 @@ public final class Membership {
         } else if (message instanceof NodeMessage.LogHeartbeat heartbeat && session instanceof LogSession log) {
             session.setClockOffsetMs(heartbeat.wallClockMs() - clock.getWallClockMs());
             log.recordHeartbeat(heartbeat, liveness.lastReceivedMs);
+        } else if (message instanceof NodeMessage.UsageReport report) {
+            session.setUsage(report.usage());
+            return;
         } else if (message instanceof NodeMessage.Unreachable report) {
             Session target = sessions.get(report.nodeId());
             if (target != null) {

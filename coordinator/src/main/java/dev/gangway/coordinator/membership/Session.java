@@ -2,6 +2,7 @@ package dev.gangway.coordinator.membership;
 
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.CoordinatorSession;
+import dev.gangway.runtime.ProcessUsage;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -24,6 +25,7 @@ public abstract sealed class Session permits WorkerSession, LogSession {
     private long longestGapMs;
 
     private long clockOffsetMs;
+    private @Nullable ProcessUsage usage;
 
     Session(NodeConnection connection, String nodeId, long incarnation, String host, long nowMs) {
         this.connection = connection;
@@ -31,6 +33,14 @@ public abstract sealed class Session permits WorkerSession, LogSession {
         this.incarnation = incarnation;
         this.host = host;
         liveness = new Liveness(nowMs);
+    }
+
+    public final @Nullable ProcessUsage getUsage() {
+        return usage;
+    }
+
+    final void setUsage(ProcessUsage usage) {
+        this.usage = usage;
     }
 
     /** Encodes {@code message} once for all {@code sessions}. */

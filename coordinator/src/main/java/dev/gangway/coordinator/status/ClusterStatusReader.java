@@ -226,7 +226,8 @@ public final class ClusterStatusReader {
                 0,
                 null,
                 0,
-                null);
+                null,
+                leader ? coordinators.localUsage().get() : null);
     }
 
     private NodeStatus describeWorker(WorkerRecord worker, int usedSlots, long stateBytes) {
@@ -255,7 +256,8 @@ public final class ClusterStatusReader {
                 session == null ? 0 : session.getClockOffsetMs(),
                 null,
                 0,
-                session == null ? null : session.getCertificateExpiryMs());
+                session == null ? null : session.getCertificateExpiryMs(),
+                session == null ? null : session.getUsage());
     }
 
     private NodeStatus describeLogNode(LogNodeRecord node) {
@@ -289,7 +291,8 @@ public final class ClusterStatusReader {
                 session == null ? 0 : session.getClockOffsetMs(),
                 session == null ? null : session.getHeartbeat().disk().remainingMs(),
                 session == null ? 0 : session.getHeartbeat().findKnownClockErrorMs(),
-                session == null ? null : session.getCertificateExpiryMs());
+                session == null ? null : session.getCertificateExpiryMs(),
+                session == null ? null : session.getUsage());
     }
 
     private State findState(String nodeId, NodeMode mode, @Nullable Session session, boolean recovering) {

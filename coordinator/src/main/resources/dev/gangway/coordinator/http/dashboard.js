@@ -1,4 +1,5 @@
 // Polls the coordinator once a second and renders the page.
+import {renderHotSpots} from './capacity.js';
 import {createChart} from './chart.js';
 import {createCoordinatorLinks, probeOtherCoordinators} from './coordinators.js';
 import {
@@ -112,7 +113,8 @@ function createTiles(job) {
   }
   return [
     stateTile,
-    createTile('Output latency, P99', formatDuration(metrics.output_latency?.p99_ms),
+    metrics.backfill_ratio !== null ? createTile('Backfill', formatPercent(Math.min(metrics.backfill_ratio, 0.99)), 'of the records have their rows')
+    : createTile('Output latency, P99', formatDuration(metrics.output_latency?.p99_ms),
       metrics.commit_latency === null ? 'no rows became durable recently'
         : `commit ${formatDuration(metrics.commit_latency.p99_ms)}, epoch ${formatDuration(metrics.epoch_interval_ms)}`),
     createTile('Records per second', formatCount(metrics.records_per_second), `unread: ${formatCount(metrics.input_lag)}`),
@@ -149,6 +151,7 @@ function renderJob(job, model) {
   updateContent('stages', createStageGraph(job));
   updateContent('charts', ...CHARTS.map(chart => createChart(chart, model.samples, job.recent_restarts, model.time_ms)));
   renderCopies(job);
+  renderHotSpots(job);
 }
 
 function renderCluster(model) {

@@ -1,9 +1,9 @@
 // Slots and node health: one cell for each worker, and one row for each other node.
+import {HIGH_RATIO, computeCpuRatio, createBusiestWorkers, createBytesText, createCpuText} from './capacity.js';
 import {
   createElement, createHeading, createRow, createTable, createText, formatBytes, formatDuration, updateContent,
 } from './elements.js';
 
-const HIGH_MEMORY_RATIO = 0.85;
 const MAX_LISTED_PROBLEMS = 10;
 
 function selectSeverity(node) {
@@ -20,15 +20,20 @@ function selectLabels(workers) {
   return numbers.includes(undefined) || new Set(numbers).size < workers.length ? workers.map(worker => worker.id) : numbers;
 }
 
+function createBar(className, ratio) {
+  const bar = createElement('div', {class: ratio >= HIGH_RATIO ? `${className} high` : className});
+  bar.style.width = `${Math.min(100, 100 * ratio)}%`;
+  return bar;
+}
+
 function createWorkerCell(worker, label) {
   const memoryRatio = worker.memory_limit_bytes > 0 ? worker.state_bytes / worker.memory_limit_bytes : 0;
-  const memoryBar = createElement('div', {class: memoryRatio >= HIGH_MEMORY_RATIO ? 'memory high' : 'memory'});
-  memoryBar.style.width = `${Math.min(100, 100 * memoryRatio)}%`;
   const title = `${worker.id} on ${worker.host}: ${worker.state}\n`
     + `${worker.used_slot_count} of ${worker.slot_count} slots\n`
-    + (worker.alive ? `state ${formatBytes(worker.state_bytes)} of ${formatBytes(worker.memory_limit_bytes)}` : '');
+    + (worker.alive ? `state ${formatBytes(worker.state_bytes)} of ${formatBytes(worker.memory_limit_bytes)}` : '')
+    + (worker.usage === null ? '' : `\nCPU cores ${createCpuText(worker).textContent}`);
   const className = worker.state !== 'UP' ? selectSeverity(worker) : worker.used_slot_count > 0 ? 'used' : '';
-  return createElement('div', {class: `worker ${className}`, 'data-key': worker.id, title}, label, memoryBar);
+  return createElement('div', {class: `worker ${className}`, 'data-key': worker.id, title}, label, createBar('cpu', computeCpuRatio(worker)), createBar('memory', memoryRatio));
 }
 
 function renderWorkers(cluster) {
@@ -40,8 +45,9 @@ function renderWorkers(cluster) {
   const labels = selectLabels(workers);
   updateContent('workers',
     createHeading('Workers', `${workers.length - problems.length} of ${workers.length} up · `
-      + `${cluster.free_slots} of ${cluster.total_slots} slots free · shaded: has tasks · bar: memory`),
+      + `${cluster.free_slots} of ${cluster.total_slots} slots free · shaded: has tasks · bars: CPU, memory`),
     createElement('div', {class: 'worker-grid'}, ...workers.map((worker, index) => createWorkerCell(worker, labels[index]))),
+    createBusiestWorkers(workers),
     problems.length > 0 ? createTable(['Worker', 'State', 'Detail'], problemRows) : '');
 }
 
@@ -52,7 +58,9 @@ function createServerRow(node) {
     node.id,
     createStateText(node),
     node.role === 'log' ? `leads ${node.led_shard_count} of ${node.replica_count}` : coordinatorRole,
-    formatLogValue(formatBytes(node.free_disk_bytes)),
+    createCpuText(node),
+    node.usage === null ? '' : `${formatBytes(node.usage.heap_bytes)} of ${formatBytes(node.usage.heap_limit_bytes)}`,
+    formatLogValue(createBytesText(node.total_disk_bytes - node.free_disk_bytes, node.total_disk_bytes)),
     formatLogValue(node.disk_remaining_ms === null ? 'no growth' : formatDuration(node.disk_remaining_ms)),
     formatLogValue(formatDuration(node.clock_offset_ms)),
     node.detail ?? '',
@@ -78,7 +86,7 @@ function renderServers(cluster) {
   }
   const shardRows = createShardRows(cluster.shards);
   updateContent('servers', heading, createTable(
-    ['Node', 'State', 'Role', 'Free disk', 'Disk lasts', 'Clock offset', 'Detail'],
+    ['Node', 'State', 'Role', 'CPU cores', 'Heap', 'Disk', 'Disk lasts', 'Clock offset', 'Detail'],
     cluster.nodes.filter(node => node.role !== 'worker').map(createServerRow)),
     shardRows.length > 0 ? createTable(['Shards', 'Replicas'], shardRows) : '');
 }

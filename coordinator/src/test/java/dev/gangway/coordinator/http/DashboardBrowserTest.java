@@ -50,6 +50,10 @@ class DashboardBrowserTest {
                             "merchant-counts",
                             "2M/s",
                             "wait 14%",
+                            "partition 7",
+                            "key group 31",
+                            "<span class=\"bad\">1.25 of 8, thread 97%</span>",
+                            "60 GiB of 100 GiB",
                             "connection closed");
             assertThat(page).contains("class=\"restart\"");
             assertThat(page)

@@ -12,6 +12,7 @@ import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.cluster.RecoveryReport;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.log.WatermarkHold;
+import dev.gangway.runtime.ProcessUsage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -93,7 +94,10 @@ final class StatusFixtures {
                 2,
                 role == NodeStatus.NodeRole.LOG ? Long.valueOf(172_800_000) : null,
                 0,
-                1_900_000_000_000L);
+                1_900_000_000_000L,
+                state == NodeStatus.State.DOWN
+                        ? null
+                        : new ProcessUsage(1.25, 8, id.equals("worker-1") ? 0.97 : 0.4, GIB / 4, GIB));
     }
 
     /** The counters grow with {@code elapsedS}. */
@@ -131,6 +135,9 @@ final class StatusFixtures {
                         null,
                         Map.of(),
                         null,
+                        null,
+                        List.of(),
+                        List.of(),
                         null)
                 : new JobMetrics(
                         recordCount,
@@ -151,7 +158,10 @@ final class StatusFixtures {
                         outputLatency,
                         Map.of("append", new JobMetrics.Latency(4, 9, 12)),
                         null,
-                        180L);
+                        180L,
+                        List.of(new JobMetrics.HotSpot(null, 7, "worker-1", 1.6e6, 0.8)),
+                        List.of(new JobMetrics.HotSpot("card-counts", 31, "worker-2", 1e6, 0.5)),
+                        null);
         List<JobStatus.Stage> stages = List.of(
                 new JobStatus.Stage(
                         0, "deduplicate", "event_id", "unique-authorizations", recordCount * 99 / 100, 1.98e6),

@@ -5,6 +5,7 @@ import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.PendingRecords;
 import dev.gangway.operators.state.StageInput;
 import dev.gangway.protocol.job.CanonicalPosition;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The logic and the buffers of a stage, which the key groups of one member and attempt share. */
@@ -34,6 +35,11 @@ public interface StageOperator {
     /** The number of rows that {@link #processRecords} has produced. */
     default long getRowCount() {
         return 0;
+    }
+
+    /** By key group, the events that a window stage has received. */
+    default Map<Integer, Long> copyEventCounts() {
+        return Map.of();
     }
 
     /** The largest distance of a late event that it has reported behind the event's watermark, or 0. */

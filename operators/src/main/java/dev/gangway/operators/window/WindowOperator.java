@@ -11,6 +11,8 @@ import dev.gangway.operators.state.StateEntry;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,8 @@ final class WindowOperator implements StageOperator {
     private final int[] firstEntries = new int[Watermarks.STEP_MS];
     private int[] nextEntries = new int[0];
     private long stepStart;
+    private long eventCount;
+    private long[] eventCountsByKeyGroup = new long[0];
     private long maxBytes = MAX_BUFFERED_BYTES;
 
     WindowOperator(JobSpec.Window window) {
@@ -57,6 +61,22 @@ final class WindowOperator implements StageOperator {
         }
         writeEntries(Watermarks.STEP_MS);
         changelogWriter.finishBatch();
+        if (keyGroup >= eventCountsByKeyGroup.length) {
+            eventCountsByKeyGroup = Arrays.copyOf(eventCountsByKeyGroup, keyGroup + 1);
+        }
+        eventCountsByKeyGroup[keyGroup] += eventCount;
+        eventCount = 0;
+    }
+
+    @Override
+    public Map<Integer, Long> copyEventCounts() {
+        Map<Integer, Long> counts = new TreeMap<>();
+        for (int keyGroup = 0; keyGroup < eventCountsByKeyGroup.length; keyGroup++) {
+            if (eventCountsByKeyGroup[keyGroup] > 0) {
+                counts.put(keyGroup, eventCountsByKeyGroup[keyGroup]);
+            }
+        }
+        return counts;
     }
 
     private void addRun(byte[] array, int record, int end) {
@@ -70,6 +90,7 @@ final class WindowOperator implements StageOperator {
         }
         for (int offset = record + WindowRouter.ENTRIES_OFFSET; offset < end; ) {
             offset = entry.decodeEntry(array, offset, baseTime);
+            eventCount += Increments.isLate(entry.getValue()) ? 1 : Increments.getOnTimeCount(entry.getValue());
             addEntry(entry.getTime(), entry.getValue(), array, entry.getKeyOffset(), entry.getKeyLength());
         }
     }

@@ -1,5 +1,6 @@
 package dev.gangway.protocol.admin;
 
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * @param stepLatencies that age when the source sends the barrier, then each step until its rows are durable; only the known ones
  * @param slowestWorker the worker whose operators took far longer than the median member's for most of the recent barriers; usually null
  * @param coveringOutOfOrdernessMs the {@code max_out_of_orderness} with which no event of this attempt would have been late; null if none was
+ * @param hottestPartitions up to three, with the most events first; empty while unknown
+ * @param hottestKeyGroups likewise, for each window stage
+ * @param backfillRatio the share of a backfill's records whose rows are written; null for a live job
  */
 public record JobMetrics(
         long onTimeCount,
@@ -39,7 +43,19 @@ public record JobMetrics(
         @Nullable Latency outputLatency,
         Map<String, Latency> stepLatencies,
         @Nullable String slowestWorker,
-        @Nullable Long coveringOutOfOrdernessMs) {
+        @Nullable Long coveringOutOfOrdernessMs,
+        List<HotSpot> hottestPartitions,
+        List<HotSpot> hottestKeyGroups,
+        @Nullable Double backfillRatio) {
+
+    /**
+     * An input partition, or a key group of a window stage.
+     *
+     * @param outputTopic of the stage; null for a partition
+     * @param share of the events of the input or the stage
+     */
+    public record HotSpot(
+            @Nullable String outputTopic, int index, String worker, double eventsPerSecond, double share) {}
 
     /** Percentiles over the slowest barrier of each recent epoch. */
     public record Latency(double p50Ms, double p99Ms, double maxMs) {}

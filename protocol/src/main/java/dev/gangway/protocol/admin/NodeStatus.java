@@ -1,6 +1,7 @@
 package dev.gangway.protocol.admin;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.gangway.runtime.ProcessUsage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param diskRemainingMs at the recent growth, the time until a log node has no space for some topic; null without growth
  * @param logClockErrorMs a log node's wall clock minus the log's clock; 0 if they agree
  * @param certificateExpiryMs of the certificate with which a worker or log node is connected; null without one
+ * @param usage null for a standby coordinator, and until a node's first report
  */
 public record NodeStatus(
         String id,
@@ -35,7 +37,8 @@ public record NodeStatus(
         long clockOffsetMs,
         @Nullable Long diskRemainingMs,
         long logClockErrorMs,
-        @Nullable Long certificateExpiryMs) {
+        @Nullable Long certificateExpiryMs,
+        @Nullable ProcessUsage usage) {
     public enum NodeRole {
         @JsonProperty("coordinator")
         COORDINATOR,

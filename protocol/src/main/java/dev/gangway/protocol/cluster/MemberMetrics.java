@@ -1,6 +1,7 @@
 package dev.gangway.protocol.cluster;
 
 import dev.gangway.protocol.log.WatermarkHold;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxLatenessMs the largest distance of a late canonical copy behind its watermark, or 0
  * @param backpressureNs time during which the sources waited for shuffle credits
  * @param busyNs time spent in operators
+ * @param loads the highest of each stage, and of the input
  */
 public record MemberMetrics(
         int memberIndex,
@@ -27,4 +29,17 @@ public record MemberMetrics(
         long retainedIdCount,
         long stateBytes,
         long backpressureNs,
-        long busyNs) {}
+        long busyNs,
+        List<Load> loads) {
+    /**
+     * The recent events of one input partition, or of one key group of a window stage.
+     *
+     * @param memberPerSecond those of all the member's partitions, or key groups of that stage
+     */
+    public record Load(int stageId, int index, double perSecond, double memberPerSecond) {
+        /** The {@code stageId} of a partition. */
+        public static final int INPUT = -1;
+
+        public static final int MAX_COUNT_PER_STAGE = 3;
+    }
+}

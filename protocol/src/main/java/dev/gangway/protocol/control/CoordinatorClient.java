@@ -5,6 +5,7 @@ import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.EventLoop;
 import dev.gangway.runtime.Network;
+import dev.gangway.runtime.ProcessUsage;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -66,6 +67,7 @@ public final class CoordinatorClient implements CoordinatorSession {
     private boolean probeOpensFrame;
 
     private int queryCount;
+    private @Nullable ProcessUsage reportedUsage;
 
     /** Of the last registration, which precedes any silence. */
     private String nodeId = "";
@@ -81,6 +83,7 @@ public final class CoordinatorClient implements CoordinatorSession {
         this.coordinators = List.copyOf(coordinators);
         this.listener = listener;
         address = coordinators.get(0);
+        reportedUsage = loop.readProcessUsage();
     }
 
     /** The listener is not called before this method returns. */
@@ -104,6 +107,17 @@ public final class CoordinatorClient implements CoordinatorSession {
         } else {
             probeOpensFrame = false;
             connection.sendFrame(NodeMessage.CODEC.encodeMessage(network.getAllocator(), message));
+            if (message instanceof NodeMessage.WorkerHeartbeat || message instanceof NodeMessage.LogHeartbeat) {
+                reportUsage();
+            }
+        }
+    }
+
+    private void reportUsage() {
+        ProcessUsage usage = loop.readProcessUsage();
+        if (usage != null && !usage.equals(reportedUsage)) {
+            reportedUsage = usage;
+            sendMessage(new NodeMessage.UsageReport(usage));
         }
     }
 

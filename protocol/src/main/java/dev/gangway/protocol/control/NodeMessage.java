@@ -14,6 +14,7 @@ import dev.gangway.protocol.log.LogPosition;
 import dev.gangway.protocol.wire.MessageCodec;
 import dev.gangway.protocol.wire.VersionRange;
 import dev.gangway.runtime.Address;
+import dev.gangway.runtime.ProcessUsage;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +48,10 @@ public sealed interface NodeMessage {
                     FindLeader.class,
                     Unreachable.class,
                     FetchVersions.class,
-                    FetchJobWatermark.class));
+                    FetchJobWatermark.class,
+                    UsageReport.class));
+
+    record UsageReport(ProcessUsage usage) implements NodeMessage {}
 
     /** The first message of a connection. */
     sealed interface Registration extends NodeMessage {

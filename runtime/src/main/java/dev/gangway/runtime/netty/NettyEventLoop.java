@@ -1,6 +1,7 @@
 package dev.gangway.runtime.netty;
 
 import dev.gangway.runtime.EventLoop;
+import dev.gangway.runtime.ProcessUsage;
 import io.netty.channel.IoEventLoop;
 import io.netty.util.concurrent.Future;
 import java.security.SecureRandom;
@@ -11,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,6 +57,11 @@ final class NettyEventLoop implements EventLoop {
     @Override
     public long getNetworkNamespaceId() {
         return NetworkNamespace.readCookie();
+    }
+
+    @Override
+    public @Nullable ProcessUsage readProcessUsage() {
+        return ProcessMeter.INSTANCE.readUsage();
     }
 
     @Override

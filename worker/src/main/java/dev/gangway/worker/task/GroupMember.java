@@ -127,7 +127,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
             source = new SourceTask(this, stopwatch, input, budget);
             stages = new PlanTasks(this, changelog, stopwatch, replicas, budget);
             epochs = new EpochReporter(this, source, stages, stopwatch);
-            meter = new MemberMeter(memberIndex, source, stages);
+            meter = new MemberMeter(services.loop(), memberIndex, source, stages);
         } catch (RuntimeException | StackOverflowError error) {
             shuffle.close();
             memory.close();

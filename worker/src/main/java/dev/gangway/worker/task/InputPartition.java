@@ -20,6 +20,10 @@ final class InputPartition {
         return reader;
     }
 
+    long getLogEndOffset() {
+        return logEndOffset;
+    }
+
     /** Call it once the response that reports {@code endOffset} is decoded. */
     void setLogEndOffset(long endOffset) {
         logEndOffset = endOffset;

@@ -2,21 +2,26 @@ package dev.gangway.worker.task;
 
 import dev.gangway.protocol.cluster.MemberMetrics;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.runtime.EventLoop;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** Reads the metrics of one member's tasks. */
 final class MemberMeter {
+    private final EventLoop loop;
     private final int memberIndex;
     private final SourceTask source;
     private final PlanTasks stages;
+    private final LoadMeter loads = new LoadMeter();
 
     /** Deferred state outlives attempts, and so do its counters. */
     private final Map<Integer, Long> initialRowCounts;
 
     private long busyNs;
 
-    MemberMeter(int memberIndex, SourceTask source, PlanTasks stages) {
+    MemberMeter(EventLoop loop, int memberIndex, SourceTask source, PlanTasks stages) {
+        this.loop = loop;
         this.memberIndex = memberIndex;
         this.source = source;
         this.stages = stages;
@@ -50,6 +55,17 @@ final class MemberMeter {
                 stages.sumIdCounts(),
                 stateBytes,
                 source.getBackpressureNs(),
-                busyNs);
+                busyNs,
+                loads.findHighestLoads(countEvents(), loop.getNanoTime()));
+    }
+
+    private Map<Integer, Map<Integer, Long>> countEvents() {
+        Map<Integer, Map<Integer, Long>> counts = stages.countEventsByKeyGroup();
+        Map<Integer, Long> endOffsets = new TreeMap<>();
+        source.getPartitions().stream()
+                .filter(partition -> partition.getLogEndOffset() > 0)
+                .forEach(partition -> endOffsets.put(partition.getIndex(), partition.getLogEndOffset()));
+        counts.put(MemberMetrics.Load.INPUT, endOffsets);
+        return counts;
     }
 }

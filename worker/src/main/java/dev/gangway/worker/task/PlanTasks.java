@@ -362,6 +362,13 @@ final class PlanTasks {
         return rowCounts;
     }
 
+    /** By stage id and key group. */
+    Map<Integer, Map<Integer, Long>> countEventsByKeyGroup() {
+        Map<Integer, Map<Integer, Long>> counts = new TreeMap<>();
+        operatorsByStageId.forEach((stageId, operator) -> counts.put(stageId, operator.copyEventCounts()));
+        return counts;
+    }
+
     long findMaxLatenessMs() {
         return operatorsByStageId.values().stream()
                 .mapToLong(StageOperator::getMaxLatenessMs)
