@@ -73,9 +73,11 @@ class RunCommandTest {
         repeated-declines | 1 | card_id:7,window_end:1735689613001,count_60s:3}
         card-per-country  | 5 | card_id:7,merchant_country:US,window_end:1735689613001,count_60s:1}
         payment-decisions | 5 | count_60s:4,declines_60s:3,event_id:p5,amount:899.99,merchant_country:US}
+        bin-by-hour       | 3 | bin:411111,hour:2,window_end:1772504400001,count_7d:2,cards_7d:2,cents_7d:50000}
         """)
-    void runsTheExampleOfEachRule(String name, int rowCount, String lastRowEnd) {
-        CommandResult result = runJob(Path.of("../examples/" + name + ".yaml"), Path.of("../examples/payments.jsonl"));
+    void runsTheExampleOfEachRule(String name, int rowCount, String lastRowEnd) throws IOException {
+        Path job = Path.of("../examples/" + name + ".yaml");
+        CommandResult result = runJob(job, Path.of("../" + Files.readString(job).split("--input |\n")[2]));
 
         assertThat(result.stderr()).isEmpty();
         assertThat(result.stdout().replace("\"", "").lines())
@@ -202,7 +204,7 @@ class RunCommandTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-        aggregates: [{name: n, function: sum, field: amount * amount}]    | amount * amount
+        aggregates: [{name: n, function: sum, field: amount-fee}]         | amount-fee
         aggregates: [{name: n, function: count_distinct, field: country}] | country
         where: amount > 1 OR amuont > 1                                   | amuont
         include: [amount, note]                                           | note

@@ -26,6 +26,7 @@ final class ColumnUses {
         BOOLEAN,
         /** In a comparison with a string. */
         TEXT,
+        /** By a distinct count or by {@code SUBSTRING}, so every character matters. */
         DISTINCT
     }
 
@@ -77,11 +78,13 @@ final class ColumnUses {
 
     private void addRules(WindowRules rules) {
         addExpression(rules.where());
+        rules.computedKeys().forEach(key -> addExpression(key.value()));
         if (rules.includedFields().contains(field)) {
             addExpression(rules.having());
         }
         for (WindowRules.Aggregate aggregate : rules.aggregates()) {
             addExpression(aggregate.where());
+            addExpression(aggregate.expression());
             if (field.equals(aggregate.field())) {
                 uses.addAll(
                         aggregate.function().readsNumber() ? Set.of(Use.VALUE, Use.AGGREGATED) : Set.of(Use.DISTINCT));
@@ -100,7 +103,9 @@ final class ColumnUses {
                     addComparison(
                             node.kind() == Kind.EQUAL ? 0 : 2 * index - 1,
                             node.operands().get(1 - index));
-                } else if (node.kind() != Kind.IS_NULL) {
+                } else if (node.kind() == Kind.SUBSTRING) {
+                    uses.add(Use.DISTINCT);
+                } else if (!Set.of(Kind.IS_NULL, Kind.LIKE, Kind.HOUR).contains(node.kind())) {
                     uses.add(Use.NUMBER);
                 }
             }
@@ -121,6 +126,7 @@ final class ColumnUses {
                 comparedStrings.add(other.text());
                 uses.add(other.text().equals("true") || other.text().equals("false") ? Use.BOOLEAN : Use.TEXT);
             }
+            case SUBSTRING -> uses.add(Use.TEXT);
             default -> uses.add(Use.NUMBER);
         }
     }

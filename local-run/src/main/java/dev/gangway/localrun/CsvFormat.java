@@ -47,7 +47,7 @@ final class CsvFormat implements InputFormat {
         JobSpec.Deduplicate deduplicate = job.deduplicate();
         boolean isKey = (deduplicate != null && deduplicate.keyField().equals(name))
                 || job.windows().stream()
-                        .anyMatch(window -> window.listKeyFields().contains(name));
+                        .anyMatch(window -> window.streamPlainKeyFields().anyMatch(name::equals));
         boolean isTime = name.equals(job.source().eventTimeField());
         String schemaText = job.source().schema();
         Schema schema = schemaText == null ? null : AvroSchemas.parseSchema(schemaText);

@@ -98,8 +98,7 @@ public final class LocalJob {
         Schema schema = AvroSchemas.parseSchema(schemaText);
         List<Schema.Field> fields = new ArrayList<>();
         for (Schema.Field field : schema.getFields()) {
-            boolean isWindowKey = job.windows().stream()
-                    .anyMatch(window -> window.listKeyFields().contains(field.name()));
+            boolean isWindowKey = job.windows().stream().anyMatch(window -> window.usesKeyField(field.name()));
             fields.add(AvroSchemas.copyField(
                     field,
                     isWindowKey && !field.schema().isUnion()

@@ -69,7 +69,7 @@ class RuleRecountTest {
     private static final String JOB = """
             name: job
             max_parallelism: 3
-            source: {topic: input, format: %s, schema: event.avsc, event_time: header.time, mode: backfill}
+            source: {topic: input, format: FORMAT, schema: event.avsc, event_time: header.time, mode: backfill}
             deduplicate: {key: header.id, retention: 1h, output: unique}
             windows:
               - key: [card, shop.name, shop.kind]
@@ -104,6 +104,21 @@ class RuleRecountTest {
                 slide: 1ms
                 where: points > 1 AND rate > 0 OR points AND declined OR points * amount IS NULL AND card > 3
                 output: unusable
+              - key:
+                  - SUBSTRING(shop.name, 2, 250) AS suffix
+                  - FLOOR(amount / points) % 3 AS bucket
+                sizes: [100ms]
+                slide: 1ms
+                where: shop.name LIKE '%x_' OR shop.name NOT LIKE '_!"%' ESCAPE '!' OR amount LIKE '1%'
+                aggregates:
+                  - {name: ratio, function: sum, field: "ROUND(score / (card - 2), 2)", scale: 2}
+                  - {name: rest, function: max, field: "ABS(amount % NULLIF(rate, points))", scale: 1}
+                  - {name: hours, function: count_distinct, field: HOUR(amount * 3600000)}
+                  - {name: digits, function: count_distinct, field: SUBSTRING(amount * 100 FROM 2)}
+                having: ratio_100ms / count_100ms <> 0.1
+                output: computed
+              - {key: amount * 100 + card AS cents, sizes: [30ms], slide: 1ms, output: cents}
+              - {key: SUBSTRING(points FROM 1 FOR 1) AS digit, sizes: [30ms], slide: 1ms, output: digits}
             """;
 
     private final Random random = new Random(1);
@@ -117,7 +132,7 @@ class RuleRecountTest {
     @ValueSource(strings = {"avro", "json"})
     void verifierAcceptsTheRowsAndNoChangedOne(String format) throws Exception {
         Files.writeString(directory.resolve("event.avsc"), SCHEMA.toString());
-        Path file = Files.writeString(directory.resolve("job.yaml"), JOB.formatted(format));
+        Path file = Files.writeString(directory.resolve("job.yaml"), JOB.replace("FORMAT", format));
         runJob(JobFileParser.parseJobFile(file), format.equals("avro") ? this::generateAvro : this::generateJson);
         Job job = JobReader.readJob(file, null);
 

@@ -114,6 +114,10 @@ final class MetadataUpgrade {
         }
         if (version < 9) {
             record.findParents("legacyStages").forEach(rules -> ((ObjectNode) rules).remove("legacyStages"));
+            for (JsonNode rules : record.findParents("includedFields")) {
+                ((ObjectNode) rules).putArray("computedKeys");
+                rules.path("aggregates").forEach(aggregate -> ((ObjectNode) aggregate).putNull("expression"));
+            }
         }
         if (version < 9) {
             for (JsonNode commit : record.findParents("inputDeletedThroughMs")) {

@@ -49,8 +49,7 @@ public final class CorrectionRules {
     /** No row of a window that starts before {@code minWindowStart} is corrected. */
     public CorrectionRules(JobSpec job, JobSpec.Window stage, long minWindowStart) {
         WindowRules rules = stage.rules();
-        window = stage.replaceRules(
-                new WindowRules(rules.extraKeyFields(), rules.where(), rules.aggregates(), rules.having(), List.of()));
+        window = stage.replaceRules(rules.removeIncludedFields());
         storedTuples = new TupleLayout(rules);
         maxLateness = job.buildMaxLateness();
         encoder =

@@ -2,14 +2,14 @@ package dev.gangway.operators.expression;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.gangway.operators.expression.ValueExpression.Operand;
 import dev.gangway.operators.format.value.FieldValue;
 import dev.gangway.protocol.job.Expression;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An {@link Expression} compiled for one thread. Evaluating it allocates nothing unless a number exceeds 64 bits, or a value is unusable.
+ * An {@link Expression} with a truth value, compiled for one thread.
  *
  * <p>Two strings compare as text. If either operand is a number, both are read as numbers. A comparison is unknown if
  * that fails or an operand is null, and an unknown condition is not satisfied.
@@ -24,19 +24,12 @@ public final class Condition {
     private static final FieldValue TRUE_VALUE = createString("true");
     private static final FieldValue FALSE_VALUE = createString("false");
 
-    /** A field that has a value, but not one of {@code expectedType}. */
-    public record UnusableValue(String field, String expectedType) {}
-
     private interface Predicate {
         int evaluateTruth(FieldValue[] fields);
     }
 
-    private interface Operand {
-        FieldValue evaluateValue(FieldValue[] fields);
-    }
-
     private final List<String> fieldNames;
-    private final List<UnusableValue> unusableValues = new ArrayList<>();
+    private final UnusableValues unusableValues = new UnusableValues();
     private final @Nullable Predicate root;
 
     /** Every input satisfies a null {@code expression}. {@code fieldNames} names the arguments of {@link #isSatisfied}. */
@@ -49,12 +42,12 @@ public final class Condition {
         if (root == null) {
             return true;
         }
-        unusableValues.clear();
+        unusableValues.truncateValues(0);
         return root.evaluateTruth(fields) == TRUE;
     }
 
-    /** The values on which the last result of {@link #isSatisfied} may depend. The next call overwrites the list. */
-    public List<UnusableValue> getUnusableValues() {
+    /** The values on which the last result of {@link #isSatisfied} may depend. The next call overwrites them. */
+    public UnusableValues getUnusableValues() {
         return unusableValues;
     }
 
@@ -72,6 +65,7 @@ public final class Condition {
                 yield fields -> operand.evaluateValue(fields).getType() == FieldValue.Type.NULL ? TRUE : FALSE;
             }
             case EQUAL, LESS -> compileComparison(node);
+            case LIKE -> compileLike(node.operands());
             default -> throw new IllegalArgumentException("kind=" + node.kind() + " is not a condition");
         };
     }
@@ -82,14 +76,12 @@ public final class Condition {
                 node.operands().stream().map(this::compilePredicate).toArray(Predicate[]::new);
         return fields -> {
             int result = -decisiveTruth;
-            int initialCount = unusableValues.size();
+            int initialCount = unusableValues.getCount();
             for (Predicate operand : operands) {
-                int previousCount = unusableValues.size();
+                int previousCount = unusableValues.getCount();
                 int truth = operand.evaluateTruth(fields);
-                if (truth == decisiveTruth && unusableValues.size() == previousCount) {
-                    while (unusableValues.size() > initialCount) {
-                        unusableValues.remove(unusableValues.size() - 1);
-                    }
+                if (truth == decisiveTruth && unusableValues.getCount() == previousCount) {
+                    unusableValues.truncateValues(initialCount);
                     return truth;
                 }
                 result = truth == -decisiveTruth || result == decisiveTruth ? result : truth;
@@ -113,7 +105,7 @@ public final class Condition {
                     addUnusableValues(node, first, second);
                 }
             } else if (first.parseNumber() && second.parseNumber()) {
-                order = first.compareNumbers(second);
+                order = first.getNumber().compareWith(second.getNumber());
             } else {
                 addUnusableValues(node, first, second);
                 return UNKNOWN;
@@ -137,58 +129,37 @@ public final class Condition {
         return new FieldValue().setString(bytes, 0, bytes.length);
     }
 
-    /** Records the fields to which {@code operation} does not apply. A null operand explains the result by itself. */
-    private void addUnusableValues(Expression operation, FieldValue first, FieldValue second) {
+    /** Records the operands to which {@code comparison} does not apply. A null operand explains the result by itself. */
+    private void addUnusableValues(Expression comparison, FieldValue first, FieldValue second) {
         if (first.getType() == FieldValue.Type.NULL || second.getType() == FieldValue.Type.NULL) {
             return;
         }
-        boolean isComparison = operation.kind() == Expression.Kind.EQUAL || operation.kind() == Expression.Kind.LESS;
         for (int index = 0; index < 2; index++) {
-            Expression operand = operation.operands().get(index);
-            Expression other = operation.operands().get(1 - index);
-            if (operand.kind() != Expression.Kind.FIELD) {
-                continue;
-            }
-            if (isComparison && other.kind() == Expression.Kind.STRING) {
-                unusableValues.add(
-                        new UnusableValue(operand.text(), isBooleanLiteral(other) ? "true or false" : "a string"));
-            } else if (!(index == 0 ? first : second).parseNumber()) {
-                unusableValues.add(new UnusableValue(operand.text(), "a number"));
+            Expression operand = comparison.operands().get(index);
+            Expression other = comparison.operands().get(1 - index);
+            if (other.kind() == Expression.Kind.STRING) {
+                unusableValues.addValue(
+                        operand, isBooleanLiteral(other) ? "expected true or false" : "expected a string");
+            } else if (operand.kind() != Expression.Kind.STRING && !(index == 0 ? first : second).parseNumber()) {
+                unusableValues.addValue(operand, "expected a number");
             }
         }
+    }
+
+    private Predicate compileLike(List<Expression> operands) {
+        Operand operand = ValueExpression.compileText(operands.get(0), compileOperand(operands.get(0)), unusableValues);
+        LikePattern pattern = new LikePattern(
+                operands.get(1).text(), operands.size() > 2 ? operands.get(2).text() : "");
+        return fields -> {
+            FieldValue text = operand.evaluateValue(fields);
+            if (text.getType() == FieldValue.Type.NULL) {
+                return UNKNOWN;
+            }
+            return pattern.matchesText(text.getText(), text.getTextStart(), text.getTextEnd()) ? TRUE : FALSE;
+        };
     }
 
     private Operand compileOperand(Expression node) {
-        FieldValue result = new FieldValue();
-        byte[] text = node.text().getBytes(UTF_8);
-        switch (node.kind()) {
-            case FIELD -> {
-                int index = fieldNames.indexOf(node.text());
-                return fields -> fields[index];
-            }
-            case NUMBER -> result.setNumberText(text, 0, text.length);
-            case STRING -> result.setString(text, 0, text.length);
-            default -> {
-                return compileArithmetic(node, result);
-            }
-        }
-        return fields -> result;
-    }
-
-    private Operand compileArithmetic(Expression node, FieldValue result) {
-        Operand left = compileOperand(node.operands().get(0));
-        Operand right = compileOperand(node.operands().get(1));
-        Expression.Kind kind = node.kind();
-        return fields -> {
-            FieldValue first = left.evaluateValue(fields);
-            FieldValue second = right.evaluateValue(fields);
-            if (!first.parseNumber() || !second.parseNumber()) {
-                addUnusableValues(node, first, second);
-                return result.setType(FieldValue.Type.NULL);
-            }
-            return kind == Expression.Kind.MULTIPLY
-                    ? result.setProduct(first, second)
-                    : result.setSum(first, kind == Expression.Kind.ADD ? 1 : -1, second);
-        };
+        return new ValueExpression(node, fieldNames, unusableValues).getOperand();
     }
 }

@@ -1,5 +1,7 @@
 package dev.gangway.operators.window;
 
+import static dev.gangway.operators.window.EventValue.NO_KEY;
+
 import dev.gangway.operators.event.EventProblems;
 import dev.gangway.operators.event.EventProjection;
 import dev.gangway.operators.expression.Condition;
@@ -10,26 +12,25 @@ import dev.gangway.operators.format.value.FieldValue;
 import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.format.value.MissingKeyCause;
 import dev.gangway.operators.format.value.RuleFields;
+import dev.gangway.protocol.job.Expression;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.RowLayout;
 import dev.gangway.protocol.job.WindowRules;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the filters of a stage with {@link WindowRules} to an event, and encodes its key or its {@link TupleLayout tuple}. */
 final class RuleProjection implements EventProjection {
-    private static final Key NO_KEY = new Key().setMissing(MissingKeyCause.ABSENT);
-
-    /** {@code fieldIndex} is an index of the event's rule keys for a distinct count, and otherwise of its values. */
+    /** {@code value} is null for a count. */
     private record AggregateInput(
-            WindowRules.Function function, String field, int fieldIndex, int scale, Condition filter) {}
+            WindowRules.Function function, @Nullable EventValue value, int scale, Condition filter) {}
 
     private final RuleFields fields;
     private final Condition filter;
-    private final int[] keyIndexes;
+    private final String keyNames;
+    private final EventValue[] keyParts;
     private final int[] includedIndexes;
     private final AggregateInput[] distinctInputs;
     private final AggregateInput[] numberInputs;
@@ -41,9 +42,14 @@ final class RuleProjection implements EventProjection {
         fields = RuleFields.collectFields(job);
         WindowRules rules = window.rules();
         filter = new Condition(rules.where(), fields.valuePaths());
-        keyIndexes = window.listKeyFields().stream()
-                .mapToInt(fields.keyPaths()::indexOf)
-                .toArray();
+        keyNames = window.describeKey();
+        keyParts = window.listKeyFields().stream()
+                .map(name -> new EventValue(
+                        Objects.requireNonNullElse(
+                                rules.findKeyExpression(name), Expression.createLeaf(Expression.Kind.FIELD, name)),
+                        "key " + name,
+                        fields))
+                .toArray(EventValue[]::new);
         includedIndexes = rules.includedFields().stream()
                 .mapToInt(fields.valuePaths()::indexOf)
                 .toArray();
@@ -55,12 +61,11 @@ final class RuleProjection implements EventProjection {
         for (int index = 0; index < rules.aggregates().size(); index++) {
             WindowRules.Aggregate aggregate = rules.aggregates().get(index);
             boolean isDistinct = aggregate.function() == WindowRules.Function.COUNT_DISTINCT;
-            String field = Objects.requireNonNullElse(aggregate.field(), "");
+            Expression value = aggregate.findValue();
             (isDistinct ? distincts : numbers)
                     .add(new AggregateInput(
                             aggregate.function(),
-                            field,
-                            (isDistinct ? fields.keyPaths() : fields.valuePaths()).indexOf(field),
+                            value == null ? null : new EventValue(value, "aggregate " + aggregate.name(), fields),
                             layout.getScale(window, index),
                             new Condition(aggregate.where(), fields.valuePaths())));
         }
@@ -79,14 +84,10 @@ final class RuleProjection implements EventProjection {
         int start = record.reserveBytes(Key.TUPLE_HEADER_BYTES);
         key.writeEncoding(record);
         for (AggregateInput input : distinctInputs) {
-            Key value = applyFilter(input.filter, values, problems) ? event.getRuleKey(input.fieldIndex) : NO_KEY;
-            if (value.isMissing() && !value.getMissingCause().isNull()) {
-                problems.addProblem(
-                        ExceptionRows.Reason.INVALID_VALUE,
-                        input.field,
-                        value.getMissingCause().getDetail());
-            }
-            (value.isMissing() ? NO_KEY : value).writeEncoding(record);
+            Key value = applyFilter(input.filter, values, problems)
+                    ? Objects.requireNonNull(input.value).readKey(event, ExceptionRows.Reason.INVALID_VALUE, problems)
+                    : NO_KEY;
+            value.writeEncoding(record);
         }
         for (int index : includedIndexes) {
             if (!values[index].canWriteEncoding()) {
@@ -99,7 +100,7 @@ final class RuleProjection implements EventProjection {
         }
         for (AggregateInput input : numberInputs) {
             long number = applyFilter(input.filter, values, problems)
-                    ? readNumber(input, values, problems)
+                    ? readNumber(input, event, problems)
                     : FieldValue.NO_NUMBER;
             if (number == FieldValue.NO_NUMBER) {
                 record.writeLong(TupleLayout.isAddend(input.function) ? 0 : FieldValue.NO_NUMBER);
@@ -112,58 +113,33 @@ final class RuleProjection implements EventProjection {
 
     private static boolean applyFilter(Condition condition, FieldValue[] values, EventProblems problems) {
         boolean satisfied = condition.isSatisfied(values);
-        List<Condition.UnusableValue> unusableValues = condition.getUnusableValues();
-        for (int index = 0; index < unusableValues.size(); index++) {
-            Condition.UnusableValue value = unusableValues.get(index);
-            problems.addProblem(
-                    ExceptionRows.Reason.INVALID_VALUE, value.field(), "a condition expected " + value.expectedType());
-        }
+        EventValue.reportValues(
+                condition.getUnusableValues(), ExceptionRows.Reason.INVALID_VALUE, "a condition", problems);
         return satisfied;
     }
 
     private Key selectKey(DecodedEvent event, EventProblems problems) {
+        if (keyParts.length == 1) {
+            return keyParts[0].readKey(event, ExceptionRows.Reason.MISSING_KEY, problems);
+        }
         boolean complete = true;
-        for (int index : keyIndexes) {
-            if (event.getRuleKey(index).isMissing()) {
-                problems.addMissingKey(fields.keyPaths().get(index), event.getRuleKey(index));
-                complete = false;
-            }
-        }
-        if (!complete || keyIndexes.length == 1) {
-            return complete ? event.getRuleKey(keyIndexes[0]) : NO_KEY;
-        }
         compositeContent.clear();
-        for (int index : keyIndexes) {
-            event.getRuleKey(index).writeEncoding(compositeContent);
+        for (EventValue part : keyParts) {
+            Key key = part.readKey(event, ExceptionRows.Reason.MISSING_KEY, problems);
+            complete &= !key.isMissing();
+            key.writeEncoding(compositeContent);
         }
-        if (compositeContent.getLength() <= Key.MAX_CONTENT_BYTES) {
+        if (!complete) {
+            return NO_KEY;
+        } else if (compositeContent.getLength() <= Key.MAX_CONTENT_BYTES) {
             return compositeKey.setBytes(compositeContent.getArray(), 0, compositeContent.getLength());
         }
         compositeKey.setMissing(MissingKeyCause.TOO_LONG);
-        problems.addMissingKey(
-                Arrays.stream(keyIndexes).mapToObj(fields.keyPaths()::get).collect(Collectors.joining(", ")),
-                compositeKey);
+        problems.addMissingKey(keyNames, compositeKey);
         return NO_KEY;
     }
 
-    private static long readNumber(AggregateInput input, FieldValue[] values, EventProblems problems) {
-        if (input.function == WindowRules.Function.COUNT) {
-            return 1;
-        }
-        FieldValue value = values[input.fieldIndex];
-        long number = value.parseNumber() ? value.toUnscaled(input.scale) : FieldValue.NO_NUMBER;
-        if (number == FieldValue.NO_NUMBER && value.getType() != FieldValue.Type.NULL) {
-            problems.addProblem(ExceptionRows.Reason.INVALID_VALUE, input.field, describeProblem(value, input.scale));
-        }
-        return number;
-    }
-
-    private static String describeProblem(FieldValue value, int scale) {
-        if (!value.parseNumber()) {
-            return "expected a number";
-        }
-        return value.toBigDecimal().stripTrailingZeros().scale() > scale
-                ? "the number has more decimal places than scale=" + scale
-                : "the number exceeds 64 bits at scale=" + scale;
+    private static long readNumber(AggregateInput input, DecodedEvent event, EventProblems problems) {
+        return input.value == null ? 1 : input.value.readNumber(event, input.scale, problems);
     }
 }

@@ -13,6 +13,8 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.WindowRules;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -40,6 +42,18 @@ class ConditionTest {
             9223372036854775807 * 10 = huge AND 9223372036854775807 > 0.5         | true
             a.b.c = 100 AND a.b.d = 3 AND `a`.`b`.e IS NULL                       | true
             n + empty IS NULL                                                     | true
+            n / 2 = 2.5 AND 1 / 3 * 3 = 1 AND 1 / 3 > 0.333333333333333333333     | true
+            n / -2 = -2.5 AND huge / 7 * 7 = huge AND 2 + n * 4 % 3 - 6 / 2 = 1   | true
+            -7 % 3 = -1 AND 7 % -3 = 1 AND price % 5 = 2.5 AND huge % 100 = 70    | true
+            FLOOR(-n / 2) = -3 AND floor(huge / 1e19) = 9 AND ABS(-price) = price | true
+            ROUND(price) = 13 AND ROUND(-price) = -13 AND ROUND(2 / 3, 2) = 0.67  | true
+            NULLIF(n, 5) IS NULL AND NULLIF(n, empty) = 5 AND n / (n - 5) IS NULL | true
+            HOUR(-1) = 23 AND EXTRACT(HOUR FROM '2026-03-02T00:59:59+02:00') = 22 | true
+            SUBSTRING(name, 4, 2) = 'é''' AND SUBSTRING(name FROM 6) = 's'       | true
+            SUBSTR(huge, 1, 3) = '922' AND SUBSTRING(n FROM 2 FOR 9) = ''         | true
+            name LIKE 'caf_%s' AND name NOT LIKE 'CAF%' AND huge LIKE '92%070'    | true
+            'a%b' LIKE 'a!%_' ESCAPE '!' AND 'axb' NOT LIKE 'a!%_' ESCAPE '!'     | true
+            empty LIKE '%' OR empty NOT LIKE '%' OR name LIKE 'caf__''s'          | false
             """)
     void followsSqlWithExactNumbers(String sql, boolean expected) {
         Expression expression = ExpressionParser.parseCondition(sql);
@@ -61,11 +75,23 @@ class ConditionTest {
             name AND n = 6                           | ""
             (name > 0 AND n = 6) OR list > 0         | list
             empty > 0 OR name > empty OR list IS NULL | ""
+            price / (n - 5) > 1 OR price % (n - n) = 0 | n n
+            n <> 5 AND price / (n - 5) > 1           | ""
+            price LIKE '1%' OR HOUR(name) = 1        | price name
+            SUBSTRING(name, 1, 2) > 1                | name
             name IN (TRUE, 'café''s')                | ""
             """)
     void reportsTheUnusableValuesOnWhichTheResultMayDepend(String sql, String expectedFields) {
         assertThat(evaluateCondition(ExpressionParser.parseCondition(sql)).unusableFields)
                 .isEqualTo(expectedFields);
+    }
+
+    @Test
+    void patternWithManyWildcardsEndsOnALongText() {
+        byte[] text = "a".repeat(100_000).getBytes(UTF_8);
+
+        assertThat(new LikePattern("%a".repeat(100) + "%b", "").matchesText(text, 0, text.length))
+                .isFalse();
     }
 
     private record Result(boolean satisfied, String unusableFields) {}
@@ -84,8 +110,9 @@ class ConditionTest {
 
         return new Result(
                 condition.isSatisfied(event.getValues()),
-                condition.getUnusableValues().stream()
-                        .map(Condition.UnusableValue::field)
+                IntStream.range(0, condition.getUnusableValues().getCount())
+                        .mapToObj(index ->
+                                condition.getUnusableValues().getValue(index).field())
                         .collect(Collectors.joining(" ")));
     }
 }

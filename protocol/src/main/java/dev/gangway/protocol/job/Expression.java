@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The syntax tree of a condition, with SQL's three-valued logic. A job stores the tree and not the text, so that no
+ * The syntax tree of a condition or a value, with SQL's three-valued logic. A job stores the tree and not the text, so that no
  * later parser can change its meaning.
  *
  * @param text the path of a field, or the value of a literal; otherwise empty
@@ -33,12 +33,28 @@ public record Expression(Kind kind, String text, List<Expression> operands) {
         IS_NULL(""),
         NOT(""),
         AND(" AND "),
-        OR(" OR ");
+        OR(" OR "),
+        /** Exact, also for integers. */
+        DIVIDE(" / "),
+        REMAINDER(" % "),
+        /** A value, a pattern, and optionally an escape character. */
+        LIKE(""),
+        /** This and the following are functions with the name of their kind. */
+        SUBSTRING(", "),
+        FLOOR(", "),
+        ROUND(", "),
+        ABS(", "),
+        NULLIF(", "),
+        HOUR(", ");
 
         private final String separator;
 
         Kind(String separator) {
             this.separator = separator;
+        }
+
+        boolean isFunction() {
+            return separator.equals(", ");
         }
     }
 
@@ -64,6 +80,11 @@ public record Expression(Kind kind, String text, List<Expression> operands) {
                 : expression.operands.stream().flatMap(Expression::streamFields);
     }
 
+    /** Whether a value is a string whatever the input is. */
+    public boolean yieldsText() {
+        return kind == Kind.STRING || kind == Kind.SUBSTRING;
+    }
+
     /** SQL that parses to this tree. */
     public String formatSql() {
         return switch (kind) {
@@ -72,8 +93,14 @@ public record Expression(Kind kind, String text, List<Expression> operands) {
             case STRING -> "'" + text.replace("'", "''") + "'";
             case IS_NULL -> "(" + operands.get(0).formatSql() + " IS NULL)";
             case NOT -> "(NOT " + operands.get(0).formatSql() + ")";
+            case LIKE ->
+                "(" + operands.get(0).formatSql() + " LIKE "
+                        + operands.stream().skip(1).map(Expression::formatSql).collect(Collectors.joining(" ESCAPE "))
+                        + ")";
             default ->
-                operands.stream().map(Expression::formatSql).collect(Collectors.joining(kind.separator, "(", ")"));
+                operands.stream()
+                        .map(Expression::formatSql)
+                        .collect(Collectors.joining(kind.separator, kind.isFunction() ? kind + "(" : "(", ")"));
         };
     }
 }

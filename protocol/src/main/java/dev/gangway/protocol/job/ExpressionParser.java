@@ -3,11 +3,16 @@ package dev.gangway.protocol.job;
 import dev.gangway.protocol.job.Expression.Kind;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import net.sf.jsqlparser.expression.BinaryExpression;
 import net.sf.jsqlparser.expression.BooleanValue;
 import net.sf.jsqlparser.expression.DoubleValue;
+import net.sf.jsqlparser.expression.ExtractExpression;
 import net.sf.jsqlparser.expression.LongValue;
 import net.sf.jsqlparser.expression.NotExpression;
 import net.sf.jsqlparser.expression.NullValue;
@@ -18,6 +23,7 @@ import net.sf.jsqlparser.expression.operators.conditional.OrExpression;
 import net.sf.jsqlparser.expression.operators.relational.Between;
 import net.sf.jsqlparser.expression.operators.relational.InExpression;
 import net.sf.jsqlparser.expression.operators.relational.IsNullExpression;
+import net.sf.jsqlparser.expression.operators.relational.LikeExpression;
 import net.sf.jsqlparser.expression.operators.relational.ParenthesedExpressionList;
 import net.sf.jsqlparser.parser.CCJSqlParser;
 import net.sf.jsqlparser.parser.CCJSqlParserConstants;
@@ -28,24 +34,33 @@ import net.sf.jsqlparser.parser.Token;
 import net.sf.jsqlparser.parser.TokenMgrException;
 import net.sf.jsqlparser.schema.Column;
 
-/** Parses a SQL condition with JSqlParser, and converts the supported subset to an {@link Expression}. */
+/** Parses a SQL condition or value with JSqlParser, and converts the supported subset to an {@link Expression}. */
 public final class ExpressionParser {
     private static final int MAX_LENGTH = 4096;
     private static final int MAX_PARENTHESIS_DEPTH = 32;
     private static final String SYNTAX =
-            "a condition has fields, numbers, 'strings', TRUE, FALSE, + - *, = <> < <= > >=,"
-                    + " IN, BETWEEN, IS NULL, NOT, AND, OR and parentheses";
+            "an expression has fields, numbers, 'strings', TRUE, FALSE, + - * / %, = <> < <= > >=,"
+                    + " IN, BETWEEN, LIKE, IS NULL, NOT, AND, OR, parentheses, SUBSTRING, FLOOR, ROUND, ABS, NULLIF and HOUR";
 
     private ExpressionParser() {}
 
     /** Throws {@link IllegalArgumentException} with the cause. */
     public static Expression parseCondition(String text) {
+        return parseText(text, ExpressionParser::convertCondition);
+    }
+
+    /** Throws {@link IllegalArgumentException} with the cause. */
+    public static Expression parseValue(String text) {
+        return parseText(text, ExpressionParser::convertValue);
+    }
+
+    private static Expression parseText(String text, Function<Object, Expression> converter) {
         if (text.isBlank() || text.length() > MAX_LENGTH) {
-            throw new IllegalArgumentException("expected a condition of 1 to " + MAX_LENGTH + " characters");
+            throw new IllegalArgumentException("expected an expression of 1 to " + MAX_LENGTH + " characters");
         }
         // The parser's time grows steeply with the depth.
         if (CCJSqlParserUtil.getNestingDepth(text) > MAX_PARENTHESIS_DEPTH) {
-            throw new IllegalArgumentException("the condition is nested too deeply");
+            throw new IllegalArgumentException("the expression is nested too deeply");
         }
         CCJSqlParser parser = new CCJSqlParser(new StringProvider(text));
         Token firstToken = parser.token;
@@ -56,14 +71,15 @@ public final class ExpressionParser {
                 throw new IllegalArgumentException("unexpected '" + next.image + "'; " + SYNTAX);
             }
             refuseDroppedTokens(firstToken);
-            return convertCondition(root);
+            return converter.apply(root);
         } catch (ParseException | TokenMgrException e) {
             throw new IllegalArgumentException(
                     "invalid syntax after column " + parser.token.endColumn + "; " + SYNTAX
-                            + ". A field whose name is a SQL keyword needs backticks",
+                            + ". A field whose name is a SQL keyword needs backticks, and an expression with a comma needs"
+                            + " YAML quotes inside [...] or {...}",
                     e);
         } catch (StackOverflowError e) {
-            throw new IllegalArgumentException("the condition is nested too deeply", e);
+            throw new IllegalArgumentException("the expression is nested too deeply", e);
         }
     }
 
@@ -115,12 +131,28 @@ public final class ExpressionParser {
                             Kind.OR,
                             compareValues(Kind.LESS, range.getLeftExpression(), range.getBetweenExpressionStart()),
                             compareValues(Kind.LESS, range.getBetweenExpressionEnd(), range.getLeftExpression())));
+        } else if (node instanceof LikeExpression like) {
+            return negateIf(like.isNot(), convertLike(like));
         } else if (node instanceof BinaryExpression comparison) {
             return convertComparison(comparison);
         } else if (node instanceof Column) {
             return compareValues(Kind.EQUAL, node, new BooleanValue(true));
         }
         throw createFailure(node);
+    }
+
+    private static Expression convertLike(LikeExpression like) {
+        if (like.getLikeKeyWord() != LikeExpression.KeyWord.LIKE || like.isUseBinary()) {
+            throw createFailure(like);
+        }
+        return new Expression(
+                Kind.LIKE,
+                "",
+                Stream.concat(
+                                Stream.of(like.getLeftExpression(), like.getRightExpression()),
+                                Stream.ofNullable(like.getEscape()))
+                        .map(ExpressionParser::convertValue)
+                        .toList());
     }
 
     /** A chain of one operator becomes one node, so that its length does not count as depth. */
@@ -172,18 +204,47 @@ public final class ExpressionParser {
         } else if (node instanceof SignedExpression signed && signed.getSign() == '-') {
             return Expression.createOperation(
                     Kind.SUBTRACT, Expression.createLeaf(Kind.NUMBER, "0"), convertValue(signed.getExpression()));
+        } else if (node instanceof net.sf.jsqlparser.expression.Function call) {
+            return convertCall(call);
+        } else if (node instanceof ExtractExpression extract
+                && extract.getName().equalsIgnoreCase("HOUR")) {
+            return Expression.createOperation(Kind.HOUR, convertValue(extract.getExpression()));
         } else if (node instanceof BinaryExpression operation) {
             Kind kind =
                     switch (operation.getStringExpression()) {
                         case "+" -> Kind.ADD;
                         case "-" -> Kind.SUBTRACT;
                         case "*" -> Kind.MULTIPLY;
+                        case "/" -> Kind.DIVIDE;
+                        case "%" -> Kind.REMAINDER;
                         default -> throw createFailure(node);
                     };
             return Expression.createOperation(
                     kind, convertValue(operation.getLeftExpression()), convertValue(operation.getRightExpression()));
         }
         throw createFailure(node);
+    }
+
+    /** Comparing the call's text with its arguments refuses every other clause, such as {@code DISTINCT} or {@code ORDER BY}. */
+    private static Expression convertCall(net.sf.jsqlparser.expression.Function call) {
+        String name = call.getName().toUpperCase(Locale.ROOT).replaceFirst("^SUBSTR$", "SUBSTRING");
+        Kind kind = Arrays.stream(Kind.values())
+                .filter(candidate -> candidate.isFunction() && candidate.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> createFailure(call));
+        List<?> arguments = call.getNamedParameters() != null ? call.getNamedParameters() : call.getParameters();
+        if (arguments == null) {
+            throw createFailure(call);
+        }
+        String expectedText = call.getNamedParameters() == null
+                ? arguments.toString()
+                : arguments.get(0) + " FROM "
+                        + arguments.stream().skip(1).map(Object::toString).collect(Collectors.joining(" FOR "));
+        if (!call.toString().equalsIgnoreCase(call.getName() + "(" + expectedText + ")")) {
+            throw createFailure(call);
+        }
+        return new Expression(
+                kind, "", arguments.stream().map(ExpressionParser::convertValue).toList());
     }
 
     private static Expression convertField(String name) {

@@ -251,11 +251,11 @@ public final class JobFileParser {
                     "output",
                     OUTPUT_RETENTION,
                     OUTPUT_RETENTION_BYTES);
-            List<String> keyFields = stage.requireField("key").readTexts();
+            WindowRulesParser.KeyParts key = WindowRulesParser.readKey(stage.requireField("key"));
             List<YamlField> sizes = stage.requireField("sizes").readList();
             windows.add(new JobSpec.Window(
                     windows.size() + 1,
-                    keyFields.get(0),
+                    key.names().get(0),
                     sizes.stream().map(YamlField::readDurationMs).toList(),
                     sizes.stream()
                             .map(size -> "count_" + size.readText().replace(" ", ""))
@@ -263,7 +263,7 @@ public final class JobFileParser {
                     stage.requireField("slide").readDurationMs(),
                     stage.readEnum("emit", JobSpec.Emit.ON_EVENT),
                     readOutput(stage, retentions),
-                    WindowRulesParser.readRules(stage, List.copyOf(keyFields.subList(1, keyFields.size())))));
+                    WindowRulesParser.readRules(stage, key)));
         }
         return List.copyOf(windows);
     }

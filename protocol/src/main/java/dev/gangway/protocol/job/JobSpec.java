@@ -117,7 +117,7 @@ public record JobSpec(
     public List<String> listInputFields() {
         return Stream.of(
                         Stream.ofNullable(deduplicate).map(Deduplicate::keyField),
-                        windows.stream().flatMap(window -> window.listKeyFields().stream()),
+                        windows.stream().flatMap(Window::streamPlainKeyFields),
                         Stream.ofNullable(source.eventTimeField()),
                         windows.stream().flatMap(window -> window.rules().streamDistinctFields()),
                         windows.stream().flatMap(window -> window.rules().streamValueFields()))
@@ -489,6 +489,19 @@ public record JobSpec(
         public List<String> listKeyFields() {
             return Stream.concat(Stream.of(keyField), rules.extraKeyFields().stream())
                     .toList();
+        }
+
+        /** The parts of the key that are input fields. */
+        public Stream<String> streamPlainKeyFields() {
+            return listKeyFields().stream().filter(name -> rules.findKeyExpression(name) == null);
+        }
+
+        /** Whether the input field {@code name} is a part of the key, or an operand of one. */
+        public boolean usesKeyField(String name) {
+            return Stream.concat(
+                            streamPlainKeyFields(),
+                            rules.computedKeys().stream().flatMap(key -> Expression.streamFields(key.value())))
+                    .anyMatch(name::equals);
         }
 
         /** The key's fields, for messages. */

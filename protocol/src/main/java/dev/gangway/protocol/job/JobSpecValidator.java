@@ -136,7 +136,7 @@ public final class JobSpecValidator {
     private void checkWindow(String path, JobSpec.Window window) {
         checkRange(path + ".stage_id", window.stageId(), 1, JobSpec.MAX_STAGE_ID);
         checkRule(stageIds.add(window.stageId()), path + ".stage_id", "another window has the same stage id");
-        checkKeyField(path + ".key", window.keyField());
+
         checkDuration(path + ".slide", window.slideMs(), 1);
         requireValue(window.emit(), path + ".emit");
         checkTopic(path + ".output", window.outputTopic());

@@ -25,7 +25,7 @@ public record RowLayout(List<InputField> keyFields, List<Result> results, List<I
 
     private static final int VALUE_PRECISION = 19;
 
-    /** A copy of an input field. {@code schema} has no null branch, and is null for JSON. */
+    /** A copy of an input field, or a computed key. {@code schema} has no null branch, and is null for a field of JSON. */
     public record InputField(String name, @Nullable Schema schema) {}
 
     public record Result(String name, WindowRules.Function function, int scale) {
@@ -55,9 +55,19 @@ public record RowLayout(List<InputField> keyFields, List<Result> results, List<I
             }
         }
         return new RowLayout(
-                copyFields(input, window.listKeyFields()),
+                window.listKeyFields().stream()
+                        .map(name -> describeKeyPart(input, name, window.rules().findKeyExpression(name)))
+                        .toList(),
                 results,
-                copyFields(input, window.rules().includedFields()));
+                window.rules().includedFields().stream()
+                        .map(path -> copyField(input, path))
+                        .toList());
+    }
+
+    private static InputField describeKeyPart(@Nullable Schema input, String name, @Nullable Expression value) {
+        return value == null
+                ? copyField(input, name)
+                : new InputField(name, Schema.create(value.yieldsText() ? Schema.Type.STRING : Schema.Type.LONG));
     }
 
     private static int findScale(@Nullable Schema input, WindowRules.Aggregate aggregate) {
@@ -66,20 +76,18 @@ public record RowLayout(List<InputField> keyFields, List<Result> results, List<I
         }
         return input != null
                         && aggregate.function().readsNumber()
-                        && requireField(input, requireNonNull(aggregate.field()))
-                                        .getLogicalType()
+                        && aggregate.field() != null
+                        && requireField(input, aggregate.field()).getLogicalType()
                                 instanceof LogicalTypes.Decimal decimal
                 ? decimal.getScale()
                 : 0;
     }
 
     /** An Avro name has no dots. */
-    private static List<InputField> copyFields(@Nullable Schema input, List<String> paths) {
-        return paths.stream()
-                .map(path -> input == null
-                        ? new InputField(path, null)
-                        : new InputField(path.replace('.', '_'), requireField(input, path)))
-                .toList();
+    private static InputField copyField(@Nullable Schema input, String path) {
+        return input == null
+                ? new InputField(path, null)
+                : new InputField(path.replace('.', '_'), requireField(input, path));
     }
 
     private static Schema requireField(Schema input, String path) {

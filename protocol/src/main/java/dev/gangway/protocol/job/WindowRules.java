@@ -12,17 +12,37 @@ import org.jspecify.annotations.Nullable;
  * @param where the events that the stage receives; null for all
  * @param having the rows that it emits; null for all
  * @param includedFields if there are any, the stage emits one row for each event, with these fields of it
+ * @param computedKeys the parts of the key that are no input fields
  */
 public record WindowRules(
         List<String> extraKeyFields,
         @Nullable Expression where,
         List<Aggregate> aggregates,
         @Nullable Expression having,
-        List<String> includedFields) {
+        List<String> includedFields,
+        List<ComputedKey> computedKeys) {
     public static final WindowRules NONE = new WindowRules(List.of(), null, List.of(), null, List.of());
 
     /** A long has 18 decimal digits. */
     public static final int MAX_SCALE = 18;
+
+    public WindowRules {
+        // A request of an earlier client omits the field.
+        computedKeys = Objects.requireNonNullElse(computedKeys, List.of());
+    }
+
+    /** The rules of a stage whose key has only input fields. */
+    public WindowRules(
+            List<String> extraKeyFields,
+            @Nullable Expression where,
+            List<Aggregate> aggregates,
+            @Nullable Expression having,
+            List<String> includedFields) {
+        this(extraKeyFields, where, aggregates, having, includedFields, List.of());
+    }
+
+    /** {@code name} is one of the stage's key fields. */
+    public record ComputedKey(String name, Expression value) {}
 
     public enum Function {
         COUNT,
@@ -39,7 +59,7 @@ public record WindowRules(
     /**
      * One output field for each window size.
      *
-     * @param field null for {@link Function#COUNT}
+     * @param field null for {@link Function#COUNT}, or with an {@code expression}
      * @param scale the number of decimal places; null for that of the field's Avro decimal type, or else 0
      * @param where the events of the stage that it reads; null for all
      */
@@ -48,27 +68,59 @@ public record WindowRules(
             Function function,
             @Nullable String field,
             @Nullable Integer scale,
-            @Nullable Expression where) {}
+            @Nullable Expression where,
+            @Nullable Expression expression) {
+        /** An aggregate of one input field, or of none. */
+        public Aggregate(
+                String name,
+                Function function,
+                @Nullable String field,
+                @Nullable Integer scale,
+                @Nullable Expression where) {
+            this(name, function, field, scale, where, null);
+        }
+
+        /** What it aggregates: the field or the expression, or null. */
+        public @Nullable Expression findValue() {
+            return field == null ? expression : Expression.createLeaf(Expression.Kind.FIELD, field);
+        }
+    }
+
+    public WindowRules removeIncludedFields() {
+        return new WindowRules(extraKeyFields, where, aggregates, having, List.of(), computedKeys);
+    }
+
+    /** The expression of the key's part {@code name}, or null if that is an input field. */
+    public @Nullable Expression findKeyExpression(String name) {
+        return computedKeys.stream()
+                .filter(key -> key.name.equals(name))
+                .map(ComputedKey::value)
+                .findFirst()
+                .orElse(null);
+    }
 
     public WindowRules replaceHaving(@Nullable Expression newHaving) {
-        return new WindowRules(extraKeyFields, where, aggregates, newHaving, includedFields);
+        return new WindowRules(extraKeyFields, where, aggregates, newHaving, includedFields, computedKeys);
     }
 
     /** The input fields whose values are read as keys, apart from the stage's own key. */
     public Stream<String> streamDistinctFields() {
         return aggregates.stream()
                 .filter(aggregate -> aggregate.function == Function.COUNT_DISTINCT)
-                .map(aggregate -> Objects.requireNonNull(aggregate.field));
+                .flatMap(aggregate -> Stream.ofNullable(aggregate.field));
     }
 
-    /** The input fields that a condition, a numeric aggregate or a row reads, with repetitions. */
+    /** The input fields that an expression, a numeric aggregate or a row reads, with repetitions. */
     public Stream<String> streamValueFields() {
         return Stream.of(
                         Expression.streamFields(where),
+                        computedKeys.stream().flatMap(key -> Expression.streamFields(key.value)),
                         aggregates.stream().flatMap(aggregate -> Expression.streamFields(aggregate.where)),
                         aggregates.stream()
-                                .filter(aggregate -> aggregate.function.readsNumber())
-                                .map(aggregate -> Objects.requireNonNull(aggregate.field)),
+                                .flatMap(aggregate -> Expression.streamFields(
+                                        aggregate.function.readsNumber()
+                                                ? aggregate.findValue()
+                                                : aggregate.expression)),
                         includedFields.stream())
                 .flatMap(fields -> fields);
     }

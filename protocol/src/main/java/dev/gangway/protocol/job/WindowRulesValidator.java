@@ -3,32 +3,17 @@ package dev.gangway.protocol.job;
 import static dev.gangway.protocol.job.JobSpecValidator.checkRange;
 import static dev.gangway.protocol.job.JobSpecValidator.checkRule;
 import static dev.gangway.protocol.job.JobSpecValidator.requireValue;
-import static java.util.Objects.requireNonNull;
 
-import dev.gangway.protocol.job.Expression.Kind;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.avro.Schema;
-import org.jspecify.annotations.Nullable;
 
 /** Checks the {@link WindowRules} of one window stage. Field types are checked only if the input has a schema. */
 final class WindowRulesValidator {
     private static final int MAX_KEY_FIELD_COUNT = 8;
     private static final int MAX_AGGREGATE_COUNT = 16;
     private static final int MAX_INCLUDED_FIELD_COUNT = 8;
-    private static final int MAX_EXPRESSION_DEPTH = 32;
-    private static final Pattern AGGREGATE_NAME = Pattern.compile("[A-Za-z_][A-Za-z0-9_]{0,63}");
-    private static final Set<Kind> CONDITION_KINDS =
-            Set.of(Kind.EQUAL, Kind.LESS, Kind.IS_NULL, Kind.NOT, Kind.AND, Kind.OR);
-    private static final Schema NUMBER_TYPE = Schema.create(Schema.Type.LONG);
-
-    /** Returns the type of a field, or null if it is unknown. Throws if there is no such field. */
-    private interface FieldTypes {
-        @Nullable
-        Schema findType(String path, String field);
-    }
+    private static final Pattern NAME = Pattern.compile("[A-Za-z_][A-Za-z0-9_]{0,63}");
 
     private final JobSpecValidator jobValidator;
 
@@ -36,12 +21,20 @@ final class WindowRulesValidator {
         this.jobValidator = jobValidator;
     }
 
-    /** The key field and the sizes of {@code window} are valid. */
+    /** The sizes of {@code window} are valid. */
     void checkRules(String path, JobSpec job, JobSpec.Window window) {
         WindowRules rules = window.rules();
         checkSize(path + ".key", rules.extraKeyFields(), MAX_KEY_FIELD_COUNT - 1, MAX_KEY_FIELD_COUNT);
-        rules.extraKeyFields().forEach(field -> jobValidator.checkKeyField(path + ".key", field));
-        checkCondition(path + ".where", rules.where(), jobValidator::findFieldSchema);
+        for (WindowRules.ComputedKey key : rules.computedKeys()) {
+            checkName(path + ".key", requireValue(key, path + ".key").name());
+            checkRule(
+                    window.listKeyFields().contains(key.name()),
+                    path + ".key",
+                    "'" + key.name() + "' is no part of the key");
+            createInputValidator(path + ".key").checkKey(key.value());
+        }
+        window.streamPlainKeyFields().forEach(field -> jobValidator.checkKeyField(path + ".key", field));
+        createInputValidator(path + ".where").checkCondition(rules.where());
 
         checkSize(path + ".aggregates", rules.aggregates(), MAX_AGGREGATE_COUNT, MAX_AGGREGATE_COUNT);
         for (int index = 0; index < rules.aggregates().size(); index++) {
@@ -60,7 +53,8 @@ final class WindowRulesValidator {
         checkLayout(path, layout);
         List<String> resultNames =
                 layout.results().stream().map(RowLayout.Result::name).toList();
-        checkCondition(path + ".having", rules.having(), (havingPath, field) -> {
+        String havingPath = path + ".having";
+        ExpressionValidator havingValidator = new ExpressionValidator(havingPath, field -> {
             checkRule(
                     resultNames.contains(field),
                     havingPath,
@@ -70,12 +64,15 @@ final class WindowRulesValidator {
             int index = resultNames.indexOf(field) / window.countFields().size() - 1;
             WindowRules.Aggregate aggregate =
                     index < 0 ? null : rules.aggregates().get(index);
-            Schema type = aggregate == null || !aggregate.function().readsNumber()
+            Schema type = aggregate == null || !aggregate.function().readsNumber() || aggregate.field() == null
                     ? null
-                    : jobValidator.findFieldSchema(havingPath, requireNonNull(aggregate.field()));
+                    : jobValidator.findFieldSchema(havingPath, aggregate.field());
             // An aggregate of a time has its unit.
-            return type != null && AvroUnits.findTimeResolution(type) != null ? type : NUMBER_TYPE;
+            return type != null && AvroUnits.findTimeResolution(type) != null ? type : ExpressionValidator.NUMBER_TYPE;
         });
+        havingValidator.checkCondition(rules.having());
+        havingValidator.checkDivisors(
+                rules.having(), window.countFields().get(window.sizesMs().indexOf(window.findLargestSizeMs())));
     }
 
     private static void checkSize(String path, List<?> list, int maxSize, int reportedMaxSize) {
@@ -105,20 +102,31 @@ final class WindowRulesValidator {
     }
 
     private void checkAggregate(String path, WindowRules.Aggregate aggregate) {
-        checkRule(
-                AGGREGATE_NAME
-                        .matcher(requireValue(aggregate.name(), path + ".name"))
-                        .matches(),
-                path + ".name",
-                "expected up to 64 letters, digits and '_', not beginning with a digit");
+        checkName(path + ".name", aggregate.name());
         WindowRules.Function function = requireValue(aggregate.function(), path + ".function");
-        checkCondition(path + ".where", aggregate.where(), jobValidator::findFieldSchema);
+        createInputValidator(path + ".where").checkCondition(aggregate.where());
         if (aggregate.scale() != null) {
             checkRule(function.readsNumber(), path + ".scale", "only sum, min and max have a scale");
             checkRange(path + ".scale", aggregate.scale(), 0, WindowRules.MAX_SCALE);
         }
         if (function == WindowRules.Function.COUNT) {
-            checkRule(aggregate.field() == null, path + ".field", "count takes no field; use where: FIELD IS NOT NULL");
+            checkRule(
+                    aggregate.findValue() == null,
+                    path + ".field",
+                    "count takes no field; use where: FIELD IS NOT NULL");
+            return;
+        }
+        if (aggregate.expression() != null) {
+            checkRule(aggregate.field() == null, path + ".field", "expected either a field or an expression");
+            if (function.readsNumber()) {
+                createInputValidator(path + ".field").checkValue(aggregate.expression());
+                checkRule(
+                        aggregate.scale() != null,
+                        path + ".scale",
+                        "missing; name the expression's number of decimal places");
+            } else {
+                createInputValidator(path + ".field").checkKey(aggregate.expression());
+            }
             return;
         }
         String field = requireValue(aggregate.field(), path + ".field");
@@ -142,111 +150,19 @@ final class WindowRulesValidator {
     private void checkScalar(String path, String field) {
         Schema type = jobValidator.findFieldSchema(path, field);
         checkRule(
-                type == null || isScalar(type),
+                type == null || ExpressionValidator.isScalar(type),
                 path,
                 "expected a field with one scalar type, but '" + field + "' has the type " + type);
     }
 
-    private static void checkCondition(String path, @Nullable Expression condition, FieldTypes fields) {
-        if (condition != null) {
-            checkNode(path, condition, true, 0, fields);
-        }
-    }
-
-    /** Returns the type of a value, or null for a condition, a string literal or a field of unknown type. */
-    private static @Nullable Schema checkNode(
-            String path, Expression node, boolean isCondition, int depth, FieldTypes fields) {
-        checkRule(depth <= MAX_EXPRESSION_DEPTH, path, "the condition is nested too deeply");
-        Kind kind = requireValue(requireValue(node, path).kind(), path);
-        String text = requireValue(node.text(), path);
-        List<Expression> operands = requireValue(node.operands(), path);
-        boolean hasValidOperandCount =
-                switch (kind) {
-                    case FIELD, NUMBER, STRING -> operands.isEmpty();
-                    case IS_NULL, NOT -> operands.size() == 1;
-                    case AND, OR -> !operands.isEmpty();
-                    default -> operands.size() == 2;
-                };
+    private static void checkName(String path, String name) {
         checkRule(
-                hasValidOperandCount && CONDITION_KINDS.contains(kind) == isCondition,
+                NAME.matcher(requireValue(name, path)).matches(),
                 path,
-                "kind=" + kind + " with " + operands.size() + " operands is not valid here");
-        boolean joinsConditions = kind == Kind.NOT || kind == Kind.AND || kind == Kind.OR;
-        List<@Nullable Schema> types = new ArrayList<>();
-        operands.forEach(operand -> types.add(checkNode(path, operand, joinsConditions, depth + 1, fields)));
-        if (kind == Kind.ADD || kind == Kind.SUBTRACT || kind == Kind.EQUAL || kind == Kind.LESS) {
-            checkTimeResolutions(path, types.get(0), types.get(1));
-        }
-        switch (kind) {
-            case FIELD -> {
-                Schema type = fields.findType(path, text);
-                checkRule(type == null || isScalar(type), path, "'" + text + "' has no scalar type, but " + type);
-                return type;
-            }
-            case NUMBER -> checkRule(Expression.isNumber(text), path, "'" + text + "' has too many digits");
-            case ADD, SUBTRACT, MULTIPLY -> {
-                checkComparable(path, operands.get(0), types.get(0), NUMBER_TYPE);
-                checkComparable(path, operands.get(1), types.get(1), NUMBER_TYPE);
-                // A product has no unit, since it is how a condition converts one.
-                for (Schema type : types) {
-                    if (kind != Kind.MULTIPLY && type != null && AvroUnits.findTimeResolution(type) != null) {
-                        return type;
-                    }
-                }
-            }
-            case EQUAL, LESS -> {
-                checkComparable(path, operands.get(0), types.get(0), types.get(1));
-                checkComparable(path, operands.get(1), types.get(1), types.get(0));
-            }
-            default -> {}
-        }
-        return isCondition || kind == Kind.STRING ? null : NUMBER_TYPE;
+                "expected a name of up to 64 letters, digits and '_', not beginning with a digit");
     }
 
-    /** A condition reads a time as the number that the record contains. */
-    private static void checkTimeResolutions(String path, @Nullable Schema left, @Nullable Schema right) {
-        String leftResolution = left == null ? null : AvroUnits.findTimeResolution(left);
-        String rightResolution = right == null ? null : AvroUnits.findTimeResolution(right);
-        checkRule(
-                leftResolution == null || rightResolution == null || leftResolution.equals(rightResolution),
-                path,
-                "one operand is a time in " + leftResolution + ", and the other in " + rightResolution
-                        + "; multiply the coarser one to convert it");
-    }
-
-    /** Refuses a comparison that no event can satisfy. */
-    private static void checkComparable(
-            String path, Expression operand, @Nullable Schema type, @Nullable Schema other) {
-        String text = operand.text();
-        if (type != null && !AvroSchemas.isNumeric(type)) {
-            boolean isBinary = type.getType() == Schema.Type.BYTES || type.getType() == Schema.Type.FIXED;
-            checkRule(!isBinary, path, "'" + text + "' has the type " + type + ", which allows only IS NULL");
-            checkRule(
-                    other == null || !AvroSchemas.isNumeric(other) || type.getType() == Schema.Type.STRING,
-                    path,
-                    "expected a number, but '" + text + "' has the type " + type);
-        } else if (operand.kind() == Kind.STRING && other != null) {
-            checkRule(
-                    !AvroSchemas.isNumeric(other) || Expression.isNumber(text),
-                    path,
-                    "expected a number; found '" + text + "'");
-            List<String> symbols =
-                    switch (other.getType()) {
-                        case ENUM -> other.getEnumSymbols();
-                        case BOOLEAN -> List.of("true", "false");
-                        default -> List.of(text);
-                    };
-            checkRule(
-                    symbols.contains(text),
-                    path,
-                    "the field never has the value '" + text + "'; " + NameSuggestions.suggestName(text, symbols));
-        }
-    }
-
-    private static boolean isScalar(Schema type) {
-        return switch (type.getType()) {
-            case RECORD, ARRAY, MAP, UNION, NULL -> false;
-            default -> true;
-        };
+    private ExpressionValidator createInputValidator(String path) {
+        return new ExpressionValidator(path, field -> jobValidator.findFieldSchema(path, field));
     }
 }

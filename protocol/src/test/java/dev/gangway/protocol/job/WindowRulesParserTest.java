@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +39,17 @@ class WindowRulesParserTest {
     }
 
     @Test
+    void computedKeyHasItsNameAndTheTypeOfItsExpression() throws Exception {
+        JobSpec job = parseWindow("key: ['SUBSTRING(card_id, 1, 6) AS bin', HOUR(card_id) as hour, '`status`']");
+
+        assertThat(RowLayout.createLayout(job, job.windows().get(0)).keyFields())
+                .extracting(field -> field.name() + " "
+                        + Objects.requireNonNull(field.schema()).getType())
+                .containsExactly("bin STRING", "hour LONG", "status ENUM");
+        assertThat(job.listInputFields()).containsExactly("status", "card_id");
+    }
+
+    @Test
     void listOfOneKeyFieldIsThePlainStage() throws Exception {
         assertThat(parseWindow("key: [card_id]")).isEqualTo(parseWindow("key: card_id"));
     }
@@ -57,7 +69,21 @@ class WindowRulesParserTest {
             key: card_id, where: status > 1                    | expected a number, but 'status' has the type
             key: card_id, where: amount = 'high'               | expected a number; found 'high'
             key: card_id, where: amount = NULL                 | use IS NULL
-            key: card_id, where: amount / 2 > 1                | 'amount / 2' is not supported
+            key: card_id, where: amount / 0 > 1                | division by zero
+            key: card_id, where: amount DIV 2 > 1              | 'amount DIV 2' is not supported
+            key: card_id, where: card_id / 10 % 2 = 1          | write FLOOR(a / b) % c
+            key: card_id, where: status ILIKE 'a%'             | is not supported
+            key: card_id, where: status LIKE merchant.country  | expected a 'string' of up to 256
+            key: card_id, where: status LIKE 'a!' ESCAPE '!'   | ends with its escape character
+            key: card_id, where: ABS(DISTINCT amount) > 1      | is not supported
+            key: card_id, where: SUBSTRING(status FROM 0) = '' | expected an integer from 1
+            key: card_id, having: 1 / (count_10s - 1) > 1      | write NULLIF((count_10s - 1), 0)
+            key: card_id % 10                                  | as in: card_id % 10 AS name
+            key: card_id / 10 AS bucket                        | write FLOOR(a / b)
+            key: 1 + 1 AS two                                  | reads no field
+            key: [card_id, card_id % 2 AS card_id]             | 'card_id' is the name of another field
+            key: [SUBSTRING(card_id, 1, 6) AS bin]             | needs YAML quotes
+            key: card_id, aggregates: [{name: a, function: sum, field: amount * 2}] | aggregates[0].scale: missing
             key: card_id, where: random() > 0.5                | 'random()' is not supported
             key: card_id, where: amount > 1e9999               | has too many digits
             key: card_id, having: count_60s > 5                | the row has no count or aggregate 'count_60s'

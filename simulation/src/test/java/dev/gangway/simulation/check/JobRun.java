@@ -22,6 +22,7 @@ import dev.gangway.verifier.recount.LogRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -120,12 +121,20 @@ public record JobRun(
                         .map(aggregate -> new Rules.Aggregate(
                                 aggregate.name(),
                                 Rules.Operation.valueOf(aggregate.function().name()),
-                                Objects.requireNonNullElse(aggregate.field(), ""),
+                                convertValue(aggregate.findValue()),
                                 Objects.requireNonNullElse(aggregate.scale(), 0),
                                 convertCondition(aggregate.where())))
                         .toList(),
                 convertCondition(rules.having()),
-                rules.includedFields());
+                rules.includedFields(),
+                rules.computedKeys().stream()
+                        .collect(Collectors.toMap(
+                                WindowRules.ComputedKey::name,
+                                key -> Condition.parseValue(key.value().formatSql()))));
+    }
+
+    private static @Nullable Condition convertValue(@Nullable Expression value) {
+        return value == null ? null : Condition.parseValue(value.formatSql());
     }
 
     private static Condition convertCondition(@Nullable Expression expression) {

@@ -1,9 +1,12 @@
 package dev.gangway.verifier.format;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.math.BigDecimal;
 import java.util.HexFormat;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** A reusable 128-bit hash of a key. An integer and its decimal text have the same hash. */
 public final class KeyHash {
@@ -62,6 +65,22 @@ public final class KeyHash {
             byte[] bytes = HexFormat.of().parseHex(digits.replace("-", ""));
             setBytes(bytes, bytes.length);
         }
+    }
+
+    /** Hashes the result of an expression. It leaves this hash absent unless that is a short string or an integer of 63 bits. */
+    public KeyHash setFromResult(@Nullable Object result) {
+        clear();
+        Ratio number = Ratio.readRatio(result);
+        BigDecimal integer = number == null ? null : number.findDecimal(0);
+        if (result instanceof String text) {
+            byte[] bytes = text.getBytes(UTF_8);
+            if (bytes.length <= RecordDecoder.MAX_KEY_BYTES) {
+                setText(bytes, bytes.length);
+            }
+        } else if (integer != null && integer.unscaledValue().abs().bitLength() < Long.SIZE) {
+            setInteger(integer.longValue());
+        }
+        return this;
     }
 
     void clear() {

@@ -2,16 +2,20 @@ package dev.gangway.verifier.job;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.gangway.verifier.format.Ratio;
 import dev.gangway.verifier.format.Scalars;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import net.sf.jsqlparser.expression.BinaryExpression;
 import net.sf.jsqlparser.expression.BooleanValue;
 import net.sf.jsqlparser.expression.DoubleValue;
+import net.sf.jsqlparser.expression.ExtractExpression;
 import net.sf.jsqlparser.expression.LongValue;
 import net.sf.jsqlparser.expression.NotExpression;
 import net.sf.jsqlparser.expression.SignedExpression;
@@ -19,6 +23,7 @@ import net.sf.jsqlparser.expression.StringValue;
 import net.sf.jsqlparser.expression.operators.relational.Between;
 import net.sf.jsqlparser.expression.operators.relational.InExpression;
 import net.sf.jsqlparser.expression.operators.relational.IsNullExpression;
+import net.sf.jsqlparser.expression.operators.relational.LikeExpression;
 import net.sf.jsqlparser.expression.operators.relational.ParenthesedExpressionList;
 import net.sf.jsqlparser.parser.CCJSqlParser;
 import net.sf.jsqlparser.parser.ParseException;
@@ -26,7 +31,7 @@ import net.sf.jsqlparser.parser.StringProvider;
 import net.sf.jsqlparser.schema.Column;
 import org.jspecify.annotations.Nullable;
 
-/** A SQL condition, evaluated on {@link Scalars} with exact decimals. Null stands for unknown. Thread-safe. */
+/** A SQL condition or value, evaluated exactly on {@link Scalars}. Null stands for unknown. Thread-safe. */
 public final class Condition {
     public static final Condition ALWAYS = new Condition("TRUE", new Literal("true"), List.of());
 
@@ -49,6 +54,36 @@ public final class Condition {
         }
     }
 
+    private record Field(String name) implements Term {
+        @Override
+        public Result evaluateTerm(Function<String, @Nullable Object> fields) {
+            return new Result(fields.apply(name), false);
+        }
+    }
+
+    private record Call(String name, List<Term> arguments) implements Term {
+        @Override
+        public Result evaluateTerm(Function<String, @Nullable Object> fields) {
+            List<Result> results = arguments.stream()
+                    .map(argument -> argument.evaluateTerm(fields))
+                    .toList();
+            List<Object> values = results.stream()
+                    .flatMap(result -> Stream.ofNullable(result.value))
+                    .toList();
+            boolean hasUnusableValue = results.stream().anyMatch(Result::hasUnusableValue);
+            if (name.equals("NULLIF")) {
+                Ratio first = Ratio.readRatio(results.get(0).value);
+                return new Result(
+                        "true".equals(computeResult("=", first, results.get(1).value)) ? null : first,
+                        hasUnusableValue || values.stream().anyMatch(value -> Ratio.readRatio(value) == null));
+            } else if (values.size() < results.size()) {
+                return new Result(null, hasUnusableValue);
+            }
+            Object value = SqlFunctions.applyFunction(name, values);
+            return new Result(value, hasUnusableValue || value == null);
+        }
+    }
+
     private final String sql;
     private final Term root;
     private final List<String> fieldNames;
@@ -61,16 +96,34 @@ public final class Condition {
 
     /** Returns {@link #ALWAYS} for null. */
     public static Condition parseSql(@Nullable String sql) {
-        if (sql == null) {
-            return ALWAYS;
-        }
+        List<String> fieldNames = new ArrayList<>();
+        return sql == null ? ALWAYS : new Condition(sql, compileTruth(parseNode(sql), fieldNames), fieldNames);
+    }
+
+    /** Parses the text of a key or of an aggregate's field. Without an operator, all of it is the name of a field. */
+    public static Condition parseValue(String sql) {
+        List<String> fieldNames = new ArrayList<>();
+        boolean hasOperator = sql.matches("(?s)(-|.*\\s-|.*[+*/%(`]).*");
+        return new Condition(
+                sql, hasOperator ? compileTerm(parseNode(sql), fieldNames) : compileField(sql, fieldNames), fieldNames);
+    }
+
+    private static Object parseNode(String sql) {
         try {
-            List<String> fieldNames = new ArrayList<>();
-            return new Condition(
-                    sql, compileTruth(new CCJSqlParser(new StringProvider(sql)).Expression(), fieldNames), fieldNames);
+            return new CCJSqlParser(new StringProvider(sql)).Expression();
         } catch (ParseException e) {
-            throw new IllegalArgumentException("the job file has an invalid condition: " + sql, e);
+            throw new IllegalArgumentException("the job file has an invalid expression: " + sql, e);
         }
+    }
+
+    /** Returns the field's name if this is nothing but a field, and otherwise null. */
+    public @Nullable String findField() {
+        return root instanceof Field field ? field.name : null;
+    }
+
+    /** Whether a value that is more than a field is a string, and not a number. */
+    public boolean yieldsText() {
+        return root instanceof Call call && call.name.startsWith("SUBSTR");
     }
 
     public List<String> getFieldNames() {
@@ -98,9 +151,16 @@ public final class Condition {
         if (node instanceof ParenthesedExpressionList<?> list) {
             return compileTerm(list.get(0), names);
         } else if (node instanceof Column column) {
-            String name = column.getFullyQualifiedName().replace("`", "");
-            names.add(name);
-            return fields -> new Result(fields.apply(name), false);
+            return compileField(column.getFullyQualifiedName().replace("`", ""), names);
+        } else if (node instanceof net.sf.jsqlparser.expression.Function call) {
+            List<?> arguments = Objects.requireNonNullElse(call.getNamedParameters(), call.getParameters());
+            return compileCall(call.getName(), arguments.stream(), names);
+        } else if (node instanceof ExtractExpression extract) {
+            return compileCall(extract.getName(), Stream.of(extract.getExpression()), names);
+        } else if (node instanceof LikeExpression like) {
+            Stream<?> arguments = Stream.of(like.getLeftExpression(), like.getRightExpression(), like.getEscape());
+            return negateTerm(
+                    like.isNot(), compileCall(like.getLikeKeyWord().name(), arguments.filter(Objects::nonNull), names));
         } else if (node instanceof NotExpression not) {
             return negateTerm(true, compileTruth(not.getExpression(), names));
         } else if (node instanceof IsNullExpression test) {
@@ -125,20 +185,32 @@ public final class Condition {
                             applyOperator(">=", operand, compileTerm(range.getBetweenExpressionStart(), names)),
                             applyOperator("<=", operand, compileTerm(range.getBetweenExpressionEnd(), names))));
         } else if (node instanceof SignedExpression signed) {
-            return applyOperator(
-                    String.valueOf(signed.getSign()),
-                    new Literal(BigDecimal.ZERO),
-                    compileTerm(signed.getExpression(), names));
+            return compileCall(
+                    String.valueOf(signed.getSign()), Stream.of(new LongValue(0), signed.getExpression()), names);
         } else if (node instanceof BinaryExpression binary) {
             String operator = binary.getStringExpression().replace("&&", "AND");
             boolean isLogical = operator.equals("AND") || operator.equals("OR");
             Object left = binary.getLeftExpression();
             Object right = binary.getRightExpression();
+            if ("+-*/%".contains(operator)) {
+                return compileCall(operator, Stream.of(left, right), names);
+            }
             return isLogical
                     ? applyOperator(operator, compileTruth(left, names), compileTruth(right, names))
                     : applyOperator(operator, compileTerm(left, names), compileTerm(right, names));
         }
         return new Literal(readLiteral(node));
+    }
+
+    private static Term compileField(String name, List<String> names) {
+        names.add(name);
+        return new Field(name);
+    }
+
+    private static Term compileCall(String name, Stream<?> arguments, List<String> names) {
+        return new Call(
+                name.toUpperCase(Locale.ROOT),
+                arguments.map(argument -> compileTerm(argument, names)).toList());
     }
 
     private static Object readLiteral(Object node) {
@@ -187,21 +259,14 @@ public final class Condition {
             }
             return left == null ? null : right;
         }
-        boolean isArithmetic = "+-*".contains(operator);
-        if (!isArithmetic && left instanceof String first && right instanceof String second) {
+        if (left instanceof String first && right instanceof String second) {
             return testOrder(operator, Arrays.compareUnsigned(first.getBytes(UTF_8), second.getBytes(UTF_8)));
         }
-        BigDecimal first = Scalars.readNumber(left);
-        BigDecimal second = Scalars.readNumber(right);
-        if (first == null || second == null) {
-            return null;
-        }
-        return switch (operator) {
-            case "+" -> first.add(second);
-            case "-" -> first.subtract(second);
-            case "*" -> first.multiply(second);
-            default -> testOrder(operator, first.compareTo(second));
-        };
+        Ratio first = Ratio.readRatio(left);
+        Ratio second = Ratio.readRatio(right);
+        return first == null || second == null
+                ? null
+                : testOrder(operator, first.subtractRatio(second).getSign());
     }
 
     private static String testOrder(String operator, int order) {

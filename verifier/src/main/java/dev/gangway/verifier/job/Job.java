@@ -110,6 +110,25 @@ public record Job(
                     .toList();
         }
 
+        /** The parts of the key that are input fields. */
+        public List<String> listPlainKeyFields() {
+            return listKeyFields().stream()
+                    .filter(name -> !rules.computedKeys().containsKey(name))
+                    .toList();
+        }
+
+        /** Whether the input field {@code name} is a part of the key, or an operand of one. */
+        public boolean usesKeyField(String name) {
+            return listPlainKeyFields().contains(name)
+                    || rules.computedKeys().values().stream()
+                            .anyMatch(key -> key.getFieldNames().contains(name));
+        }
+
+        /** Whether the text of the key's part {@code name} is a UUID or hexadecimal. */
+        public boolean isBinaryPart(@Nullable Schema inputSchema, String name) {
+            return !rules.computedKeys().containsKey(name) && Decoders.isBinaryKey(inputSchema, name);
+        }
+
         public long findLargestSizeMs() {
             return sizesMs.stream().reduce(0L, Math::max);
         }

@@ -11,12 +11,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a job file independently of the engine's parser. It ignores the fields that do not affect the rows. */
 public final class JobReader {
+    private static final Pattern COMPUTED_KEY = Pattern.compile("(?is)(.*\\S)\\s+AS\\s+(\\w+)");
+
     public interface SchemaLookup {
         /** Returns the Avro schema that the job reads, or null to use that of its file. */
         @Nullable
@@ -179,7 +184,18 @@ public final class JobReader {
         if (sizes.isEmpty()) {
             throw new IllegalArgumentException("the job file has no windows.sizes");
         }
-        List<String> keyFields = readTexts(window.path("key"));
+        List<String> keyFields = new ArrayList<>();
+        Map<String, Condition> computedKeys = new TreeMap<>();
+        for (String text : readTexts(window.path("key"))) {
+            Matcher computed = COMPUTED_KEY.matcher(text);
+            Condition value = Condition.parseValue(text);
+            if (value.findField() == null && computed.matches()) {
+                computedKeys.put(computed.group(2), value);
+                keyFields.add(computed.group(2));
+            } else {
+                keyFields.add(Objects.requireNonNullElse(value.findField(), text));
+            }
+        }
         if (keyFields.isEmpty()) {
             throw new IllegalArgumentException("the job file has no windows.key");
         }
@@ -198,17 +214,21 @@ public final class JobReader {
                                 .map(aggregate -> readAggregate(aggregate, schema))
                                 .toList(),
                         Condition.parseSql(window.path("having").asText(null)),
-                        readTexts(window.path("include"))));
+                        readTexts(window.path("include")),
+                        computedKeys));
     }
 
     private static Rules.Aggregate readAggregate(JsonNode aggregate, @Nullable Schema schema) {
         Rules.Operation operation = Rules.Operation.valueOf(
                 requireText(aggregate, "windows.aggregates", "function").toUpperCase(Locale.ROOT));
-        String field = aggregate.path("field").asText("");
+        Condition value = aggregate.has("field")
+                ? Condition.parseValue(aggregate.get("field").asText())
+                : null;
+        String field = value == null ? null : value.findField();
         return new Rules.Aggregate(
                 requireText(aggregate, "windows.aggregates", "name"),
                 operation,
-                field,
+                value,
                 aggregate.path("scale").asInt(Rules.Aggregate.findDefaultScale(schema, operation, field)),
                 Condition.parseSql(aggregate.path("where").asText(null)));
     }

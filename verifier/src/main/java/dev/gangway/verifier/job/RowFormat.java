@@ -4,7 +4,6 @@ import dev.gangway.verifier.format.Decoders;
 import dev.gangway.verifier.format.RecordDecoder;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
@@ -24,6 +23,7 @@ public record RowFormat(
         @Nullable Schema schema) {
     private static final String WINDOW_END_FIELD = "window_end";
     private static final Schema LONG = Schema.create(Schema.Type.LONG);
+    private static final Schema STRING = Schema.create(Schema.Type.STRING);
 
     public static RowFormat createFormat(@Nullable Schema inputSchema, Job.Window window) {
         Rules rules = window.rules();
@@ -40,8 +40,14 @@ public record RowFormat(
             return new RowFormat(
                     window.listKeyFields(), window.countFields(), aggregateNames, rules.includedFields(), null);
         }
-        List<Schema.Field> keyFields = copyFields(inputSchema, window.listKeyFields(), type -> type);
-        List<Schema.Field> includedFields = copyFields(inputSchema, rules.includedFields(), RowFormat::allowNull);
+        List<Schema.Field> keyFields = window.listKeyFields().stream()
+                .map(name -> createField(
+                        name,
+                        findKeyType(inputSchema, name, rules.computedKeys().get(name))))
+                .toList();
+        List<Schema.Field> includedFields = rules.includedFields().stream()
+                .map(path -> createField(path, allowNull(Decoders.findFieldType(inputSchema, path))))
+                .toList();
         List<Schema.Field> fields = new ArrayList<>(keyFields);
         fields.add(new Schema.Field(WINDOW_END_FIELD, LONG));
         window.countFields().forEach(name -> fields.add(new Schema.Field(name, LONG)));
@@ -64,11 +70,12 @@ public record RowFormat(
                 Stream.concat(aggregateNames.stream(), includedNames.stream()).toList());
     }
 
-    private static List<Schema.Field> copyFields(Schema input, List<String> paths, UnaryOperator<Schema> conversion) {
-        return paths.stream()
-                .map(path ->
-                        new Schema.Field(path.replace('.', '_'), conversion.apply(Decoders.findFieldType(input, path))))
-                .toList();
+    private static Schema.Field createField(String path, Schema type) {
+        return new Schema.Field(path.replace('.', '_'), type);
+    }
+
+    private static Schema findKeyType(Schema input, String name, @Nullable Condition value) {
+        return value == null ? Decoders.findFieldType(input, name) : value.yieldsText() ? STRING : LONG;
     }
 
     private static Schema createType(Rules.Aggregate aggregate) {

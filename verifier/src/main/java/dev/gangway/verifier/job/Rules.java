@@ -3,18 +3,22 @@ package dev.gangway.verifier.job;
 import dev.gangway.verifier.format.Decoders;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
-/** What a window stage does beyond counting every event by one key field. */
+/** What a window stage does beyond counting every event by one key field. {@code computedKeys} has the parts of the key that are expressions. */
 public record Rules(
         List<String> extraKeyFields,
         Condition where,
         List<Aggregate> aggregates,
         Condition having,
-        List<String> includedFields) {
-    public static final Rules NONE = new Rules(List.of(), Condition.ALWAYS, List.of(), Condition.ALWAYS, List.of());
+        List<String> includedFields,
+        Map<String, Condition> computedKeys) {
+    public static final Rules NONE =
+            new Rules(List.of(), Condition.ALWAYS, List.of(), Condition.ALWAYS, List.of(), Map.of());
 
     public enum Operation {
         COUNT,
@@ -24,12 +28,18 @@ public record Rules(
         COUNT_DISTINCT
     }
 
-    /** {@code field} is empty for a count. */
-    public record Aggregate(String name, Operation operation, String field, int scale, Condition where) {
+    /** {@code value} is null for a count. */
+    public record Aggregate(
+            String name, Operation operation, @Nullable Condition value, int scale, Condition where) {
+        /** Returns null unless it aggregates a field without an expression. */
+        public @Nullable String findField() {
+            return value == null ? null : value.findField();
+        }
+
         /** The scale of an aggregate whose job file names none. */
-        public static int findDefaultScale(@Nullable Schema inputSchema, Operation operation, String field) {
+        public static int findDefaultScale(@Nullable Schema inputSchema, Operation operation, @Nullable String field) {
             return inputSchema != null
-                            && operation != Operation.COUNT
+                            && field != null
                             && operation != Operation.COUNT_DISTINCT
                             && Decoders.findFieldType(inputSchema, field).getLogicalType()
                                     instanceof LogicalTypes.Decimal decimal
@@ -41,7 +51,7 @@ public record Rules(
     public List<String> listDistinctFields() {
         return aggregates.stream()
                 .filter(aggregate -> aggregate.operation == Operation.COUNT_DISTINCT)
-                .map(Aggregate::field)
+                .flatMap(aggregate -> Stream.ofNullable(aggregate.findField()))
                 .toList();
     }
 
@@ -50,10 +60,11 @@ public record Rules(
         List<String> fields = new ArrayList<>(where.getFieldNames());
         for (Aggregate aggregate : aggregates) {
             fields.addAll(aggregate.where.getFieldNames());
-            if (aggregate.operation != Operation.COUNT) {
-                fields.add(aggregate.field);
+            if (aggregate.value != null) {
+                fields.addAll(aggregate.value.getFieldNames());
             }
         }
+        computedKeys.values().forEach(key -> fields.addAll(key.getFieldNames()));
         fields.addAll(includedFields);
         return fields;
     }

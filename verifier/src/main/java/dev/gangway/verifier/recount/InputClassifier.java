@@ -71,7 +71,7 @@ final class InputClassifier {
         List<String> keyFields = new ArrayList<>();
         List<String> valueFields = new ArrayList<>();
         for (Job.Window window : job.windows()) {
-            keyFields.addAll(window.listKeyFields());
+            keyFields.addAll(window.listPlainKeyFields());
             keyFields.addAll(window.rules().listDistinctFields());
             valueFields.addAll(window.rules().listValueFields());
         }
@@ -92,8 +92,7 @@ final class InputClassifier {
         job.attachRegistry(decoder, source.topic());
         eventId = deduplicate == null ? null : decoder.getKey(deduplicate.keyField());
         isIdWindowKey = deduplicate != null
-                && job.windows().stream()
-                        .anyMatch(window -> window.listKeyFields().contains(deduplicate.keyField()));
+                && job.windows().stream().anyMatch(window -> window.usesKeyField(deduplicate.keyField()));
         retention = job.buildRetention();
         maxRetentionMs = retention.findLargestMs();
         outOfOrderness = job.buildOutOfOrderness();

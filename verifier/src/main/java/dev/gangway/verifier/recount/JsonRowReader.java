@@ -3,7 +3,6 @@ package dev.gangway.verifier.recount;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.gangway.verifier.format.Decoders;
 import dev.gangway.verifier.format.KeyHash;
 import dev.gangway.verifier.job.Job;
 import dev.gangway.verifier.job.RowFormat;
@@ -28,7 +27,7 @@ final class JsonRowReader {
         resultNames = Stream.concat(format.countNames().stream(), format.aggregateNames().stream())
                 .toList();
         binaryKeyParts = window.listKeyFields().stream()
-                .map(field -> Decoders.isBinaryKey(job.source().schema(), field))
+                .map(field -> window.isBinaryPart(job.source().schema(), field))
                 .toList();
     }
 

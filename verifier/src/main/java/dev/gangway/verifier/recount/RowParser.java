@@ -57,7 +57,7 @@ final class RowParser {
         key = keyParts[0];
         isBinaryPart = new boolean[keyParts.length];
         for (int index = 0; index < keyParts.length; index++) {
-            isBinaryPart[index] = Decoders.isBinaryKey(source.schema(), keyFields.get(index));
+            isBinaryPart[index] = window != null && window.isBinaryPart(source.schema(), keyFields.get(index));
         }
     }
 

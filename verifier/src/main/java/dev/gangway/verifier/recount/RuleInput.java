@@ -2,6 +2,7 @@ package dev.gangway.verifier.recount;
 
 import dev.gangway.verifier.format.Hashes;
 import dev.gangway.verifier.format.KeyHash;
+import dev.gangway.verifier.format.Ratio;
 import dev.gangway.verifier.format.RecordDecoder;
 import dev.gangway.verifier.format.Scalars;
 import dev.gangway.verifier.job.Condition;
@@ -10,7 +11,9 @@ import dev.gangway.verifier.job.Rules;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives what one window stage receives from a decoded event.
@@ -29,6 +32,7 @@ final class RuleInput {
 
     private final Job.Window window;
     private final RecordDecoder decoder;
+    private final List<String> keyNames;
     private final KeyHash[] keyParts;
     private final boolean hasRules;
     private final long conditionBit;
@@ -38,7 +42,10 @@ final class RuleInput {
         this.decoder = decoder;
         hasRules = window.hasRules();
         conditionBit = 1L << (listProblemTexts(window).size() - 1);
-        keyParts = window.listKeyFields().stream().map(decoder::getKey).toArray(KeyHash[]::new);
+        keyNames = window.listKeyFields();
+        keyParts = keyNames.stream()
+                .map(name -> window.rules().computedKeys().containsKey(name) ? new KeyHash() : decoder.getKey(name))
+                .toArray(KeyHash[]::new);
     }
 
     /** The number of longs that the stage adds to a candidate. */
@@ -69,7 +76,10 @@ final class RuleInput {
     /** What an exception's detail contains for each bit of {@link #PROBLEMS}. */
     private static List<String> listProblemTexts(Job.Window window) {
         List<String> texts = new ArrayList<>(window.listKeyFields());
-        window.rules().aggregates().forEach(aggregate -> texts.add(aggregate.field()));
+        window.rules()
+                .aggregates()
+                .forEach(aggregate ->
+                        texts.add(Objects.requireNonNullElse(aggregate.findField(), "aggregate " + aggregate.name())));
         texts.addAll(window.rules().includedFields());
         texts.add("a condition");
         return texts;
@@ -101,20 +111,22 @@ final class RuleInput {
         Rules rules = window.rules();
         entry[start + PROBLEMS] = 0;
         boolean isSelected = applyCondition(rules.where(), entry, start);
-        long keyProblems = isSelected ? findKeyProblems() : 0;
-        entry[start + PROBLEMS] |= keyProblems;
-        if (!isSelected || keyProblems != 0) {
+        if (!isSelected || !readKey(entry, start)) {
             return Candidates.MISSING_KEY;
         }
         long bit = 1L << keyParts.length;
         for (int index = 0; index < rules.aggregates().size(); index++, bit <<= 1) {
             Rules.Aggregate aggregate = rules.aggregates().get(index);
             boolean isRead = applyCondition(aggregate.where(), entry, start);
-            long value = isRead ? readValue(aggregate) : NO_VALUE;
-            entry[start + VALUES + index] = value;
-            if (isRead && value == NO_VALUE && decoder.getValue(aggregate.field()) != null) {
-                entry[start + PROBLEMS] |= bit;
+            Condition expression = aggregate.value();
+            long value = isRead ? 1 : NO_VALUE;
+            if (isRead && expression != null) {
+                Condition.Result result = expression.evaluateCondition(decoder::getValue);
+                value = encodeValue(aggregate, result.value());
+                entry[start + PROBLEMS] |=
+                        result.hasUnusableValue() || (value == NO_VALUE && result.value() != null) ? bit : 0;
             }
+            entry[start + VALUES + index] = value;
         }
         for (String field : rules.includedFields()) {
             entry[start + PROBLEMS] |= Scalars.canInclude(decoder.getValue(field)) ? 0 : bit;
@@ -130,31 +142,35 @@ final class RuleInput {
         return result.isSatisfied();
     }
 
-    private long findKeyProblems() {
-        long problems = 0;
+    /** Returns whether the event has a key. */
+    private boolean readKey(long[] entry, int start) {
+        long missingParts = 0;
         int byteCount = 0;
         for (int index = 0; index < keyParts.length; index++) {
-            problems |= keyParts[index].isPresent() ? 0 : 1L << index;
+            Condition expression = window.rules().computedKeys().get(keyNames.get(index));
+            if (expression != null) {
+                Condition.Result result = expression.evaluateCondition(decoder::getValue);
+                keyParts[index].setFromResult(result.value());
+                entry[start + PROBLEMS] |= result.hasUnusableValue() ? 1L << index : 0;
+            }
+            missingParts |= keyParts[index].isPresent() ? 0 : 1L << index;
             byteCount += keyParts[index].getPartBytes();
         }
-        boolean isTooLong = problems == 0 && keyParts.length > 1 && byteCount > MAX_KEY_BYTES;
-        return isTooLong ? (1L << keyParts.length) - 1 : problems;
+        boolean isTooLong = missingParts == 0 && keyParts.length > 1 && byteCount > MAX_KEY_BYTES;
+        entry[start + PROBLEMS] |= isTooLong ? (1L << keyParts.length) - 1 : missingParts;
+        return missingParts == 0 && !isTooLong;
     }
 
-    private long readValue(Rules.Aggregate aggregate) {
-        if (aggregate.operation() == Rules.Operation.COUNT) {
-            return 1;
-        } else if (aggregate.operation() == Rules.Operation.COUNT_DISTINCT) {
-            KeyHash key = decoder.getKey(aggregate.field());
+    private long encodeValue(Rules.Aggregate aggregate, @Nullable Object value) {
+        if (aggregate.operation() == Rules.Operation.COUNT_DISTINCT) {
+            String field = aggregate.findField();
+            KeyHash key = field == null ? new KeyHash().setFromResult(value) : decoder.getKey(field);
             return key.isPresent() ? key.getHigh() : NO_VALUE;
         }
-        BigDecimal number = Scalars.readNumber(decoder.getValue(aggregate.field()));
-        try {
-            return number == null
-                    ? NO_VALUE
-                    : number.movePointRight(aggregate.scale()).longValueExact();
-        } catch (ArithmeticException e) {
-            return NO_VALUE;
-        }
+        Ratio number = Ratio.readRatio(value);
+        BigDecimal decimal = number == null ? null : number.findDecimal(aggregate.scale());
+        return decimal != null && decimal.unscaledValue().bitLength() < Long.SIZE
+                ? decimal.unscaledValue().longValue()
+                : NO_VALUE;
     }
 }

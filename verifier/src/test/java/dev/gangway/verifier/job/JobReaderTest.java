@@ -103,7 +103,7 @@ class JobReaderTest {
 
         assertThat(windows).hasSize(3).allSatisfy(window -> {
             assertThat(window.rules().aggregates())
-                    .extracting(Rules.Aggregate::field)
+                    .extracting(Rules.Aggregate::findField)
                     .containsExactly("amount");
             assertThat(window.rules().where())
                     .usingRecursiveComparison()

@@ -4,23 +4,16 @@ import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.protocol.job.Expression;
 import dev.gangway.protocol.job.WindowRules;
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The value of an input field, a literal or a result. Mutable and reused. Numbers are exact: one that fits a long with
- * a scale needs no allocation, and any other is a {@link BigDecimal}.
+ * The value of an input field, a literal or a result. Mutable and reused. Numbers are exact.
  */
 public final class FieldValue {
     /** Returned by {@link #toUnscaled} for a value that it cannot represent. */
-    public static final long NO_NUMBER = Long.MIN_VALUE;
+    public static final long NO_NUMBER = Fraction.OVERFLOW;
 
-    private static final long[] POWERS_OF_TEN = LongStream.iterate(1, power -> power * 10)
-            .limit(WindowRules.MAX_SCALE + 1)
-            .toArray();
     private static final byte[] NO_BYTES = new byte[0];
 
     public enum Type {
@@ -35,12 +28,10 @@ public final class FieldValue {
 
     private Type type = Type.NULL;
 
-    /** Whether the number fields are set. A string gets them when it is first read as a number. */
+    /** Whether {@link #number} is set. A string gets it when it is first read as a number. */
     private boolean hasNumber;
 
-    private long unscaled;
-    private int scale;
-    private @Nullable BigDecimal largeNumber;
+    private final Fraction number = new Fraction();
 
     private byte[] text = NO_BYTES;
     private int textStart;
@@ -64,16 +55,21 @@ public final class FieldValue {
         return this;
     }
 
+    /** Makes this a number, and returns that for the caller to set. */
+    public Fraction prepareNumber() {
+        setType(Type.NUMBER);
+        hasNumber = true;
+        return number;
+    }
+
     /** The value is {@code unscaledValue / 10^decimalPlaces}. */
     public FieldValue setNumber(long unscaledValue, int decimalPlaces) {
-        setType(Type.NUMBER);
-        storeNumber(unscaledValue, decimalPlaces);
+        prepareNumber().setDecimal(unscaledValue, decimalPlaces);
         return this;
     }
 
-    public FieldValue setNumber(BigDecimal number) {
-        setType(Type.NUMBER);
-        storeNumber(number);
+    public FieldValue setNumber(BigDecimal decimal) {
+        prepareNumber().setDecimal(decimal);
         return this;
     }
 
@@ -139,7 +135,8 @@ public final class FieldValue {
                 return false;
             }
         }
-        storeNumber(start > textStart ? -magnitude : magnitude, decimalPlaces);
+        number.setDecimal(start > textStart ? -magnitude : magnitude, decimalPlaces);
+        hasNumber = true;
         return true;
     }
 
@@ -147,91 +144,38 @@ public final class FieldValue {
         if (textEnd - textStart > Expression.MAX_NUMBER_LENGTH) {
             return false;
         }
-        String number = new String(text, textStart, textEnd - textStart, StandardCharsets.ISO_8859_1);
-        if (Expression.isNumber(number)) {
-            storeNumber(new BigDecimal(number));
+        String digits = new String(text, textStart, textEnd - textStart, StandardCharsets.ISO_8859_1);
+        hasNumber = Expression.isNumber(digits);
+        if (hasNumber) {
+            number.setDecimal(new BigDecimal(digits));
         }
         return hasNumber;
     }
 
-    private void storeNumber(long unscaledValue, int decimalPlaces) {
-        unscaled = unscaledValue;
-        scale = decimalPlaces;
-        largeNumber = null;
-        hasNumber = true;
-    }
-
-    private void storeNumber(BigDecimal number) {
-        largeNumber = number;
-        hasNumber = true;
-    }
-
-    public BigDecimal toBigDecimal() {
-        return largeNumber != null ? largeNumber : BigDecimal.valueOf(unscaled, scale);
+    public Fraction getNumber() {
+        return number;
     }
 
     /** The number times {@code 10^decimalPlaces}, or {@link #NO_NUMBER} if that is no integer within 63 bits. */
     public long toUnscaled(int decimalPlaces) {
-        int shift = decimalPlaces - scale;
-        if (largeNumber == null && shift == 0) {
-            return unscaled;
-        } else if (largeNumber == null && shift > 0 && shift < POWERS_OF_TEN.length) {
-            return multiplyOrFail(unscaled, POWERS_OF_TEN[shift]);
-        }
-        return rescaleLargeNumber(decimalPlaces);
+        return number.toUnscaled(decimalPlaces);
     }
 
-    private long rescaleLargeNumber(int decimalPlaces) {
-        BigDecimal number = toBigDecimal().scaleByPowerOfTen(decimalPlaces).stripTrailingZeros();
-        if (number.scale() > 0 || number.precision() - (long) number.scale() > POWERS_OF_TEN.length) {
-            return NO_NUMBER;
-        }
-        BigInteger integer = number.toBigInteger();
-        return integer.bitLength() < Long.SIZE ? integer.longValue() : NO_NUMBER;
+    /** The array with a string's UTF-8 text. */
+    public byte[] getText() {
+        return text;
     }
 
-    private static long multiplyOrFail(long first, long second) {
-        long product = first * second;
-        return Math.multiplyHigh(first, second) == product >> (Long.SIZE - 1) ? product : NO_NUMBER;
+    public int getTextStart() {
+        return textStart;
     }
 
-    public int compareNumbers(FieldValue other) {
-        if (largeNumber == null && other.largeNumber == null) {
-            int decimalPlaces = Math.max(scale, other.scale);
-            long first = toUnscaled(decimalPlaces);
-            long second = other.toUnscaled(decimalPlaces);
-            if (first != NO_NUMBER && second != NO_NUMBER) {
-                return Long.compare(first, second);
-            }
-        }
-        return toBigDecimal().compareTo(other.toBigDecimal());
+    public int getTextEnd() {
+        return textEnd;
     }
 
     /** Compares two strings by code point. */
     public int compareStrings(FieldValue other) {
         return Arrays.compareUnsigned(text, textStart, textEnd, other.text, other.textStart, other.textEnd);
-    }
-
-    /** Sets this to {@code first + sign * second}, where {@code sign} is 1 or -1. */
-    public FieldValue setSum(FieldValue first, int sign, FieldValue second) {
-        if (first.largeNumber == null && second.largeNumber == null) {
-            int decimalPlaces = Math.max(first.scale, second.scale);
-            long left = first.toUnscaled(decimalPlaces);
-            long right = sign * second.toUnscaled(decimalPlaces);
-            long sum = left + right;
-            if (left != NO_NUMBER && right != NO_NUMBER && ((left ^ sum) & (right ^ sum)) >= 0) {
-                return setNumber(sum, decimalPlaces);
-            }
-        }
-        return setNumber(first.toBigDecimal().add(second.toBigDecimal().multiply(BigDecimal.valueOf(sign))));
-    }
-
-    public FieldValue setProduct(FieldValue first, FieldValue second) {
-        long product = first.largeNumber == null && second.largeNumber == null
-                ? multiplyOrFail(first.unscaled, second.unscaled)
-                : NO_NUMBER;
-        return product == NO_NUMBER
-                ? setNumber(first.toBigDecimal().multiply(second.toBigDecimal()))
-                : setNumber(product, first.scale + second.scale);
     }
 }

@@ -6,7 +6,8 @@ public enum MissingKeyCause {
     NULL("value is null"),
     WRONG_TYPE("expected an integer or a string"),
     UNPAIRED_SURROGATE("string has an unpaired surrogate"),
-    TOO_LONG("key has more than " + Key.MAX_CONTENT_BYTES + " bytes");
+    TOO_LONG("key has more than " + Key.MAX_CONTENT_BYTES + " bytes"),
+    NO_LONG("expected an integer of 64 bits");
 
     private final String detail;
 

@@ -16,7 +16,7 @@ public record RuleFields(List<String> keyPaths, List<String> valuePaths) {
         return new RuleFields(
                 windows.stream()
                         .flatMap(window -> Stream.concat(
-                                window.listKeyFields().stream(), window.rules().streamDistinctFields()))
+                                window.streamPlainKeyFields(), window.rules().streamDistinctFields()))
                         .distinct()
                         .toList(),
                 windows.stream()

@@ -1,0 +1,105 @@
+package dev.gangway.verifier.job;
+
+import dev.gangway.verifier.format.Ratio;
+import dev.gangway.verifier.format.Timestamps;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The arithmetic operators and the functions of a job file. Their arguments are not null, and null means that one is unusable. */
+final class SqlFunctions {
+    private SqlFunctions() {}
+
+    static @Nullable Object applyFunction(String name, List<Object> arguments) {
+        Object first = arguments.get(0);
+        if (name.equals("HOUR")) {
+            return computeHour(first);
+        } else if (name.equals("LIKE") || name.startsWith("SUBSTR")) {
+            String text = readText(first);
+            if (text == null) {
+                return null;
+            }
+            return name.equals("LIKE")
+                    ? String.valueOf(matchesPattern(
+                            text, (String) arguments.get(1), arguments.size() > 2 ? (String) arguments.get(2) : ""))
+                    : text.codePoints()
+                            .skip(readInteger(arguments, 1, 1) - 1)
+                            .limit(readInteger(arguments, 2, Integer.MAX_VALUE))
+                            .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+                            .toString();
+        }
+        Ratio left = Ratio.readRatio(first);
+        Ratio right = Ratio.readRatio(arguments.get(arguments.size() - 1));
+        if (left == null || right == null || ("/%".contains(name) && right.getSign() == 0)) {
+            return null;
+        }
+        return switch (name) {
+            case "+" -> left.addRatio(right);
+            case "-" -> left.subtractRatio(right);
+            case "*" -> left.multiplyBy(right);
+            case "/" -> left.divideBy(right);
+            case "%" ->
+                left.subtractRatio(right.multiplyBy(
+                        new Ratio(left.divideBy(right).roundTo(0, RoundingMode.DOWN), BigDecimal.ONE)));
+            case "ABS" -> new Ratio(left.dividend().abs(), left.divisor());
+            case "FLOOR" -> left.roundTo(0, RoundingMode.FLOOR);
+            case "ROUND" -> left.roundTo(readInteger(arguments, 1, 0), RoundingMode.HALF_UP);
+            default -> throw new IllegalArgumentException("the job file has the unsupported function " + name);
+        };
+    }
+
+    private static int readInteger(List<Object> arguments, int index, int defaultValue) {
+        return index < arguments.size() ? ((BigDecimal) arguments.get(index)).intValueExact() : defaultValue;
+    }
+
+    private static @Nullable String readText(Object value) {
+        Ratio number = Ratio.readRatio(value);
+        return value instanceof String text
+                ? text
+                : number == null ? null : Objects.toString(number.findDecimal(0), null);
+    }
+
+    private static @Nullable BigDecimal computeHour(Object time) {
+        Ratio number = Ratio.readRatio(time);
+        try {
+            long timeMs = number != null
+                    ? number.roundTo(0, RoundingMode.FLOOR).longValueExact()
+                    : Timestamps.parseMs(time.toString());
+            return timeMs == Long.MIN_VALUE
+                    ? null
+                    : BigDecimal.valueOf(Instant.ofEpochMilli(timeMs)
+                            .atOffset(ZoneOffset.UTC)
+                            .getHour());
+        } catch (NumberFormatException | DateTimeException | ArithmeticException e) {
+            return null;
+        }
+    }
+
+    /** After each element of the pattern, {@code ends} has the lengths of the text's prefixes that match so far. */
+    private static boolean matchesPattern(String text, String pattern, String escape) {
+        int[] characters = text.codePoints().toArray();
+        int[] elements = pattern.codePoints().toArray();
+        BitSet ends = BitSet.valueOf(new long[] {1});
+        for (int index = 0; index < elements.length && !ends.isEmpty(); index++) {
+            boolean isEscaped = Character.toString(elements[index]).equals(escape);
+            int element = elements[isEscaped ? ++index : index];
+            BitSet nextEnds = new BitSet();
+            if (element == '%' && !isEscaped) {
+                nextEnds.set(ends.nextSetBit(0), characters.length + 1);
+            } else {
+                ends.stream()
+                        .filter(end -> end < characters.length
+                                && (characters[end] == element || (element == '_' && !isEscaped)))
+                        .forEach(end -> nextEnds.set(end + 1));
+            }
+            ends = nextEnds;
+        }
+        return ends.get(characters.length);
+    }
+}
