@@ -74,6 +74,8 @@ class RunCommandTest {
         card-per-country  | 5 | card_id:7,merchant_country:US,window_end:1735689613001,count_60s:1}
         payment-decisions | 5 | count_60s:4,declines_60s:3,event_id:p5,amount:899.99,merchant_country:US}
         bin-by-hour       | 3 | bin:411111,hour:2,window_end:1772504400001,count_7d:2,cards_7d:2,cents_7d:50000}
+        unusual-amount    | 1 | count_30d:4,mean_30d:24.583333,spread_30d:9.494516,trace:1003,amount:499.00}
+        impossible-travel | 1 | count_1d:4,previous_country_1d:DE,gap_1d:1200000,trace:1003,country:BR}
         """)
     void runsTheExampleOfEachRule(String name, int rowCount, String lastRowEnd) throws IOException {
         Path job = Path.of("../examples/" + name + ".yaml");

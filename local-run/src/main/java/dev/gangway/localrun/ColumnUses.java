@@ -87,7 +87,9 @@ final class ColumnUses {
             addExpression(aggregate.expression());
             if (field.equals(aggregate.field())) {
                 uses.addAll(
-                        aggregate.function().readsNumber() ? Set.of(Use.VALUE, Use.AGGREGATED) : Set.of(Use.DISTINCT));
+                        aggregate.function().readsNumber() || aggregate.scale() != null
+                                ? Set.of(Use.VALUE, Use.AGGREGATED)
+                                : Set.of(Use.DISTINCT));
             }
         }
     }

@@ -119,6 +119,24 @@ class RuleRecountTest {
                 output: computed
               - {key: amount * 100 + card AS cents, sizes: [30ms], slide: 1ms, output: cents}
               - {key: SUBSTRING(points FROM 1 FOR 1) AS digit, sizes: [30ms], slide: 1ms, output: digits}
+              - key: card
+                sizes: [20ms, 5ms]
+                slide: 1ms
+                aggregates:
+                  - {name: mean, function: avg, field: amount, scale: 2, exclude_current: true}
+                  - {name: spread, function: stddev, field: amount, scale: 2, exclude_current: true}
+                  - {name: small, function: stddev, field: rate, scale: 2}
+                  - {name: others, function: count, exclude_current: true}
+                  - {name: gap, function: time_since_previous, where: declined}
+                  - {name: name, function: previous, field: shop.name}
+                  - {name: terminal, function: previous, field: shop.terminal}
+                  - {name: rate, function: previous, field: rate, scale: 2}
+                  - {name: hour, function: previous, field: HOUR(amount * 1000000)}
+                include: [amount, shop.name, shop.terminal, score, declined]
+                having: >
+                  amount > mean_20ms + 0.5 * spread_20ms OR shop.name <> name_5ms AND gap_20ms < 4
+                  OR declined AND score / NULLIF(small_20ms, 0) > 1
+                output: outliers
             """;
 
     private final Random random = new Random(1);

@@ -25,6 +25,7 @@ record StateEstimate(long rate, @Nullable Long keyCount, List<Stage> stages) {
     private static final double TUPLE_HEADER_BYTES = 3;
     private static final double SLOTS_PER_KEY = 1.8;
     private static final int MAXIMUM_WORDS = 8;
+    private static final int LATEST_WORDS = 5;
 
     /** The headers of a changelog batch, and its entry in the log's index. */
     private static final double BATCH_BYTES = 140;
@@ -105,6 +106,9 @@ record StateEstimate(long rate, @Nullable Long keyCount, List<Stage> stages) {
                 case COUNT, SUM -> 2 * sizeCount;
                 case MIN, MAX -> MAXIMUM_WORDS;
                 case COUNT_DISTINCT -> sizeCount;
+                case AVG -> 3 * sizeCount;
+                case STDDEV -> 6 * sizeCount;
+                case PREVIOUS, TIME_SINCE_PREVIOUS -> LATEST_WORDS;
             };
             wordsPerEvent +=
                     aggregate.function() == WindowRules.Function.COUNT_DISTINCT ? SLOTS_PER_KEY * (2 + sizeCount) : 0;

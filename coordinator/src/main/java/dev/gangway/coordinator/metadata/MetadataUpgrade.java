@@ -116,7 +116,9 @@ final class MetadataUpgrade {
             record.findParents("legacyStages").forEach(rules -> ((ObjectNode) rules).remove("legacyStages"));
             for (JsonNode rules : record.findParents("includedFields")) {
                 ((ObjectNode) rules).putArray("computedKeys");
-                rules.path("aggregates").forEach(aggregate -> ((ObjectNode) aggregate).putNull("expression"));
+                rules.path("aggregates")
+                        .forEach(aggregate ->
+                                ((ObjectNode) aggregate).putNull("expression").put("excludesCurrent", false));
             }
         }
         if (version < 9) {

@@ -1,8 +1,10 @@
 package dev.gangway.operators.correction;
+import java.util.Arrays;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.gangway.operators.format.bytes.ByteWriter;
+import dev.gangway.operators.format.encoder.JsonRowEncoder;
 import dev.gangway.operators.format.encoder.RowEncoder;
 import dev.gangway.operators.format.json.JsonText;
 import dev.gangway.operators.format.value.Key;
@@ -32,12 +34,15 @@ public final class CorrectionRules {
     private static final String TOPIC_FIELD = "topic";
     private static final String DELETED_FIELD = "deleted";
 
-    /** The stage without its included fields, since one correction applies to all rows of a key and window end. */
+    /**
+     * The stage without its included fields, since one correction applies to all rows of a key and window end. It keeps them if
+     * the {@code having} of any definition reads them, since they identify the rows of that definition too.
+     */
     private final JobSpec.Window window;
 
     private final TupleLayout storedTuples;
     private final UpdatedDuration maxLateness;
-    private final RowEncoder encoder;
+    private final JsonRowEncoder encoder;
     private final long intervalMs;
     private final long largestSizeMs;
     private final List<FormerWindow> formerWindows;
@@ -49,7 +54,9 @@ public final class CorrectionRules {
     /** No row of a window that starts before {@code minWindowStart} is corrected. */
     public CorrectionRules(JobSpec job, JobSpec.Window stage, long minWindowStart) {
         WindowRules rules = stage.rules();
-        window = stage.replaceRules(rules.removeIncludedFields());
+        formerWindows = job.listFormerWindows(stage.stageId());
+        boolean selectsEvents = rules.selectsEvents() || formerWindows.stream().anyMatch(former -> former.window().rules().selectsEvents());
+        window = selectsEvents ? stage : stage.replaceRules(rules.removeIncludedFields());
         storedTuples = new TupleLayout(rules);
         maxLateness = job.buildMaxLateness();
         encoder =
@@ -57,7 +64,7 @@ public final class CorrectionRules {
         intervalMs = window.computeCorrectionIntervalMs();
         largestSizeMs = window.findLargestSizeMs();
         minWindowEnd = findSlideEnd(window.findRowTime(minWindowStart));
-        formerWindows = job.listFormerWindows(stage.stageId());
+        
         FormerWindow end = job.findStageEnd(stage.stageId());
         maxWindowEnd = end == null ? Long.MAX_VALUE : Watermarks.roundDown(end.endMs(), window.slideMs());
         valuePrefix = encodePrefix(false);
@@ -135,7 +142,11 @@ public final class CorrectionRules {
     /** Replaces the content of {@code target} with what {@link #createWindow} expects as the key of {@code entry}. */
     void copyTuple(StateEntry entry, byte[] array, ByteWriter target) {
         target.clear();
-        storedTuples.copyWithoutIncludedFields(array, entry.getKeyOffset(), target);
+        if (window.rules().includedFields().isEmpty()) {
+            storedTuples.copyWithoutIncludedFields(array, entry.getKeyOffset(), target);
+        } else {
+            target.writeBytes(array, entry.getKeyOffset(), entry.getKeyLength());
+        }
     }
 
     /** The layout of the results of {@link #copyTuple}. */
@@ -146,6 +157,22 @@ public final class CorrectionRules {
     /** An empty window state, which writes JSON rows from {@code firstWindowEnd} on. */
     DeferredState createWindow(long firstWindowEnd, MemoryAccount memory) {
         return new WindowKeyGroup(formerWindows, window, encoder, 0, findWindowStart(firstWindowEnd), memory);
+    }
+
+    /** Removes the included fields of {@code row}, unless its {@code having} reads any. */
+    byte[] trimRow(byte[] row, long windowEnd) {
+        if (window.rules().includedFields().isEmpty() || FormerWindow.findRules(formerWindows, window, windowEnd).selectsEvents()) {
+            return row;
+        }
+        byte[] trimmed = Arrays.copyOf(row, encoder.findIncludedOffset(row) + 1);
+        trimmed[trimmed.length - 1] = '}';
+        return trimmed;
+    }
+
+    /** What identifies a trimmed {@code row} among those of its key and window end: its included fields, if it has any. */
+    ByteBuffer findIdentity(byte[] row) {
+        int start = encoder.findIncludedOffset(row);
+        return ByteBuffer.wrap(row, start, row.length - start);
     }
 
     void writeRecordKey(Key key, ByteWriter output) {

@@ -5,9 +5,12 @@ import dev.gangway.operators.state.ChangelogRange;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.StateEntry;
 import dev.gangway.protocol.job.Watermarks;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * Computes the corrections of one {@link LateKey}, by increasing window end. It replays the key's entries through two
@@ -140,13 +143,23 @@ final class KeyReplay {
             if (windowEnd > emittedThrough) {
                 return;
             }
-            byte[] currentRow = current.pollRow(windowEnd);
-            byte[] recountedRow = recounted.pollRow(windowEnd);
-            if (recountedRow == null) {
-                corrections.writeCorrection(lateKey, Objects.requireNonNull(currentRow), true);
-            } else if (!Arrays.equals(currentRow, recountedRow)) {
-                corrections.writeCorrection(lateKey, recountedRow, false);
-            }
+            SortedMap<ByteBuffer, byte[]> currentRows = pollRows(current, windowEnd);
+            pollRows(recounted, windowEnd).forEach((identity, row) -> {
+                if (!Arrays.equals(currentRows.remove(identity), row)) {
+                    corrections.writeCorrection(lateKey, row, false);
+                }
+            });
+            currentRows.values().forEach(row -> corrections.writeCorrection(lateKey, row, true));
         }
+    }
+
+    /** The rows of {@code windowEnd} by their identity. Those with one identity are equal. */
+    private SortedMap<ByteBuffer, byte[]> pollRows(ReplayedWindow window, long windowEnd) {
+        SortedMap<ByteBuffer, byte[]> rows = new TreeMap<>();
+        for (byte[] row; (row = window.pollRow(windowEnd)) != null; ) {
+            byte[] trimmed = rules.trimRow(row, windowEnd);
+rows.put(rules.findIdentity(trimmed), trimmed);
+        }
+        return rows;
     }
 }

@@ -1,11 +1,10 @@
 package dev.gangway.operators.window;
+import dev.gangway.protocol.job.WindowRules;
 
-import dev.gangway.operators.expression.Condition;
 import dev.gangway.operators.format.bytes.ByteReader;
 import dev.gangway.operators.format.encoder.RecordBatchWriter;
 import dev.gangway.operators.format.encoder.RowEncoder;
 import dev.gangway.operators.format.encoder.RowResults;
-import dev.gangway.operators.format.value.FieldValue;
 import dev.gangway.operators.format.value.Key;
 import dev.gangway.protocol.job.Expression;
 import dev.gangway.protocol.job.FormerWindow;
@@ -22,14 +21,11 @@ final class RowWriter {
 
     private final RecordBatchWriter batches = WindowScratch.getCurrent().rows;
     private final TupleLayout tuples;
-    /** The arguments of {@link #having}. */
-    private final FieldValue[] resultValues;
-
     private JobSpec.Window window;
     private List<FormerWindow> formerWindows = List.of();
 
     /** The condition of the window ends after {@code havingStartMs} through {@code havingEndMs}; null if they have none. */
-    private @Nullable Condition having;
+    private @Nullable RowCondition having;
 
     private long havingStartMs;
     private long havingEndMs;
@@ -44,9 +40,7 @@ final class RowWriter {
         RowLayout layout = encoder.getLayout();
         this.window = window;
         results = new RowResults(layout);
-        resultValues = new FieldValue[layout.results().size()];
-        Arrays.setAll(resultValues, index -> new FieldValue());
-    }
+        }
 
     void replaceEncoder(RowEncoder newEncoder) {
         encoder = newEncoder;
@@ -74,37 +68,24 @@ final class RowWriter {
         if (windowEnd <= havingStartMs || windowEnd > havingEndMs) {
             selectHaving(windowEnd);
         }
-        if (having == null || satisfiesCondition(having)) {
+        if (having == null || having.isSatisfied(results, includedFields, encoder)) {
             rowCount++;
             encoder.appendRow(words, keyOffset, windowEnd, results, includedFields, batches);
         }
     }
 
     private void selectHaving(long windowEnd) {
-        Expression condition = window.rules().having();
+        WindowRules rules = window.rules();
         havingStartMs = Long.MIN_VALUE;
         havingEndMs = Long.MAX_VALUE;
         for (FormerWindow former : formerWindows) {
             if (windowEnd <= former.endMs()) {
-                condition = former.window().rules().having();
+                rules = former.window().rules();
                 havingEndMs = former.endMs();
                 break;
             }
             havingStartMs = Math.max(havingStartMs, former.endMs());
         }
-        having = condition == null
-                ? null
-                : new Condition(
-                        condition,
-                        encoder.getLayout().results().stream()
-                                .map(RowLayout.Result::name)
-                                .toList());
-    }
-
-    private boolean satisfiesCondition(Condition condition) {
-        for (int index = 0; index < resultValues.length; index++) {
-            results.copyResult(index, resultValues[index]);
-        }
-        return condition.isSatisfied(resultValues);
-    }
+        having = rules.having() == null ? null : new RowCondition(rules, encoder.getLayout());
+}
 }

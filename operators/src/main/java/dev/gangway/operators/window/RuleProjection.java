@@ -23,20 +23,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies the filters of a stage with {@link WindowRules} to an event, and encodes its key or its {@link TupleLayout tuple}. */
 final class RuleProjection implements EventProjection {
-    /** {@code value} is null for a count. */
+    /** {@code value} is null for a function without a field. */
     private record AggregateInput(
-            WindowRules.Function function, @Nullable EventValue value, int scale, Condition filter) {}
+            RowLayout.Result type, @Nullable EventValue value, Condition filter) {}
 
     private final RuleFields fields;
     private final Condition filter;
     private final String keyNames;
     private final EventValue[] keyParts;
     private final int[] includedIndexes;
-    private final AggregateInput[] distinctInputs;
+    private final AggregateInput[] keyInputs;
     private final AggregateInput[] numberInputs;
+    private final HavingCheck havingCheck;
     private final boolean writesTuples;
     private final ByteWriter compositeContent = new ByteWriter(32);
     private final Key compositeKey = new Key();
+    private final Key numberKey = new Key();
 
     RuleProjection(JobSpec job, JobSpec.Window window) {
         fields = RuleFields.collectFields(job);
@@ -56,20 +58,20 @@ final class RuleProjection implements EventProjection {
         writesTuples = new TupleLayout(rules).hasTuples();
 
         RowLayout layout = RowLayout.createLayout(job, window);
-        List<AggregateInput> distincts = new ArrayList<>();
+        havingCheck = new HavingCheck(job, window, layout, includedIndexes);
+        List<AggregateInput> keys = new ArrayList<>();
         List<AggregateInput> numbers = new ArrayList<>();
         for (int index = 0; index < rules.aggregates().size(); index++) {
             WindowRules.Aggregate aggregate = rules.aggregates().get(index);
-            boolean isDistinct = aggregate.function() == WindowRules.Function.COUNT_DISTINCT;
+
             Expression value = aggregate.findValue();
-            (isDistinct ? distincts : numbers)
+            (TupleLayout.hasKeyValue(aggregate.function()) ? keys : numbers)
                     .add(new AggregateInput(
-                            aggregate.function(),
+                            layout.getResult(window, index),
                             value == null ? null : new EventValue(value, "aggregate " + aggregate.name(), fields),
-                            layout.getScale(window, index),
                             new Condition(aggregate.where(), fields.valuePaths())));
         }
-        distinctInputs = distincts.toArray(AggregateInput[]::new);
+        keyInputs = keys.toArray(AggregateInput[]::new);
         numberInputs = numbers.toArray(AggregateInput[]::new);
     }
 
@@ -83,10 +85,8 @@ final class RuleProjection implements EventProjection {
         }
         int start = record.reserveBytes(Key.TUPLE_HEADER_BYTES);
         key.writeEncoding(record);
-        for (AggregateInput input : distinctInputs) {
-            Key value = applyFilter(input.filter, values, problems)
-                    ? Objects.requireNonNull(input.value).readKey(event, ExceptionRows.Reason.INVALID_VALUE, problems)
-                    : NO_KEY;
+        for (AggregateInput input : keyInputs) {
+            Key value = applyFilter(input.filter, values, problems) ? readKeyValue(input, event, problems) : NO_KEY;
             value.writeEncoding(record);
         }
         for (int index : includedIndexes) {
@@ -98,14 +98,15 @@ final class RuleProjection implements EventProjection {
             }
             values[index].writeEncoding(record);
         }
+        havingCheck.reportProblems(event, problems);
         for (AggregateInput input : numberInputs) {
             long number = applyFilter(input.filter, values, problems)
                     ? readNumber(input, event, problems)
                     : FieldValue.NO_NUMBER;
             if (number == FieldValue.NO_NUMBER) {
-                record.writeLong(TupleLayout.isAddend(input.function) ? 0 : FieldValue.NO_NUMBER);
+                record.writeLong(TupleLayout.isAddend(input.type.function()) ? 0 : FieldValue.NO_NUMBER);
             } else {
-                record.writeLong(input.function == WindowRules.Function.MIN ? -number : number);
+                record.writeLong(input.type.function() == WindowRules.Function.MIN ? -number : number);
             }
         }
         Key.putTupleHeader(record.getArray(), start, record.getLength() - start);
@@ -139,7 +140,16 @@ final class RuleProjection implements EventProjection {
         return NO_KEY;
     }
 
+    private Key readKeyValue(AggregateInput input, DecodedEvent event, EventProblems problems) {
+        if (input.value != null
+                && (input.type.isText() || input.type.function() == WindowRules.Function.COUNT_DISTINCT)) {
+            return input.value.readKey(event, ExceptionRows.Reason.INVALID_VALUE, problems);
+        }
+        long number = readNumber(input, event, problems);
+        return number == FieldValue.NO_NUMBER ? NO_KEY : numberKey.setLong(number);
+    }
+
     private static long readNumber(AggregateInput input, DecodedEvent event, EventProblems problems) {
-        return input.value == null ? 1 : input.value.readNumber(event, input.scale, problems);
+        return input.value == null ? 1 : input.value.readNumber(event, input.type.scale(), problems);
     }
 }

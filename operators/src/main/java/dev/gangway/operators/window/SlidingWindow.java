@@ -188,6 +188,17 @@ final class SlidingWindow {
      * that all new entries are in the last slide.
      */
     void writeEventRows(long prefetchEnd, RowWriter rows) {
+        AggregateTable aggregates = totals.getAggregates();
+        if (aggregates != null) {
+            aggregates.beginRows(horizon);
+        }
+        addAndWriteRows(prefetchEnd, rows);
+        if (aggregates != null) {
+            aggregates.endRows();
+        }
+    }
+
+    private void addAndWriteRows(long prefetchEnd, RowWriter rows) {
         addBlocks(horizon, prefetchEnd, eventCursor == null);
         if (eventCursor == null) {
             totals.writeMarkedRows(windowEnd, rows);

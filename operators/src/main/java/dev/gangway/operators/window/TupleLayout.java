@@ -11,7 +11,7 @@ import java.util.List;
  * The tuple that takes the place of the key in the records and changelog entries of a stage with aggregates or included
  * fields.
  *
- * <p>Layout: the header of {@link Key#TUPLE_TAG}; the key; for each distinct count its value, as a key that is missing
+ * <p>Layout: the header of {@link Key#TUPLE_TAG}; the key; for each aggregate that {@link #hasKeyValue} its value, as a key that is missing
  * if there is none; the included fields; and one long for each other aggregate. Tuples that are equal up to those longs
  * can be merged. The long of a count or a sum is an addend. That of a maximum is the value, and that of a minimum the
  * negated value; both use {@link FieldValue#NO_NUMBER}, the lowest long, for none.
@@ -23,27 +23,34 @@ public final class TupleLayout {
     /** For each aggregate, the number of keys before its value if that is one, or else minus its distance from the end. */
     private final int[] valuePositions;
 
-    private final int distinctCount;
+    private final int keyValueCount;
     private final boolean hasTuples;
     private final boolean includesFields;
 
     public TupleLayout(WindowRules rules) {
         List<WindowRules.Function> functions = rules.aggregates().stream()
                 .map(WindowRules.Aggregate::function)
-                .filter(function -> function != WindowRules.Function.COUNT_DISTINCT)
+                .filter(function -> !hasKeyValue(function))
                 .toList();
         isAddend = new boolean[functions.size()];
         for (int index = 0; index < isAddend.length; index++) {
             isAddend[index] = isAddend(functions.get(index));
         }
-        distinctCount = rules.aggregates().size() - functions.size();
+        keyValueCount = rules.aggregates().size() - functions.size();
         valuePositions = new int[rules.aggregates().size()];
         for (int index = 0, keyCount = 0; index < valuePositions.length; index++) {
-            boolean isDistinct = rules.aggregates().get(index).function() == WindowRules.Function.COUNT_DISTINCT;
-            valuePositions[index] = isDistinct ? ++keyCount : (index - keyCount - isAddend.length) * Long.BYTES;
+            boolean isKey = hasKeyValue(rules.aggregates().get(index).function());
+            valuePositions[index] = isKey ? ++keyCount : (index - keyCount - isAddend.length) * Long.BYTES;
         }
         includesFields = !rules.includedFields().isEmpty();
         hasTuples = includesFields || !rules.aggregates().isEmpty();
+    }
+
+    /** Whether no long can stand for several values, so that only the events with equal ones are merged. */
+    static boolean hasKeyValue(WindowRules.Function function) {
+        return function == WindowRules.Function.COUNT_DISTINCT
+                || function.readsMoments()
+                || function.readsLatestEvent();
     }
 
     static boolean isAddend(WindowRules.Function function) {
@@ -80,7 +87,7 @@ public final class TupleLayout {
 
     /** The offset of the included fields within the tuple at {@code offset}. */
     int findIncludedOffset(byte[] array, int offset) {
-        return skipKeys(array, offset, 1 + distinctCount);
+        return skipKeys(array, offset, 1 + keyValueCount);
     }
 
     private static int skipKeys(byte[] array, int tupleOffset, int keyCount) {
@@ -100,7 +107,7 @@ public final class TupleLayout {
         }
         int keyOffset = offset + Key.TUPLE_HEADER_BYTES;
         int includedOffset = findIncludedOffset(array, offset);
-        if (distinctCount == 0 && isAddend.length == 0) {
+        if (keyValueCount == 0 && isAddend.length == 0) {
             target.writeBytes(array, keyOffset, includedOffset - keyOffset);
             return;
         }

@@ -96,7 +96,7 @@ public final class WindowKeyGroup implements DeferredState {
         emitsEveryWindow = window.emit() == JobSpec.Emit.EVERY_WINDOW;
         slide = new Slide(window.slideMs());
         memory = parentMemory.createChild();
-        totals = new WindowTotals(window, sizes, memory);
+        totals = new WindowTotals(window, encoder.getLayout(), sizes, memory);
         entries = new WindowEntries(window, memory);
         slidingWindow = new SlidingWindow(sizes, window.slideMs(), totals, entries, memory);
         rowWriter = new RowWriter(window, encoder);

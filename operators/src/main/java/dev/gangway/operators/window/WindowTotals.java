@@ -4,6 +4,7 @@ import dev.gangway.operators.format.encoder.RowResults;
 import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.RowLayout;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -26,11 +27,11 @@ final class WindowTotals {
     /** The used length of {@link WindowScratch#markedSlots}. */
     private int markedLength;
 
-    WindowTotals(JobSpec.Window window, WindowSizes sizes, MemoryAccount memory) {
+    WindowTotals(JobSpec.Window window, RowLayout layout, WindowSizes sizes, MemoryAccount memory) {
         sizeCount = sizes.getCount();
         largestCountField = 1 + sizes.largestIndex;
         slide = new Slide(window.slideMs());
-        aggregates = window.rules().aggregates().isEmpty() ? null : new AggregateTable(window, sizes, memory);
+        aggregates = window.rules().aggregates().isEmpty() ? null : new AggregateTable(window, layout, sizes, memory);
         records = aggregates == null ? new KeyRecords(0, memory) : aggregates.getRecords();
         table = new KeyTable(sizeCount, records, memory);
     }

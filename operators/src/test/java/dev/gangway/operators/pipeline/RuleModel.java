@@ -6,7 +6,10 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.WindowRules;
 import dev.gangway.protocol.job.WindowRules.Function;
 import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -23,15 +26,23 @@ final class RuleModel {
 
     /** Each {@code where} selects the declined events, and each {@code having} the rows whose first count exceeds 1. */
     static JobSpec.Window addRules(JobSpec.Window window, Random random) {
+        boolean hasEventRows = window.emit() == JobSpec.Emit.ON_EVENT;
         List<WindowRules.Aggregate> aggregates = new ArrayList<>();
         for (int count = random.nextInt(6); count > 0; count--) {
             Function function = FUNCTIONS.get(random.nextInt(FUNCTIONS.size()));
+            if (function.readsLatestEvent() && !hasEventRows) {
+                continue;
+            }
             aggregates.add(new WindowRules.Aggregate(
                     "a" + count,
                     function,
-                    function == Function.COUNT ? null : function.readsNumber() ? "payment.amount" : "payment.shop",
+                    function == Function.COUNT || function == Function.TIME_SINCE_PREVIOUS
+                            ? null
+                            : function.readsNumber() ? "payment.amount" : "payment.shop",
                     function.readsNumber() ? SCALE : null,
-                    random.nextInt(3) == 0 ? DECLINED : null));
+                    random.nextInt(3) == 0 ? DECLINED : null,
+                    null,
+                    hasEventRows && random.nextInt(3) == 0));
         }
         return window.replaceRules(new WindowRules(
                 random.nextInt(4) == 0 ? List.of("region") : List.of(),
@@ -40,7 +51,7 @@ final class RuleModel {
                 random.nextInt(4) == 0
                         ? ExpressionParser.parseCondition(window.countFields().get(0) + " > 1")
                         : null,
-                window.emit() == JobSpec.Emit.ON_EVENT && random.nextInt(3) == 0 ? List.of("id") : List.of()));
+                hasEventRows && random.nextInt(3) == 0 ? List.of("id") : List.of()));
     }
 
     /** The longest key leaves no space for a second part. */
@@ -90,8 +101,8 @@ final class RuleModel {
         }
         for (WindowRules.Aggregate aggregate : window.rules().aggregates()) {
             for (int index = 0; index < windows.size(); index++) {
-                row.append(
-                        ",\"" + aggregate.name() + "_" + index + "\":" + computeResult(aggregate, windows.get(index)));
+                row.append(",\"" + aggregate.name() + "_" + index + "\":"
+                        + computeResult(aggregate, windows.get(index), windowEnd, window.slideMs()));
             }
         }
         if (window.rules().includedFields().isEmpty()) {
@@ -104,8 +115,10 @@ final class RuleModel {
                 .forEach(copy -> rows.add(row + ",\"id\":\"" + copy.id() + "\"}"));
     }
 
-    private static Object computeResult(WindowRules.Aggregate aggregate, List<Event> window) {
+    private static Object computeResult(
+            WindowRules.Aggregate aggregate, List<Event> window, long windowEnd, long slideMs) {
         List<Event> events = window.stream()
+                .filter(event -> !aggregate.excludesCurrent() || event.effectiveTime() < windowEnd - slideMs)
                 .filter(event -> satisfiesFilter(aggregate.where(), event))
                 .toList();
         Stream<BigDecimal> amounts = events.stream().map(Event::getAmount).filter(Objects::nonNull);
@@ -120,7 +133,39 @@ final class RuleModel {
                         .filter(Objects::nonNull)
                         .distinct()
                         .count();
+            case AVG, STDDEV -> computeMoment(amounts.toList(), aggregate.function() == Function.STDDEV);
+            case PREVIOUS ->
+                events.stream()
+                        .filter(event -> event.getShop() != null)
+                        .max(Comparator.comparingLong((Event event) -> Math.floorDiv(event.eventTime(), slideMs))
+                                .thenComparing(event -> String.valueOf(event.getShop())))
+                        .map(event -> "\"" + event.getShop() + "\"")
+                        .orElse(null);
+            case TIME_SINCE_PREVIOUS ->
+                events.stream()
+                        .map(event -> windowEnd - slideMs - Math.floorDiv(event.eventTime(), slideMs) * slideMs)
+                        .min(Long::compare)
+                        .orElse(null);
         };
+    }
+
+    private static BigDecimal computeMoment(List<BigDecimal> amounts, boolean isDeviation) {
+        if (amounts.size() < (isDeviation ? 2 : 1)) {
+            return null;
+        }
+        MathContext precision = new MathContext(70);
+        BigDecimal result = amounts.stream()
+                .reduce(BigDecimal.ZERO, BigDecimal::add)
+                .divide(BigDecimal.valueOf(amounts.size()), precision);
+        if (isDeviation) {
+            BigDecimal mean = result;
+            result = amounts.stream()
+                    .map(amount -> amount.subtract(mean).pow(2))
+                    .reduce(BigDecimal.ZERO, BigDecimal::add)
+                    .divide(BigDecimal.valueOf(amounts.size() - 1), precision)
+                    .sqrt(new MathContext(40));
+        }
+        return result.setScale(SCALE + 4, RoundingMode.HALF_UP);
     }
 
     private static boolean satisfiesFilter(Expression where, Event event) {

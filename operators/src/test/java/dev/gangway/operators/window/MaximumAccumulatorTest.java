@@ -24,8 +24,8 @@ class MaximumAccumulatorTest {
         long[] words = new long[accumulator.getWordCount()];
         long[] maximumByTime = new long[12_000];
         Arrays.fill(maximumByTime, Long.MIN_VALUE);
-        RowResults results = new RowResults(
-                new RowLayout(List.of(), List.of(new RowLayout.Result("max", WindowRules.Function.MAX, 0)), List.of()));
+        RowResults results = new RowResults(new RowLayout(
+                List.of(), List.of(new RowLayout.Result("max", WindowRules.Function.MAX, 0, false)), List.of()));
         long peakBytes = 0;
         for (int time = 0; time < maximumByTime.length; time++) {
             for (int eventTime : new int[] {time, Math.max(0, time - random.nextInt(WINDOW_MS))}) {

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class ExpressionValidator {
     static final Schema NUMBER_TYPE = Schema.create(Schema.Type.LONG);
 
+    /** Of a result that is text. Nothing could report one that is no number, so it is never read as one. */
+    static final Schema TEXT_RESULT_TYPE = Schema.createEnum("Text", null, null, List.of());
+
     private static final Schema STRING_TYPE = Schema.create(Schema.Type.STRING);
     private static final int MAX_DEPTH = 32;
     private static final int MAX_PATTERN_LENGTH = 256;
@@ -222,14 +225,19 @@ final class ExpressionValidator {
     /** Refuses a comparison that no event can satisfy. */
     private void checkComparable(Expression operand, @Nullable Schema type, @Nullable Schema other) {
         String text = operand.text();
-        if (type != null && !AvroSchemas.isNumeric(type)) {
+        if (TEXT_RESULT_TYPE.equals(type)) {
+            checkRule(
+                    other == null || !AvroSchemas.isNumeric(other),
+                    path,
+                    "'" + text + "' is text; for a number, set the aggregate's scale");
+        } else if (type != null && !AvroSchemas.isNumeric(type)) {
             boolean isBinary = type.getType() == Schema.Type.BYTES || type.getType() == Schema.Type.FIXED;
             checkRule(!isBinary, path, "'" + text + "' has the type " + type + ", which allows only IS NULL");
             checkRule(
                     other == null || !AvroSchemas.isNumeric(other) || type.getType() == Schema.Type.STRING,
                     path,
                     "expected a number, but '" + text + "' has the type " + type);
-        } else if (operand.kind() == Kind.STRING && other != null) {
+        } else if (operand.kind() == Kind.STRING && other != null && !TEXT_RESULT_TYPE.equals(other)) {
             checkRule(
                     !AvroSchemas.isNumeric(other) || Expression.isNumber(text),
                     path,

@@ -1,4 +1,5 @@
 package dev.gangway.protocol.job;
+import java.util.List;
 
 /**
  * A definition of a window stage that an update has replaced or removed. It defines the rows of its topic that follow those of
@@ -10,5 +11,15 @@ package dev.gangway.protocol.job;
 public record FormerWindow(JobSpec.Window window, long endMs, boolean endsStage) {
     public FormerWindow limitEnd(long maxEndMs) {
         return new FormerWindow(window, Math.min(endMs, maxEndMs), endsStage);
+    }
+
+/** The rules of the row at {@code windowEnd}. {@code formerWindows} are the earlier definitions of {@code current}'s stage. */
+    public static WindowRules findRules(List<FormerWindow> formerWindows, JobSpec.Window current, long windowEnd) {
+        for (FormerWindow former : formerWindows) {
+            if (windowEnd <= former.endMs) {
+                return former.window.rules();
+            }
+        }
+        return current.rules();
     }
 }

@@ -20,22 +20,37 @@ import org.jspecify.annotations.Nullable;
 public record RowLayout(List<InputField> keyFields, List<Result> results, List<InputField> includedFields) {
     public static final String WINDOW_END = "window_end";
 
-    /** A sum has 128 bits, and any other number 64. */
-    private static final int SUM_PRECISION = 38;
+    /** How many more decimal places than its values an average or a standard deviation has. */
+    public static final int EXTRA_SCALE = 4;
+
+    /** See {@link Result#isWide}. */
+    private static final int WIDE_PRECISION = 38;
 
     private static final int VALUE_PRECISION = 19;
 
     /** A copy of an input field, or a computed key. {@code schema} has no null branch, and is null for a field of JSON. */
     public record InputField(String name, @Nullable Schema schema) {}
 
-    public record Result(String name, WindowRules.Function function, int scale) {
+    /** {@code scale} is that of the aggregated values. */
+    public record Result(String name, WindowRules.Function function, int scale, boolean isText) {
         public boolean isNullable() {
-            return function == WindowRules.Function.MIN || function == WindowRules.Function.MAX;
+            return function != WindowRules.Function.COUNT
+                    && function != WindowRules.Function.COUNT_DISTINCT
+                    && function != WindowRules.Function.SUM;
         }
 
-        /** Whether its Avro type is a decimal, and not a long. */
+        /** Whether it has 128 bits, and not 64. */
+        public boolean isWide() {
+            return function == WindowRules.Function.SUM || function.readsMoments();
+        }
+
+        /** Whether its Avro type is a decimal, and not a long or a string. */
         public boolean isDecimal() {
-            return function == WindowRules.Function.SUM || scale > 0;
+            return isWide() || scale > 0;
+        }
+
+        public int getRowScale() {
+            return function.readsMoments() ? scale + EXTRA_SCALE : scale;
         }
     }
 
@@ -46,12 +61,16 @@ public record RowLayout(List<InputField> keyFields, List<Result> results, List<I
                 ? null
                 : AvroSchemas.parseSchema(schemaText);
         List<Result> results = new ArrayList<>();
-        window.countFields().forEach(name -> results.add(new Result(name, WindowRules.Function.COUNT, 0)));
+        window.countFields().forEach(name -> results.add(new Result(name, WindowRules.Function.COUNT, 0, false)));
         for (WindowRules.Aggregate aggregate : window.rules().aggregates()) {
-            int scale = findScale(input, aggregate);
+            Schema type = input == null || aggregate.field() == null ? null : requireField(input, aggregate.field());
+            int scale = findScale(type, aggregate);
+            boolean isText = aggregate.function() == WindowRules.Function.PREVIOUS
+                    && aggregate.scale() == null
+                    && (type == null || !AvroSchemas.isNumeric(type));
             for (String countField : window.countFields()) {
                 String name = aggregate.name() + countField.substring(countField.indexOf('_'));
-                results.add(new Result(name, aggregate.function(), scale));
+                results.add(new Result(name, aggregate.function(), scale, isText));
             }
         }
         return new RowLayout(
@@ -70,15 +89,13 @@ public record RowLayout(List<InputField> keyFields, List<Result> results, List<I
                 : new InputField(name, Schema.create(value.yieldsText() ? Schema.Type.STRING : Schema.Type.LONG));
     }
 
-    private static int findScale(@Nullable Schema input, WindowRules.Aggregate aggregate) {
+    private static int findScale(@Nullable Schema type, WindowRules.Aggregate aggregate) {
         if (aggregate.scale() != null) {
             return aggregate.scale();
         }
-        return input != null
-                        && aggregate.function().readsNumber()
-                        && aggregate.field() != null
-                        && requireField(input, aggregate.field()).getLogicalType()
-                                instanceof LogicalTypes.Decimal decimal
+        return type != null
+                        && aggregate.function() != WindowRules.Function.COUNT_DISTINCT
+                        && type.getLogicalType() instanceof LogicalTypes.Decimal decimal
                 ? decimal.getScale()
                 : 0;
     }
@@ -94,9 +111,9 @@ public record RowLayout(List<InputField> keyFields, List<Result> results, List<I
         return requireNonNull(AvroSchemas.findFieldType(input, path), path);
     }
 
-    /** The scale of the aggregate with the index {@code aggregateIndex} in {@code window}. */
-    public int getScale(JobSpec.Window window, int aggregateIndex) {
-        return results.get((1 + aggregateIndex) * window.sizesMs().size()).scale;
+    /** The first result of the aggregate with the index {@code aggregateIndex} in {@code window}. */
+    public Result getResult(JobSpec.Window window, int aggregateIndex) {
+        return results.get((1 + aggregateIndex) * window.sizesMs().size());
     }
 
     public List<String> listNames() {
@@ -120,10 +137,11 @@ public record RowLayout(List<InputField> keyFields, List<Result> results, List<I
         keyFields.forEach(field -> fields.add(new Schema.Field(field.name, requireNonNull(field.schema))));
         fields.add(new Schema.Field(WINDOW_END, Schema.create(Schema.Type.LONG)));
         for (Result result : results) {
-            int precision = result.function == WindowRules.Function.SUM ? SUM_PRECISION : VALUE_PRECISION;
+            int precision = result.isWide() ? WIDE_PRECISION : VALUE_PRECISION;
             Schema type = result.isDecimal()
-                    ? LogicalTypes.decimal(precision, result.scale).addToSchema(Schema.create(Schema.Type.BYTES))
-                    : Schema.create(Schema.Type.LONG);
+                    ? LogicalTypes.decimal(precision, result.getRowScale())
+                            .addToSchema(Schema.create(Schema.Type.BYTES))
+                    : Schema.create(result.isText ? Schema.Type.STRING : Schema.Type.LONG);
             Object defaultValue =
                     result.isNullable() ? Schema.Field.NULL_DEFAULT_VALUE : result.isDecimal() ? new byte[] {-1} : -1L;
             fields.add(new Schema.Field(

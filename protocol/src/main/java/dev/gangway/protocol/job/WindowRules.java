@@ -49,19 +49,34 @@ public record WindowRules(
         SUM,
         MIN,
         MAX,
-        COUNT_DISTINCT;
+        COUNT_DISTINCT,
+        AVG,
+        /** Of a sample, as in SQL. */
+        STDDEV,
+        /** The value of the latest event. It is a number or else text, as {@link RowLayout} decides. */
+        PREVIOUS,
+        TIME_SINCE_PREVIOUS;
 
         public boolean readsNumber() {
-            return this == SUM || this == MIN || this == MAX;
+            return this == SUM || this == MIN || this == MAX || readsMoments();
+        }
+
+        public boolean readsMoments() {
+            return this == AVG || this == STDDEV;
+        }
+
+        public boolean readsLatestEvent() {
+            return this == PREVIOUS || this == TIME_SINCE_PREVIOUS;
         }
     }
 
     /**
      * One output field for each window size.
      *
-     * @param field null for {@link Function#COUNT}, or with an {@code expression}
+     * @param field null for a function without one, or with an {@code expression}
      * @param scale the number of decimal places; null for that of the field's Avro decimal type, or else 0
      * @param where the events of the stage that it reads; null for all
+     * @param excludesCurrent whether a row's result leaves out the events that take effect in the row's own slide
      */
     public record Aggregate(
             String name,
@@ -69,7 +84,14 @@ public record WindowRules(
             @Nullable String field,
             @Nullable Integer scale,
             @Nullable Expression where,
-            @Nullable Expression expression) {
+            @Nullable Expression expression,
+            Boolean excludesCurrent) {
+        public Aggregate {
+            // A request of an earlier client omits the field.
+            excludesCurrent = Objects.requireNonNullElse(excludesCurrent, false)
+                    || (function != null && function.readsLatestEvent());
+        }
+
         /** An aggregate of one input field, or of none. */
         public Aggregate(
                 String name,
@@ -77,13 +99,18 @@ public record WindowRules(
                 @Nullable String field,
                 @Nullable Integer scale,
                 @Nullable Expression where) {
-            this(name, function, field, scale, where, null);
+            this(name, function, field, scale, where, null, false);
         }
 
         /** What it aggregates: the field or the expression, or null. */
         public @Nullable Expression findValue() {
             return field == null ? expression : Expression.createLeaf(Expression.Kind.FIELD, field);
         }
+    }
+
+    /** Whether {@code having} reads an included field, so that it selects among the events of one key and window end. */
+    public boolean selectsEvents() {
+        return Expression.streamFields(having).anyMatch(includedFields::contains);
     }
 
     public WindowRules removeIncludedFields() {
@@ -106,7 +133,8 @@ public record WindowRules(
     /** The input fields whose values are read as keys, apart from the stage's own key. */
     public Stream<String> streamDistinctFields() {
         return aggregates.stream()
-                .filter(aggregate -> aggregate.function == Function.COUNT_DISTINCT)
+                .filter(aggregate ->
+                        aggregate.function == Function.COUNT_DISTINCT || aggregate.function == Function.PREVIOUS)
                 .flatMap(aggregate -> Stream.ofNullable(aggregate.field));
     }
 
@@ -118,9 +146,9 @@ public record WindowRules(
                         aggregates.stream().flatMap(aggregate -> Expression.streamFields(aggregate.where)),
                         aggregates.stream()
                                 .flatMap(aggregate -> Expression.streamFields(
-                                        aggregate.function.readsNumber()
-                                                ? aggregate.findValue()
-                                                : aggregate.expression)),
+                                        aggregate.function == Function.COUNT_DISTINCT
+                                                ? aggregate.expression
+                                                : aggregate.findValue())),
                         includedFields.stream())
                 .flatMap(fields -> fields);
     }

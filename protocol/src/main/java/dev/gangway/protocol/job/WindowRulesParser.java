@@ -19,6 +19,11 @@ final class WindowRulesParser {
     /** The names of a key's parts, and the expressions of those that have one. */
     record KeyParts(List<String> names, List<WindowRules.ComputedKey> computedKeys) {}
 
+    private enum Flag {
+        FALSE,
+        TRUE
+    }
+
     private WindowRulesParser() {}
 
     static KeyParts readKey(YamlField field) {
@@ -54,7 +59,7 @@ final class WindowRulesParser {
     }
 
     private static WindowRules.Aggregate readAggregate(YamlField field) {
-        Section aggregate = field.readSection("name", "function", "field", "scale", "where");
+        Section aggregate = field.readSection("name", "function", "field", "scale", "where", "exclude_current");
         Optional<Expression> value = aggregate.findField("field").map(text -> parseValue(text, text.readText()));
         return new WindowRules.Aggregate(
                 aggregate.requireField("name").readText(),
@@ -64,7 +69,8 @@ final class WindowRulesParser {
                         .orElse(null),
                 aggregate.findField("scale").map(YamlField::readInteger).orElse(null),
                 readCondition(aggregate, "where"),
-                value.filter(node -> node.kind() != Expression.Kind.FIELD).orElse(null));
+                value.filter(node -> node.kind() != Expression.Kind.FIELD).orElse(null),
+                aggregate.readEnum("exclude_current", Flag.FALSE) == Flag.TRUE);
     }
 
     private static @Nullable Expression readCondition(Section section, String name) {

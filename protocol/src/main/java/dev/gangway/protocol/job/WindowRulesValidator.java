@@ -5,6 +5,7 @@ import static dev.gangway.protocol.job.JobSpecValidator.checkRule;
 import static dev.gangway.protocol.job.JobSpecValidator.requireValue;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 import org.apache.avro.Schema;
 
@@ -39,7 +40,13 @@ final class WindowRulesValidator {
         checkSize(path + ".aggregates", rules.aggregates(), MAX_AGGREGATE_COUNT, MAX_AGGREGATE_COUNT);
         for (int index = 0; index < rules.aggregates().size(); index++) {
             String aggregatePath = path + ".aggregates[" + index + "]";
-            checkAggregate(aggregatePath, requireValue(rules.aggregates().get(index), aggregatePath));
+            WindowRules.Aggregate aggregate = requireValue(rules.aggregates().get(index), aggregatePath);
+            checkAggregate(aggregatePath, aggregate);
+            // A longer slide would silently leave out the other events of that slide.
+            checkRule(
+                    !aggregate.excludesCurrent() || (window.emit() == JobSpec.Emit.ON_EVENT && window.slideMs() == 1),
+                    aggregatePath,
+                    "reads the events before a row's own, which requires slide: 1ms and emit: on_event");
         }
 
         checkSize(path + ".include", rules.includedFields(), MAX_INCLUDED_FIELD_COUNT, MAX_INCLUDED_FIELD_COUNT);
@@ -55,16 +62,25 @@ final class WindowRulesValidator {
                 layout.results().stream().map(RowLayout.Result::name).toList();
         String havingPath = path + ".having";
         ExpressionValidator havingValidator = new ExpressionValidator(havingPath, field -> {
+            if (rules.includedFields().contains(field)) {
+                return jobValidator.findFieldSchema(havingPath, field);
+            }
             checkRule(
                     resultNames.contains(field),
                     havingPath,
                     "the row has no count or aggregate '" + field + "'; "
-                            + NameSuggestions.suggestName(field, resultNames));
+                            + NameSuggestions.suggestName(field, resultNames)
+                            + " (a field of the event must be listed in include)");
+            if (layout.results().get(resultNames.indexOf(field)).isText()) {
+                return ExpressionValidator.TEXT_RESULT_TYPE;
+            }
             // The counts precede the aggregates, and each has one result for every size.
             int index = resultNames.indexOf(field) / window.countFields().size() - 1;
             WindowRules.Aggregate aggregate =
                     index < 0 ? null : rules.aggregates().get(index);
-            Schema type = aggregate == null || !aggregate.function().readsNumber() || aggregate.field() == null
+            Schema type = aggregate == null
+                            || aggregate.function() == WindowRules.Function.COUNT_DISTINCT
+                            || aggregate.field() == null
                     ? null
                     : jobValidator.findFieldSchema(havingPath, aggregate.field());
             // An aggregate of a time has its unit.
@@ -106,19 +122,23 @@ final class WindowRulesValidator {
         WindowRules.Function function = requireValue(aggregate.function(), path + ".function");
         createInputValidator(path + ".where").checkCondition(aggregate.where());
         if (aggregate.scale() != null) {
-            checkRule(function.readsNumber(), path + ".scale", "only sum, min and max have a scale");
+            checkRule(
+                    function.readsNumber() || function == WindowRules.Function.PREVIOUS,
+                    path + ".scale",
+                    "only sum, min, max, avg, stddev and previous have a scale");
             checkRange(path + ".scale", aggregate.scale(), 0, WindowRules.MAX_SCALE);
         }
-        if (function == WindowRules.Function.COUNT) {
+        if (function == WindowRules.Function.COUNT || function == WindowRules.Function.TIME_SINCE_PREVIOUS) {
             checkRule(
                     aggregate.findValue() == null,
                     path + ".field",
-                    "count takes no field; use where: FIELD IS NOT NULL");
+                    function.name().toLowerCase(Locale.ROOT) + " takes no field; use where: FIELD IS NOT NULL");
             return;
         }
+        boolean readsNumber = function.readsNumber() || aggregate.scale() != null;
         if (aggregate.expression() != null) {
             checkRule(aggregate.field() == null, path + ".field", "expected either a field or an expression");
-            if (function.readsNumber()) {
+            if (readsNumber) {
                 createInputValidator(path + ".field").checkValue(aggregate.expression());
                 checkRule(
                         aggregate.scale() != null,
@@ -130,11 +150,12 @@ final class WindowRulesValidator {
             return;
         }
         String field = requireValue(aggregate.field(), path + ".field");
-        if (function == WindowRules.Function.COUNT_DISTINCT) {
+        Schema type = jobValidator.findFieldSchema(path + ".field", field);
+        if (!readsNumber
+                && (function == WindowRules.Function.COUNT_DISTINCT || type == null || !AvroSchemas.isNumeric(type))) {
             jobValidator.checkKeyField(path + ".field", field);
             return;
         }
-        Schema type = jobValidator.findFieldSchema(path + ".field", field);
         checkRule(
                 type == null || AvroSchemas.isNumeric(type) || type.getType() == Schema.Type.STRING,
                 path + ".field",

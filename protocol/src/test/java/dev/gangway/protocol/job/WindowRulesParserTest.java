@@ -91,7 +91,9 @@ class WindowRulesParserTest {
             key: card_id, include: merchant                    | expected a field with one scalar type
             key: card_id, include: amount, emit: every_window  | requires emit: on_event
             key: card_id, aggregates: [{name: count, function: count}]              | 'count_10s' is the name of another
-            key: card_id, aggregates: [{name: a, function: avg}]                    | unknown value 'avg'
+            key: card_id, aggregates: [{name: a, function: median}]                 | unknown value 'median'
+            key: card_id, aggregates: [{name: a, function: time_since_previous}]    | requires slide: 1ms
+            key: card_id, having: amount > 5                                        | must be listed in include
             key: card_id, aggregates: [{name: a, function: sum}]                    | aggregates[0].field: missing
             key: card_id, aggregates: [{name: a, function: sum, field: status}]     | expected a number or a string
             key: card_id, aggregates: [{name: a, function: count, field: amount}]   | count takes no field

@@ -76,10 +76,11 @@ public record JobRun(
     Job convertJob(JobSpec spec, Map<String, JobHistory.RowRange> rowRanges) {
         JobSpec.Source source = spec.source();
         JobSpec.Deduplicate deduplicate = spec.deduplicate();
+        Schema schema = source.schema() == null ? null : new Schema.Parser().parse(source.schema());
         return new Job(
                 new Job.Source(
                         source.topic(),
-                        source.schema() == null ? null : new Schema.Parser().parse(source.schema()),
+                        schema,
                         source.eventTimeField(),
                         source.maxOutOfOrdernessMs(),
                         source.maxClockSkewMs(),
@@ -100,7 +101,7 @@ public record JobRun(
                                 window.slideMs(),
                                 window.emit() == JobSpec.Emit.EVERY_WINDOW,
                                 window.outputTopic(),
-                                convertRules(window.rules())))
+                                convertRules(window.rules(), schema)))
                         .toList(),
                 spec.exceptionsTopic(),
                 corrections == null || spec.windows().isEmpty()
@@ -113,17 +114,20 @@ public record JobRun(
                 convertHistory(rowRanges));
     }
 
-    private static Rules convertRules(WindowRules rules) {
+    private static Rules convertRules(WindowRules rules, @Nullable Schema schema) {
         return new Rules(
                 rules.extraKeyFields(),
                 convertCondition(rules.where()),
                 rules.aggregates().stream()
                         .map(aggregate -> new Rules.Aggregate(
-                                aggregate.name(),
-                                Rules.Operation.valueOf(aggregate.function().name()),
-                                convertValue(aggregate.findValue()),
-                                Objects.requireNonNullElse(aggregate.scale(), 0),
-                                convertCondition(aggregate.where())))
+                                        aggregate.name(),
+                                        Rules.Operation.valueOf(
+                                                aggregate.function().name()),
+                                        convertValue(aggregate.findValue()),
+                                        aggregate.scale(),
+                                        convertCondition(aggregate.where()),
+                                        aggregate.excludesCurrent())
+                                .applyDefaults(schema))
                         .toList(),
                 convertCondition(rules.having()),
                 rules.includedFields(),

@@ -7,6 +7,7 @@ import dev.gangway.protocol.job.WindowRules;
 import dev.gangway.protocol.job.WindowRules.Aggregate;
 import dev.gangway.protocol.job.WindowRules.Function;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Adds rules to the window stages of a generated job. They read the optional field {@code payment}. */
@@ -28,7 +29,21 @@ final class RuleShapes {
             createComputed("third", Function.MAX, "ROUND(ABS(payment.amount) / 3, 1)", 1),
             createComputed("prefixes", Function.COUNT_DISTINCT, "SUBSTRING(payment.amount, 1, 2)", null));
 
-    private static final int VARIANT_COUNT = 5;
+    private static final List<Aggregate> MOMENT_AGGREGATES = List.of(
+            new Aggregate("mean", Function.AVG, "payment.amount", 2, null),
+            new Aggregate("spread", Function.STDDEV, "payment.amount", 2, DECLINED));
+    private static final List<Aggregate> EARLIER_AGGREGATES = List.of(
+            new Aggregate("mean", Function.AVG, "payment.amount", 2, null, null, true),
+            new Aggregate("spread", Function.STDDEV, "payment.amount", 2, null, null, true),
+            new Aggregate("high", Function.MAX, "payment.amount", 2, null, null, true),
+            new Aggregate("shops", Function.COUNT_DISTINCT, "merchant_id", null, null, null, true),
+            new Aggregate("spent", Function.SUM, "payment.amount", 2, null),
+            new Aggregate("gap", Function.TIME_SINCE_PREVIOUS, null, null, DECLINED),
+            new Aggregate("status", Function.PREVIOUS, "payment.status", null, null),
+            new Aggregate("id", Function.PREVIOUS, "event_id", null, null),
+            new Aggregate("amount", Function.PREVIOUS, "payment.amount", 2, null));
+
+    private static final int VARIANT_COUNT = 7;
 
     private RuleShapes() {}
 
@@ -38,26 +53,71 @@ final class RuleShapes {
                 job.name(),
                 job.deduplicate(),
                 job.windows().stream()
-                        .map(window -> window.replaceRules(createRules(window, variant + window.stageId())))
+                        .map(window -> addRules(window, Math.floorMod(variant + window.stageId(), VARIANT_COUNT)))
                         .toList());
     }
 
-    private static WindowRules createRules(JobSpec.Window window, long variant) {
-        Expression having = ExpressionParser.parseCondition(window.countFields().get(0) + " NOT IN (2, 5)");
-        String suffix = window.countFields().get(0).replace("count", "");
+    /** The last two variants compare an event with earlier ones, which requires a row for each millisecond. */
+    private static JobSpec.Window addRules(JobSpec.Window window, int variant) {
+        if (variant < VARIANT_COUNT - 2) {
+            return window.replaceRules(createRules(window, variant));
+        }
+        boolean selectsEvents = variant == VARIANT_COUNT - 1;
+        String having = selectsEvents
+                ? "payment.amount > mean_SIZE + spread_SIZE / 2 OR payment.status <> status_SIZE AND gap_SIZE < 50"
+                : "gap_SIZE IS NULL OR amount_SIZE >= mean_SIZE";
+        return new JobSpec.Window(
+                window.stageId(),
+                window.keyField(),
+                window.sizesMs(),
+                window.countFields(),
+                1,
+                JobSpec.Emit.ON_EVENT,
+                window.outputTopic(),
+                new WindowRules(
+                        List.of(),
+                        null,
+                        EARLIER_AGGREGATES,
+                        parseHaving(window, having),
+                        selectsEvents ? List.of("payment.amount", "payment.status") : List.of()));
+    }
+
+    /** {@code _SIZE} stands for the first size, which an update keeps. */
+    private static Expression parseHaving(JobSpec.Window window, String text) {
+        return ExpressionParser.parseCondition(
+                text.replace("_SIZE", window.countFields().get(0).replace("count", "")));
+    }
+
+    private static WindowRules createRules(JobSpec.Window window, int variant) {
+        Expression having = parseHaving(window, "count_SIZE NOT IN (2, 5)");
+
         List<String> includedFields =
                 window.emit() == JobSpec.Emit.ON_EVENT ? List.of("event_id", "payment.amount") : List.of();
-        return switch (Math.floorMod(variant, VARIANT_COUNT)) {
-            case 0 -> new WindowRules(List.of(), null, NUMBER_AGGREGATES, null, List.of());
+        return switch (variant) {
+            case 0 ->
+                new WindowRules(
+                        List.of(),
+                        null,
+                        Stream.concat(NUMBER_AGGREGATES.stream(), MOMENT_AGGREGATES.stream())
+                                .toList(),
+                        null,
+                        List.of());
             case 1 -> new WindowRules(List.of(), null, DISTINCT_AGGREGATES, having, List.of());
-            case 2 -> new WindowRules(List.of(), null, NUMBER_AGGREGATES, null, includedFields);
+            case 2 ->
+                new WindowRules(
+                        List.of(),
+                        null,
+                        NUMBER_AGGREGATES,
+                        window.slideMs() == 1 || includedFields.isEmpty()
+                                ? null
+                                : parseHaving(window, "payment.amount * count_SIZE >= spent_SIZE"),
+                        includedFields);
             case 4 ->
                 new WindowRules(
                         List.of("initial", "bucket"),
                         ExpressionParser.parseCondition("event_id NOT LIKE 'id-%7_' AND HOUR(event_time) < 24"),
                         COMPUTED_AGGREGATES,
-                        ExpressionParser.parseCondition(
-                                "third_SIZE / NULLIF(count_SIZE - 2, 0) > -3.3".replace("_SIZE", suffix)),
+                        parseHaving(window, "third_SIZE / NULLIF(count_SIZE - 2, 0) > -3.3"),
                         List.of(),
                         List.of(
                                 new WindowRules.ComputedKey(
@@ -75,6 +135,6 @@ final class RuleShapes {
     }
 
     private static Aggregate createComputed(String name, Function function, String value, @Nullable Integer scale) {
-        return new Aggregate(name, function, null, scale, null, ExpressionParser.parseValue(value));
+        return new Aggregate(name, function, null, scale, null, ExpressionParser.parseValue(value), false);
     }
 }

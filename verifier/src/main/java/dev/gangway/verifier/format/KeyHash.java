@@ -23,6 +23,19 @@ public final class KeyHash {
     private boolean isPresent;
     private boolean isEmpty;
     private int partBytes;
+    private boolean retainsText;
+    private String keyText = "";
+
+    /** Makes {@link #getText} available for the following keys. */
+    public KeyHash retainText() {
+        retainsText = true;
+        return this;
+    }
+
+    /** The key as a record key writes it. */
+    public String getText() {
+        return keyText;
+    }
 
     public long getHigh() {
         return high;
@@ -88,6 +101,9 @@ public final class KeyHash {
     }
 
     void setInteger(long value) {
+        if (retainsText) {
+            keyText = Long.toString(value);
+        }
         high = Hashes.mixBits(value + HIGH_SEED);
         low = Hashes.mixBits(value + LOW_SEED);
         partBytes = 1 + (Long.SIZE + 7 - Long.numberOfLeadingZeros((value << 1) ^ (value >> 63))) / Byte.SIZE;
@@ -96,6 +112,13 @@ public final class KeyHash {
     }
 
     void setBytes(byte[] bytes, int length) {
+        if (retainsText) {
+            keyText = Scalars.formatBytes(bytes, length);
+        }
+        hashContent(bytes, length);
+    }
+
+    private void hashContent(byte[] bytes, int length) {
         high = Hashes.hashBytes(bytes, length, HIGH_SEED);
         low = Hashes.hashBytes(bytes, length, LOW_SEED);
         partBytes = length + (length == 0 || length == UUID_BYTES ? 1 : 2);
@@ -105,7 +128,10 @@ public final class KeyHash {
 
     void setText(byte[] text, int length) {
         if (!trySetDecimal(text, length)) {
-            setBytes(text, length);
+            if (retainsText) {
+                keyText = new String(text, 0, length, UTF_8);
+            }
+            hashContent(text, length);
             partBytes = isUuid(text, length) ? 1 + UUID_BYTES : length + (length > MAX_SHORT_TEXT_BYTES ? 2 : 1);
         }
     }

@@ -39,7 +39,9 @@ public final class Scalars {
     }
 
     public static long hashScalar(@Nullable Object value) {
-        return value == null ? 0 : Hashes.hashValue((value.getClass().getSimpleName() + value).getBytes(UTF_8));
+        // A correction has an opaque value as a string.
+        Object scalar = value instanceof Opaque opaque ? opaque.text : value;
+        return scalar == null ? 0 : Hashes.hashValue((scalar.getClass().getSimpleName() + scalar).getBytes(UTF_8));
     }
 
     /** {@code otherText} is that of the {@link Opaque} which replaces anything but a number. */
@@ -71,9 +73,13 @@ public final class Scalars {
                 && bytes.length <= MAX_DECIMAL_BYTES) {
             return new BigDecimal(new BigInteger(bytes), decimal.getScale());
         }
-        return new Opaque(
-                bytes.length > RecordDecoder.MAX_KEY_BYTES
-                        ? null
-                        : HexFormat.of().formatHex(bytes));
+        return new Opaque(bytes.length > RecordDecoder.MAX_KEY_BYTES ? null : formatBytes(bytes, bytes.length));
+    }
+
+    /** A lowercase UUID for 16 bytes, and otherwise hexadecimal. */
+    static String formatBytes(byte[] bytes, int length) {
+        return HexFormat.of()
+                .formatHex(bytes, 0, length)
+                .replaceFirst("^(.{8})(.{4})(.{4})(.{4})(.{12})$", "$1-$2-$3-$4-$5");
     }
 }

@@ -40,8 +40,16 @@ public final class Condition {
         Result evaluateTerm(Function<String, @Nullable Object> fields);
     }
 
-    /** A value, and whether it may depend on a field that is not null and does not fit its operator. */
-    public record Result(@Nullable Object value, boolean hasUnusableValue) {
+    /**
+     * A value, and whether it may depend on a field that is not null and does not fit its operator.
+     *
+     * @param readsUnusableValue whether there is such a field, even if another operand has decided the value
+     */
+    public record Result(@Nullable Object value, boolean hasUnusableValue, boolean readsUnusableValue) {
+        Result(@Nullable Object value, boolean hasUnusableValue) {
+            this(value, hasUnusableValue, hasUnusableValue);
+        }
+
         public boolean isSatisfied() {
             return "true".equals(value);
         }
@@ -230,20 +238,26 @@ public final class Condition {
 
     private static Term applyOperator(String operator, Term left, Term right) {
         boolean isLogical = operator.equals("AND") || operator.equals("OR");
-        Result decisive = new Result(String.valueOf(operator.equals("OR")), false);
+        String decisive = String.valueOf(operator.equals("OR"));
         boolean testsBoolean = List.of("=", "<>", "!=").contains(operator)
                 && Stream.of(left, right).anyMatch(term -> term instanceof Literal literal && isBoolean(literal.value));
         return fields -> {
             Result first = left.evaluateTerm(fields);
             Result second = right.evaluateTerm(fields);
-            if (isLogical && (first.equals(decisive) || second.equals(decisive))) {
-                return decisive;
+            boolean readsUnusableValue = first.readsUnusableValue || second.readsUnusableValue;
+            if (isLogical
+                    && Stream.of(first, second)
+                            .anyMatch(result -> decisive.equals(result.value) && !result.hasUnusableValue)) {
+                return new Result(decisive, false, readsUnusableValue);
             }
             Object value = computeResult(operator, first.value, second.value);
             boolean isUnusable = first.value != null
                     && second.value != null
                     && (value == null || (testsBoolean && !(isBoolean(first.value) && isBoolean(second.value))));
-            return new Result(value, isUnusable || first.hasUnusableValue || second.hasUnusableValue);
+            return new Result(
+                    value,
+                    isUnusable || first.hasUnusableValue || second.hasUnusableValue,
+                    isUnusable || readsUnusableValue);
         };
     }
 

@@ -224,13 +224,15 @@ public final class JobReader {
         Condition value = aggregate.has("field")
                 ? Condition.parseValue(aggregate.get("field").asText())
                 : null;
-        String field = value == null ? null : value.findField();
+
         return new Rules.Aggregate(
-                requireText(aggregate, "windows.aggregates", "name"),
-                operation,
-                value,
-                aggregate.path("scale").asInt(Rules.Aggregate.findDefaultScale(schema, operation, field)),
-                Condition.parseSql(aggregate.path("where").asText(null)));
+                        requireText(aggregate, "windows.aggregates", "name"),
+                        operation,
+                        value,
+                        aggregate.has("scale") ? aggregate.get("scale").asInt() : null,
+                        Condition.parseSql(aggregate.path("where").asText(null)),
+                        readChoice(aggregate, "exclude_current", "false", "true"))
+                .applyDefaults(schema);
     }
 
     /** Returns whether the field has the last of {@code values}. The first is its default. */

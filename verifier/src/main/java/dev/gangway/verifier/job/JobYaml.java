@@ -41,7 +41,7 @@ final class JobYaml {
             ".windows[]",
             "key sizes slide emit where aggregates having include" + OUTPUT,
             ".windows[].aggregates[]",
-            "name function field scale where");
+            "name function field scale where exclude_current");
 
     private static final Set<String> LIST_PATHS = Set.of(".windows", ".windows[].sizes", ".windows[].aggregates");
     private static final Set<String> OPTIONAL_LIST_PATHS = Set.of(".windows[].key", ".windows[].include");

@@ -79,11 +79,12 @@ public record RowFormat(
     }
 
     private static Schema createType(Rules.Aggregate aggregate) {
-        Schema decimal = LogicalTypes.decimal(38, aggregate.scale()).addToSchema(Schema.create(Schema.Type.BYTES));
+        Schema decimal =
+                LogicalTypes.decimal(38, aggregate.getRowScale()).addToSchema(Schema.create(Schema.Type.BYTES));
         return switch (aggregate.operation()) {
             case COUNT, COUNT_DISTINCT -> LONG;
             case SUM -> decimal;
-            case MIN, MAX -> allowNull(aggregate.scale() == 0 ? LONG : decimal);
+            default -> allowNull(aggregate.isText() ? STRING : aggregate.getRowScale() == 0 ? LONG : decimal);
         };
     }
 

@@ -25,32 +25,69 @@ public record Rules(
         SUM,
         MIN,
         MAX,
-        COUNT_DISTINCT
+        COUNT_DISTINCT,
+        AVG,
+        STDDEV,
+        PREVIOUS,
+        TIME_SINCE_PREVIOUS
     }
 
-    /** {@code value} is null for a count. */
+    /**
+     * {@code value} is null for an operation without a field.
+     *
+     * @param scale that of its values, or null if it reads keys or nothing
+     */
     public record Aggregate(
-            String name, Operation operation, @Nullable Condition value, int scale, Condition where) {
+            String name,
+            Operation operation,
+            @Nullable Condition value,
+            @Nullable Integer scale,
+            Condition where,
+            boolean excludesCurrent) {
+        /** Applies the defaults. {@code scale} and {@code excludesCurrent} are those of the job file. */
+        public Aggregate applyDefaults(@Nullable Schema inputSchema) {
+            String field = findField();
+            Schema type = inputSchema == null || field == null ? null : Decoders.findFieldType(inputSchema, field);
+            Integer typeScale = null;
+            if (type != null && type.getLogicalType() instanceof LogicalTypes.Decimal decimal) {
+                typeScale = decimal.getScale();
+            } else if (operation != Operation.PREVIOUS
+                    || (type != null
+                            && List.of(Schema.Type.INT, Schema.Type.LONG).contains(type.getType()))) {
+                typeScale = 0;
+            }
+            return new Aggregate(
+                    name,
+                    operation,
+                    value,
+                    scale != null || operation == Operation.COUNT_DISTINCT ? scale : typeScale,
+                    where,
+                    excludesCurrent || operation == Operation.PREVIOUS || operation == Operation.TIME_SINCE_PREVIOUS);
+        }
+
         /** Returns null unless it aggregates a field without an expression. */
         public @Nullable String findField() {
             return value == null ? null : value.findField();
         }
 
-        /** The scale of an aggregate whose job file names none. */
-        public static int findDefaultScale(@Nullable Schema inputSchema, Operation operation, @Nullable String field) {
-            return inputSchema != null
-                            && field != null
-                            && operation != Operation.COUNT_DISTINCT
-                            && Decoders.findFieldType(inputSchema, field).getLogicalType()
-                                    instanceof LogicalTypes.Decimal decimal
-                    ? decimal.getScale()
-                    : 0;
+        public boolean isText() {
+            return operation == Operation.PREVIOUS && scale == null;
+        }
+
+        public int getRowScale() {
+            return scale == null ? 0 : operation == Operation.AVG || operation == Operation.STDDEV ? scale + 4 : scale;
         }
     }
 
+    /** The included fields that {@code having} reads. With any, a correction has the included fields. */
+    public List<String> listHavingFields() {
+        return includedFields.stream().filter(having.getFieldNames()::contains).toList();
+    }
+
+    /** The input fields that an aggregate reads as keys. */
     public List<String> listDistinctFields() {
         return aggregates.stream()
-                .filter(aggregate -> aggregate.operation == Operation.COUNT_DISTINCT)
+                .filter(aggregate -> aggregate.scale == null)
                 .flatMap(aggregate -> Stream.ofNullable(aggregate.findField()))
                 .toList();
     }

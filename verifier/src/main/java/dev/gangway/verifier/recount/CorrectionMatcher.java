@@ -4,11 +4,12 @@ import dev.gangway.verifier.format.Hashes;
 import dev.gangway.verifier.job.Job;
 import java.util.Arrays;
 
-/** Pairs the corrections of one stage by key, window end and round. The time is the round, and the results follow {@link #DELETED}. */
+/** Pairs the corrections of one stage by key, window end and round. The time is the round, and the results follow {@link #INCLUDED_HASH}. */
 final class CorrectionMatcher extends RowMatcher {
     static final int WINDOW_END = COUNTS;
     static final int DELETED = COUNTS + 1;
-    static final int RESULTS = COUNTS + 2;
+    static final int INCLUDED_HASH = COUNTS + 2;
+    static final int RESULTS = COUNTS + 3;
 
     private final String rowTopic;
     private final long[] expectedRow;
@@ -20,22 +21,23 @@ final class CorrectionMatcher extends RowMatcher {
         expectedRow[LOCATION] = Locations.NONE;
     }
 
-    /** A correction has the counts and the aggregates, but no included field. */
     static int countLongs(Job.Window window) {
         return RESULTS
                 + window.sizesMs().size() * (1 + window.rules().aggregates().size());
     }
 
-    /** A key has several corrections in a round, so their window end becomes part of the key. */
+    /** A key has several corrections in a round, so their window end and any included fields become part of the key. */
     static void identifyCorrection(long[] entries, int start) {
-        entries[start + KEY] = Hashes.hashPair(entries[start + KEY], entries[start + WINDOW_END]);
+        entries[start + KEY] = Hashes.hashPair(
+                Hashes.hashPair(entries[start + KEY], entries[start + WINDOW_END]), entries[start + INCLUDED_HASH]);
     }
 
     /** {@code row} is the new count row or, if {@code deleted}, the one that is deleted. */
-    void addExpectedCorrection(long key, long roundMs, long windowEnd, boolean deleted, long[] row) {
+    void addExpectedCorrection(long key, long roundMs, KeyRecount.RowId id, boolean deleted, long[] row) {
         expectedRow[KEY] = key;
         expectedRow[TIME] = roundMs;
-        expectedRow[WINDOW_END] = windowEnd;
+        expectedRow[WINDOW_END] = id.windowEnd();
+        expectedRow[INCLUDED_HASH] = id.includedHash();
         expectedRow[DELETED] = deleted ? 1 : 0;
         System.arraycopy(row, COUNTS, expectedRow, RESULTS, expectedRow.length - RESULTS);
         identifyCorrection(expectedRow, 0);

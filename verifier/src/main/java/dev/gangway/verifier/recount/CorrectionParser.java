@@ -68,6 +68,7 @@ final class CorrectionParser {
         entry[RowMatcher.TIME] = record.timestampMs();
         entry[CorrectionMatcher.WINDOW_END] = value.path("window_end").asLong();
         entry[CorrectionMatcher.DELETED] = value.path("deleted").asBoolean() ? 1 : 0;
+        entry[CorrectionMatcher.INCLUDED_HASH] = stage.rows().hashIncludedFields(value);
         stage.rows().readResults(value, entry, CorrectionMatcher.RESULTS);
         stage.outbox().sendEntry(key);
     }

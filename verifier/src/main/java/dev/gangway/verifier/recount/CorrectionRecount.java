@@ -3,6 +3,7 @@ package dev.gangway.verifier.recount;
 import dev.gangway.verifier.job.Corrections;
 import dev.gangway.verifier.job.Job;
 import dev.gangway.verifier.recount.KeyRecount.Duplicates;
+import dev.gangway.verifier.recount.KeyRecount.RowId;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLongPair;
@@ -46,6 +47,7 @@ final class CorrectionRecount {
     private final Job.Window window;
     private final Corrections corrections;
     private final CorrectionMatcher matcher;
+    private final ValueTable valueTable;
     private final Violations violations;
     private final long intervalMs;
     private final long startFromMs;
@@ -54,7 +56,14 @@ final class CorrectionRecount {
     private final boolean mayBeLate;
 
     /** Rows up to {@code startFromMs} have no corrections. */
-    CorrectionRecount(Job job, Job.Window window, Corrections corrections, long startFromMs, Violations violations) {
+    CorrectionRecount(
+            Job job,
+            Job.Window window,
+            Corrections corrections,
+            long startFromMs,
+            ValueTable valueTable,
+            Violations violations) {
+        this.valueTable = valueTable;
         this.job = job;
         this.window = window;
         this.corrections = corrections;
@@ -194,19 +203,20 @@ final class CorrectionRecount {
 
     private void compareRows(long key, List<Duplicates> copies, long roundMs, LongLongPair range) {
         long firstEnd = Math.max(range.leftLong(), window.findNextWindowEnd(Math.max(startFromMs, Recount.START_MS)));
-        Map<Long, long[]> current =
-                new KeyRecount(job, window).computeRows(copies, roundMs - intervalMs, firstEnd, range.rightLong());
-        Map<Long, long[]> corrected =
-                new KeyRecount(job, window).computeRows(copies, roundMs, firstEnd, range.rightLong());
-        TreeSet<Long> windowEnds = new TreeSet<>(current.keySet());
-        windowEnds.addAll(corrected.keySet());
-        for (long windowEnd : windowEnds) {
-            long[] currentRow = current.get(windowEnd);
-            long[] row = corrected.get(windowEnd);
+        Map<RowId, long[]> current = new KeyRecount(job, window, valueTable)
+                .computeRows(copies, roundMs - intervalMs, firstEnd, range.rightLong());
+        Map<RowId, long[]> corrected =
+                new KeyRecount(job, window, valueTable).computeRows(copies, roundMs, firstEnd, range.rightLong());
+        TreeSet<RowId> ids = new TreeSet<>(RowId.ORDER);
+        ids.addAll(current.keySet());
+        ids.addAll(corrected.keySet());
+        for (RowId id : ids) {
+            long[] currentRow = current.get(id);
+            long[] row = corrected.get(id);
             if (row != null && !Arrays.equals(row, currentRow)) {
-                matcher.addExpectedCorrection(key, roundMs, windowEnd, false, row);
+                matcher.addExpectedCorrection(key, roundMs, id, false, row);
             } else if (row == null && currentRow != null) {
-                matcher.addExpectedCorrection(key, roundMs, windowEnd, true, currentRow);
+                matcher.addExpectedCorrection(key, roundMs, id, true, currentRow);
             }
         }
     }

@@ -58,6 +58,7 @@ final class InputClassifier {
             Exchange candidates,
             ExceptionIndex exceptions,
             LongSupplier horizonMs,
+            ValueTable valueTable,
             Violations violations) {
 
         this.share = share;
@@ -84,7 +85,7 @@ final class InputClassifier {
                 Stream.ofNullable(source.eventTimeField()).toList(),
                 valueFields);
         stageInputs = job.windows().stream()
-                .map(window -> new RuleInput(window, decoder))
+                .map(window -> new RuleInput(job, window, decoder, valueTable))
                 .toArray(RuleInput[]::new);
         stageStarts = IntStream.range(0, stageInputs.length)
                 .map(stage -> RuleInput.findStart(job, stage))

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.gangway.verifier.format.KeyHash;
 import dev.gangway.verifier.job.Job;
 import dev.gangway.verifier.job.RowFormat;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,13 +16,20 @@ final class JsonRowReader {
     private final Job.Window window;
     private final List<String> keyNames;
     private final List<String> resultNames;
+    /** Those that a correction has. */
+    private final List<String> includedNames;
+
     private final List<Boolean> binaryKeyParts;
 
-    /** A key field with one of {@code reservedNames} has the prefix {@code value_}. */
+    /** A field with one of {@code reservedNames} has the prefix {@code value_}. */
     JsonRowReader(Job job, Job.Window window, List<String> reservedNames) {
         this.window = window;
         RowFormat format = RowFormat.createFormat(job.source().schema(), window);
         keyNames = format.keyNames().stream()
+                .map(name -> reservedNames.contains(name) ? "value_" + name : name)
+                .toList();
+        includedNames = format.includedNames().stream()
+                .filter(name -> !window.rules().listHavingFields().isEmpty())
                 .map(name -> reservedNames.contains(name) ? "value_" + name : name)
                 .toList();
         resultNames = Stream.concat(format.countNames().stream(), format.aggregateNames().stream())
@@ -39,7 +47,7 @@ final class JsonRowReader {
     boolean hasFields(JsonNode row) {
         return row.path("window_end").isIntegralNumber()
                 && keyNames.stream().map(row::path).allMatch(part -> part.isTextual() || part.isIntegralNumber())
-                && resultNames.stream().map(row::path).allMatch(result -> result.isNumber() || result.isNull());
+                && resultNames.stream().map(row::path).allMatch(result -> result.isValueNode());
     }
 
     long hashKey(JsonNode row) {
@@ -73,9 +81,20 @@ final class JsonRowReader {
         for (int index = 0; index < resultNames.size(); index++) {
             int scale = index < sizeCount
                     ? 0
-                    : window.rules().aggregates().get(index / sizeCount - 1).scale();
-            JsonNode result = row.path(resultNames.get(index));
-            entry[start + index] = RuleTable.encodeResult(result.isNull() ? null : result.decimalValue(), scale);
+                    : window.rules().aggregates().get(index / sizeCount - 1).getRowScale();
+
+            entry[start + index] = RuleTable.encodeResult(readScalar(row.path(resultNames.get(index))), scale);
         }
+    }
+
+    long hashIncludedFields(JsonNode correction) {
+        return RuleInput.hashValues(Arrays.asList(includedNames.stream()
+                .map(correction::path)
+                .map(JsonRowReader::readScalar)
+                .toArray()));
+    }
+
+    private static @Nullable Object readScalar(JsonNode value) {
+        return value.isNull() ? null : value.isNumber() ? value.decimalValue() : value.asText();
     }
 }

@@ -23,6 +23,12 @@ final class KeyRecount {
     @SuppressWarnings("ArrayRecordComponent")
     record Duplicates(long plainEnd, long lateEnd, long roundMs, int count, long[] values) {}
 
+    /** {@code includedHash} is 0 unless {@code having} reads included fields. */
+    record RowId(long windowEnd, long includedHash) {
+        static final Comparator<RowId> ORDER =
+                Comparator.comparingLong(RowId::windowEnd).thenComparingLong(RowId::includedHash);
+    }
+
     private record Change(long windowEnd, Duplicates copies, int sizeIndex, int sign) {}
 
     private static final long KEY = 0;
@@ -31,14 +37,14 @@ final class KeyRecount {
     private final @Nullable RuleTable ruleTable;
     private final long[] row;
 
-    KeyRecount(Job job, Job.Window window) {
+    KeyRecount(Job job, Job.Window window, ValueTable valueTable) {
         this.window = window;
-        ruleTable = window.hasRules() ? new RuleTable(job, window) : null;
+        ruleTable = window.hasRules() ? new RuleTable(job, window, valueTable) : null;
         row = new long[RowMatcher.COUNTS + window.sizesMs().size() + RuleTable.countRowLongs(window)];
     }
 
-    /** Returns, by window end, the rows after the round at {@code roundMs}, in the layout of {@link RowMatcher}. */
-    Map<Long, long[]> computeRows(List<Duplicates> allCopies, long roundMs, long firstEnd, long lastEnd) {
+    /** Returns the rows after the round at {@code roundMs}, in the layout of {@link RowMatcher}. */
+    Map<RowId, long[]> computeRows(List<Duplicates> allCopies, long roundMs, long firstEnd, long lastEnd) {
         List<Change> changes = new ArrayList<>();
         NavigableSet<Long> windowEnds = new TreeSet<>();
         int largestIndex = window.sizesMs().indexOf(window.findLargestSizeMs());
@@ -66,24 +72,44 @@ final class KeyRecount {
         }
         changes.sort(Comparator.comparingLong(Change::windowEnd));
 
-        Map<Long, long[]> rows = new HashMap<>();
+        Map<RowId, long[]> rows = new HashMap<>();
+        boolean selectsEvents = !window.rules().listHavingFields().isEmpty();
         int appliedCount = 0;
         for (long windowEnd : windowEnds) {
-            while (appliedCount < changes.size() && changes.get(appliedCount).windowEnd() <= windowEnd) {
-                applyChange(changes.get(appliedCount++));
+            if (ruleTable != null) {
+                ruleTable.finishSlide();
             }
-            if (row[RowMatcher.COUNTS + largestIndex] > 0 && (ruleTable == null || ruleTable.completeRow(KEY, row))) {
-                rows.put(windowEnd, row.clone());
+            List<long[]> events = new ArrayList<>();
+            while (appliedCount < changes.size() && changes.get(appliedCount).windowEnd() <= windowEnd) {
+                Change change = changes.get(appliedCount++);
+                applyChange(change);
+                if (selectsEvents && change.sign() > 0 && change.sizeIndex() == largestIndex) {
+                    events.add(change.copies().values());
+                }
+            }
+            if (row[RowMatcher.COUNTS + largestIndex] > 0) {
+                addRows(windowEnd, selectsEvents ? events : List.of(new long[RuleInput.VALUES]), rows);
             }
         }
         return rows;
+    }
+
+    /** {@code events} has the {@link RuleInput} longs of each row's event. */
+    private void addRows(long windowEnd, List<long[]> events, Map<RowId, long[]> rows) {
+        Map<String, @Nullable Object> results =
+                ruleTable == null ? Map.of() : ruleTable.completeRow(KEY, windowEnd, row);
+        for (long[] event : events) {
+            if (ruleTable == null || ruleTable.satisfiesHaving(results, event[RuleInput.HAVING_HASH])) {
+                rows.put(new RowId(windowEnd, event[RuleInput.INCLUDED_HASH]), row.clone());
+            }
+        }
     }
 
     private void applyChange(Change change) {
         row[RowMatcher.COUNTS + change.sizeIndex()] +=
                 (long) change.sign() * change.copies().count();
         if (ruleTable != null) {
-            ruleTable.addValues(KEY, change.sizeIndex(), change.copies().values(), RuleInput.VALUES, change.sign());
+            ruleTable.addValues(KEY, change.sizeIndex(), change.copies().values(), 0, change.sign());
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.gangway.verifier.recount;
 
+import dev.gangway.verifier.job.Corrections;
 import dev.gangway.verifier.job.Job;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +36,7 @@ public final class Recount {
     private static final int MAX_ORDERED_KEYS = 48_000_000;
 
     private final Violations violations = new Violations();
+    private final ValueTable valueTable = new ValueTable();
     private final List<TopicSink> sinks = new ArrayList<>();
     private final List<InputClassifier> classifiers = new ArrayList<>();
     private final List<DeduplicationShard> deduplicationShards;
@@ -71,7 +73,8 @@ public final class Recount {
                 .toList();
         windowShards = job.windows().stream()
                 .flatMap(window -> IntStream.range(0, shardCount)
-                        .mapToObj(index -> new WindowShard(job, window, MAX_ORDERED_KEYS / shardCount, violations)))
+                        .mapToObj(index ->
+                                new WindowShard(job, window, MAX_ORDERED_KEYS / shardCount, valueTable, violations)))
                 .toList();
         matchers = Stream.concat(
                         deduplicationShards.stream().map(DeduplicationShard::getMatcher),
@@ -116,8 +119,8 @@ public final class Recount {
     public TopicSink createSink(String topic) {
         TopicSink sink;
         if (topic.equals(job.source().topic())) {
-            var classifier =
-                    new InputClassifier(job, share, exchanges.candidates(), exceptions, this::getHorizonMs, violations);
+            var classifier = new InputClassifier(
+                    job, share, exchanges.candidates(), exceptions, this::getHorizonMs, valueTable, violations);
             classifiers.add(classifier);
             sink = new TopicSink(topic, TopicSink.ANY_OFFSET, classifier::addRecord, violations);
         } else if (topic.equals(job.exceptionsTopic())) {
@@ -164,6 +167,9 @@ public final class Recount {
             exceptions.evictLateCopiesBefore(horizonMs);
             long overdueMs = horizonMs - job.findStateDurationMs() - MAX_ROW_DELAY_MS;
             parallel.runEach(matchers, matcher -> matcher.reportUnmatchedThrough(overdueMs));
+            Corrections corrections = job.corrections();
+            valueTable.removeValuesBefore(overdueMs
+                    - (corrections == null ? 0 : corrections.maxLateness().findLargestMs()));
         }
     }
 

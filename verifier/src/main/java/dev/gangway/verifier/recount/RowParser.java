@@ -97,10 +97,11 @@ final class RowParser {
         for (int index = 0; index < fields.aggregateNames().size(); index++) {
             entry[RowMatcher.COUNTS + sizeCount + index] = RuleTable.encodeResult(
                     decoder.getValue(fields.aggregateNames().get(index)),
-                    stage.rules().aggregates().get(index / sizeCount).scale());
+                    stage.rules().aggregates().get(index / sizeCount).getRowScale());
         }
         if (stage.includesFields()) {
-            entry[entry.length - 1] = RuleInput.hashIncludedFields(decoder, fields.includedNames());
+            entry[entry.length - 1] =
+                    RuleInput.hashValues(RuleInput.readIncludedFields(decoder, fields.includedNames()));
         }
     }
 

@@ -7,25 +7,30 @@ import dev.gangway.verifier.format.RecordDecoder;
 import dev.gangway.verifier.format.Scalars;
 import dev.gangway.verifier.job.Condition;
 import dev.gangway.verifier.job.Job;
+import dev.gangway.verifier.job.RowFormat;
 import dev.gangway.verifier.job.Rules;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Derives what one window stage receives from a decoded event.
  *
  * <p>A stage with rules adds longs to a candidate: a bit mask of the fields that it cannot use, the hash of the included
- * fields, and a value for each aggregate. A value is 1 for a count, a key's hash for a distinct count, and otherwise
- * the unscaled number.
+ * fields and of those that {@code having} reads, the first window end after the event time, and a value for each aggregate. A value is 1
+ * without a field, a hash for a key, and otherwise the unscaled number.
  */
 final class RuleInput {
     static final int PROBLEMS = 0;
     static final int INCLUDED_HASH = 1;
-    static final int VALUES = 2;
+    static final int HAVING_HASH = 2;
+    static final int SLIDE_END = 3;
+    static final int VALUES = 4;
     static final long NO_VALUE = Long.MIN_VALUE;
 
     private static final int MAX_KEY_BYTES = 256;
@@ -34,10 +39,28 @@ final class RuleInput {
     private final RecordDecoder decoder;
     private final List<String> keyNames;
     private final KeyHash[] keyParts;
+    private final ValueTable valueTable;
+    private final List<String> havingFields;
+    private final List<String> textResultNames;
     private final boolean hasRules;
     private final long conditionBit;
 
-    RuleInput(Job.Window window, RecordDecoder decoder) {
+    RuleInput(Job job, Job.Window window, RecordDecoder decoder, ValueTable valueTable) {
+        this.valueTable = valueTable;
+        havingFields = window.rules().listHavingFields();
+        List<String> resultNames =
+                RowFormat.createFormat(job.source().schema(), window).aggregateNames();
+        textResultNames = IntStream.range(0, resultNames.size())
+                .filter(index -> window.rules()
+                        .aggregates()
+                        .get(index / window.sizesMs().size())
+                        .isText())
+                .mapToObj(resultNames::get)
+                .toList();
+        window.rules().aggregates().stream()
+                .filter(Rules.Aggregate::isText)
+                .flatMap(aggregate -> Stream.ofNullable(aggregate.findField()))
+                .forEach(field -> decoder.getKey(field).retainText());
         this.window = window;
         this.decoder = decoder;
         hasRules = window.hasRules();
@@ -94,11 +117,17 @@ final class RuleInput {
     }
 
     /** A value that no row can include counts as null. */
-    static long hashIncludedFields(RecordDecoder decoder, List<String> names) {
+    static List<@Nullable Object> readIncludedFields(RecordDecoder decoder, List<String> names) {
+        return Arrays.asList(names.stream()
+                .map(decoder::getValue)
+                .map(value -> Scalars.canInclude(value) ? value : null)
+                .toArray());
+    }
+
+    static long hashValues(List<@Nullable Object> values) {
         long hash = 0;
-        for (String name : names) {
-            Object value = decoder.getValue(name);
-            hash = Hashes.hashPair(hash, Scalars.hashScalar(Scalars.canInclude(value) ? value : null));
+        for (Object value : values) {
+            hash = Hashes.hashPair(hash, Scalars.hashScalar(value));
         }
         return hash;
     }
@@ -114,6 +143,8 @@ final class RuleInput {
         if (!isSelected || !readKey(entry, start)) {
             return Candidates.MISSING_KEY;
         }
+        long timeMs = Math.max(entry[Candidates.TIME], entry[Candidates.LATEST_TIME]);
+        entry[start + SLIDE_END] = window.findNextWindowEnd(entry[Candidates.EVENT_TIME]);
         long bit = 1L << keyParts.length;
         for (int index = 0; index < rules.aggregates().size(); index++, bit <<= 1) {
             Rules.Aggregate aggregate = rules.aggregates().get(index);
@@ -122,7 +153,7 @@ final class RuleInput {
             long value = isRead ? 1 : NO_VALUE;
             if (isRead && expression != null) {
                 Condition.Result result = expression.evaluateCondition(decoder::getValue);
-                value = encodeValue(aggregate, result.value());
+                value = encodeValue(aggregate, result.value(), timeMs);
                 entry[start + PROBLEMS] |=
                         result.hasUnusableValue() || (value == NO_VALUE && result.value() != null) ? bit : 0;
             }
@@ -132,7 +163,16 @@ final class RuleInput {
             entry[start + PROBLEMS] |= Scalars.canInclude(decoder.getValue(field)) ? 0 : bit;
             bit <<= 1;
         }
-        entry[start + INCLUDED_HASH] = hashIncludedFields(decoder, rules.includedFields());
+        entry[start + INCLUDED_HASH] = hashValues(readIncludedFields(decoder, rules.includedFields()));
+        if (!havingFields.isEmpty()) {
+            List<@Nullable Object> values = readIncludedFields(decoder, havingFields);
+            entry[start + HAVING_HASH] = valueTable.addValues(values, timeMs);
+            Condition.Result result = rules.having()
+                    .evaluateCondition(name -> havingFields.contains(name)
+                            ? values.get(havingFields.indexOf(name))
+                            : textResultNames.contains(name) ? "1" : BigDecimal.ONE);
+            entry[start + PROBLEMS] |= result.readsUnusableValue() ? conditionBit : 0;
+        }
         return hashKey(keyParts);
     }
 
@@ -161,14 +201,18 @@ final class RuleInput {
         return missingParts == 0 && !isTooLong;
     }
 
-    private long encodeValue(Rules.Aggregate aggregate, @Nullable Object value) {
-        if (aggregate.operation() == Rules.Operation.COUNT_DISTINCT) {
+    private long encodeValue(Rules.Aggregate aggregate, @Nullable Object value, long timeMs) {
+        Integer scale = aggregate.scale();
+        if (scale == null) {
             String field = aggregate.findField();
-            KeyHash key = field == null ? new KeyHash().setFromResult(value) : decoder.getKey(field);
-            return key.isPresent() ? key.getHigh() : NO_VALUE;
+            KeyHash key = field == null ? new KeyHash().retainText().setFromResult(value) : decoder.getKey(field);
+            if (!key.isPresent()) {
+                return NO_VALUE;
+            }
+            return aggregate.isText() ? valueTable.addValues(List.of(key.getText()), timeMs) : key.getHigh();
         }
         Ratio number = Ratio.readRatio(value);
-        BigDecimal decimal = number == null ? null : number.findDecimal(aggregate.scale());
+        BigDecimal decimal = number == null ? null : number.findDecimal(scale);
         return decimal != null && decimal.unscaledValue().bitLength() < Long.SIZE
                 ? decimal.unscaledValue().longValue()
                 : NO_VALUE;

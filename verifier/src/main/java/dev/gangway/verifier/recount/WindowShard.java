@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -64,7 +65,7 @@ final class WindowShard {
     @SuppressWarnings("UnusedVariable") // Keeps the prefetching loads from being optimized away.
     private long prefetchedBits;
 
-    WindowShard(Job job, Job.Window window, int maxKeyCount, Violations violations) {
+    WindowShard(Job job, Job.Window window, int maxKeyCount, ValueTable valueTable, Violations violations) {
         rowRange = job.history().findRowRange(window.outputTopic());
         startFromMs = Math.max(job.source().startFromMs(), rowRange.afterMs());
         plainComparison = new PlainComparison(
@@ -77,13 +78,13 @@ final class WindowShard {
         this.violations = violations;
         corrections = job.corrections() == null
                 ? null
-                : new CorrectionRecount(job, window, job.corrections(), startFromMs, violations);
+                : new CorrectionRecount(job, window, job.corrections(), startFromMs, valueTable, violations);
         sizes = IntStream.range(0, window.sizesMs().size())
                 .mapToObj(index -> new Size(window.sizesMs().get(index), RowMatcher.COUNTS + index, new TimeQueue()))
                 .sorted(Comparator.comparingLong(Size::sizeMs).reversed())
                 .toArray(Size[]::new);
         counts = new CountTable(sizes.length);
-        ruleTable = window.hasRules() ? new RuleTable(job, window) : null;
+        ruleTable = window.hasRules() ? new RuleTable(job, window, valueTable) : null;
         ruleLength = RuleInput.countLongs(window);
         expectedRow = new long[RowMatcher.COUNTS + sizes.length + RuleTable.countRowLongs(window)];
         expectedRow[RowMatcher.LOCATION] = Locations.NONE;
@@ -170,11 +171,14 @@ final class WindowShard {
                 corrections.addSlide(windowEnd, copies);
             }
             if (window.emitsEveryWindow()) {
-                counts.forEachKey(this::expectRow);
+                counts.forEachKey(key -> expectRow(key, 0));
             } else if (window.includesFields()) {
                 expectEventRows(copies);
             } else {
-                triggeredKeys.forEach(this::expectRow);
+                triggeredKeys.forEach(key -> expectRow(key, 0));
+            }
+            if (ruleTable != null) {
+                ruleTable.finishSlide();
             }
         }
         compareLookupsThrough(horizonMs);
@@ -194,7 +198,7 @@ final class WindowShard {
             LongArrayList answers = lookups.removeEarliestList();
             for (int start = 0; start < answers.size(); start += expectedRow.length) {
                 comparedLookupCount++;
-                computeResults(answers.getLong(start + RowMatcher.KEY));
+                computeResults(answers.getLong(start + RowMatcher.KEY), windowEnd);
                 long[] expected = Arrays.copyOfRange(expectedRow, RowMatcher.COUNTS, resultsEnd);
                 long[] received = Arrays.copyOfRange(answers.elements(), start + RowMatcher.COUNTS, start + resultsEnd);
                 long index = answers.getLong(start + RowMatcher.LOCATION);
@@ -257,12 +261,7 @@ final class WindowShard {
     /** The longs of {@link RuleInput} are in {@code list} from {@code start}. */
     private void addValues(long key, int sizeIndex, LongArrayList list, int start, int delta) {
         if (ruleTable != null) {
-            ruleTable.addValues(
-                    key,
-                    sizes[sizeIndex].rowIndex() - RowMatcher.COUNTS,
-                    list.elements(),
-                    start + RuleInput.VALUES,
-                    delta);
+            ruleTable.addValues(key, sizes[sizeIndex].rowIndex() - RowMatcher.COUNTS, list.elements(), start, delta);
         }
     }
 
@@ -270,7 +269,7 @@ final class WindowShard {
         for (int index = 0; index < copies.size(); index += 2 + ruleLength) {
             if (copies.getLong(index + 1) >= lastWindowEnd - sizes[0].sizeMs()) {
                 expectedRow[expectedRow.length - 1] = copies.getLong(index + 2 + RuleInput.INCLUDED_HASH);
-                expectRow(copies.getLong(index));
+                expectRow(copies.getLong(index), copies.getLong(index + 2 + RuleInput.HAVING_HASH));
             }
         }
     }
@@ -283,24 +282,25 @@ final class WindowShard {
         prefetchedBits = bits;
     }
 
-    private void expectRow(long key) {
+    private void expectRow(long key, long havingHash) {
         if (lastWindowEnd <= startFromMs || !rowRange.containsTime(lastWindowEnd)) {
             return;
         }
         expectedRow[RowMatcher.KEY] = key;
         expectedRow[RowMatcher.TIME] = lastWindowEnd;
-        if (computeResults(key)) {
+        Map<String, @Nullable Object> results = computeResults(key, lastWindowEnd);
+        if (ruleTable == null || ruleTable.satisfiesHaving(results, havingHash)) {
             identifyEventRow(expectedRow, 0);
             matcher.addExpectedRow(expectedRow);
         }
         plainComparison.addRow(key, lastWindowEnd);
     }
 
-    /** Stores the key's counts and aggregates in {@link #expectedRow}. Returns whether they satisfy {@code having}. */
-    private boolean computeResults(long key) {
+    /** Stores the key's counts and aggregates in {@link #expectedRow}. Returns those that {@code having} may read. */
+    private Map<String, @Nullable Object> computeResults(long key, long windowEnd) {
         for (int sizeIndex = 0; sizeIndex < sizes.length; sizeIndex++) {
             expectedRow[sizes[sizeIndex].rowIndex()] = counts.getCount(key, sizeIndex);
         }
-        return ruleTable == null || ruleTable.completeRow(key, expectedRow);
+        return ruleTable == null ? Map.of() : ruleTable.completeRow(key, windowEnd, expectedRow);
     }
 }

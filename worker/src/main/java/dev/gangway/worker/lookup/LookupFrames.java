@@ -54,7 +54,7 @@ public final class LookupFrames {
      * The answer to the query with {@code id}.
      *
      * @param windowEnd of {@link VersionedKeyGroup#findLookupWindowEnd}. Below the query's minimum, the reply has no results
-     * @param results the lower and the upper word of each result as zigzag varints, or {@link #NO_RECORD}
+     * @param results the output of {@link RowResults#writeResult} for each result, or {@link #NO_RECORD}
      */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     record Reply(long id, long windowEnd, byte[] results) {
@@ -83,8 +83,7 @@ public final class LookupFrames {
     static byte[] encodeResults(RowResults results, ByteWriter scratch) {
         scratch.clear();
         for (int index = 0; index < results.lowWords.length; index++) {
-            scratch.writeZigzag(results.lowWords[index]);
-            scratch.writeZigzag(results.highWords[index]);
+            results.writeResult(index, scratch);
         }
         return scratch.toByteArray();
     }
@@ -93,8 +92,7 @@ public final class LookupFrames {
         results.clearResults();
         ByteReader reader = new ByteReader().wrapArray(encoding, 0, encoding.length);
         for (int index = 0; reader.getRemaining() > 0; index++) {
-            results.lowWords[index] = reader.readZigzag();
-            results.highWords[index] = reader.readZigzag();
+            results.readResult(index, reader);
         }
     }
 }

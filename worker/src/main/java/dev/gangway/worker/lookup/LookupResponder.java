@@ -167,6 +167,7 @@ public final class LookupResponder {
 
     private Reply readReply(Query query, VersionedKeyGroup state, long windowEnd) {
         RowResults results = resultsByCount.computeIfAbsent(query.resultCount(), RowResults::new);
+        results.clearResults();
         boolean hasRecord = ((DeferredState) state.getState()).readResults(key.setEncoded(query.key(), 0), results);
         return new Reply(
                 query.id(),

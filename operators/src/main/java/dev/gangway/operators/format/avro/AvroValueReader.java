@@ -4,12 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.NumberOutput;
 import dev.gangway.operators.format.bytes.ByteReader;
+import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.format.bytes.Bytes;
+import dev.gangway.operators.format.json.JsonText;
 import dev.gangway.operators.format.value.FieldValue;
 import dev.gangway.operators.format.value.Key;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.Objects;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +53,28 @@ public final class AvroValueReader {
             default -> readDecimal(array, contentStart, end - contentStart, value);
         }
         value.setEncoding(array, start, end - contentStart > Key.MAX_CONTENT_BYTES ? -1 : end - start);
+    }
+
+    /** Appends a datum that a row can include as JSON. Bytes have the text of a key, and a non-finite number is a string. */
+    public void writeJson(byte[] array, int start, int end, ByteWriter output) {
+        FieldValue value = new FieldValue();
+        readValue(array, start, end, value);
+        boolean isNumber = value.getType() == FieldValue.Type.NUMBER;
+        boolean isFloatingPoint = type == Schema.Type.FLOAT || type == Schema.Type.DOUBLE;
+        if (type == Schema.Type.BOOLEAN || (isFloatingPoint && isNumber)) {
+            output.writeBytes(value.getText(), value.getTextStart(), value.getTextEnd() - value.getTextStart());
+        } else if (isFloatingPoint || value.getType() == FieldValue.Type.STRING) {
+            JsonText.writeString(value.getText(), value.getTextStart(), value.getTextEnd(), output);
+        } else if (isNumber) {
+            int scale = decimal == null ? 0 : decimal.getScale();
+            BigInteger unscaled = Objects.requireNonNull(value.getNumber().findUnscaled(scale));
+            output.writeBytes(new BigDecimal(unscaled, scale).toPlainString().getBytes(UTF_8));
+        } else {
+            int contentStart = type == Schema.Type.BYTES
+                    ? input.wrapArray(array, start, end - start).skipPrefixedBytes()
+                    : start;
+            JsonText.writeString(new Key().setBytes(array, contentStart, end - contentStart), output);
+        }
     }
 
     private static void setText(byte[] text, FieldValue value) {

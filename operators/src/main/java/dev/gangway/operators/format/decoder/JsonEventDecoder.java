@@ -2,11 +2,10 @@ package dev.gangway.operators.format.decoder;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
 import dev.gangway.operators.format.bytes.MalformedDataException;
 import dev.gangway.operators.format.json.JsonScanner;
 import dev.gangway.operators.format.json.JsonScanner.Token;
+import dev.gangway.operators.format.json.JsonText;
 import dev.gangway.operators.format.value.DecodedEvent;
 import dev.gangway.operators.format.value.EventField;
 import dev.gangway.operators.format.value.FieldValue;
@@ -14,16 +13,13 @@ import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.format.value.MissingKeyCause;
 import dev.gangway.operators.format.value.TimeParser;
 import dev.gangway.protocol.job.JobSpec;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes one JSON object. Unknown members are validated and ignored; of two with one name, the last counts.
  * A field with dots is the top-level member of that name or, if there is none, a member of nested objects. */
 final class JsonEventDecoder implements EventDecoder {
-    private static final JsonFactory JSON = new JsonFactory();
+
     private static final Token[] TOKENS = Token.values();
     private static final int MISSING = -1;
     /** Two quotes and a colon. */
@@ -156,7 +152,7 @@ final class JsonEventDecoder implements EventDecoder {
     private int scanName(Member parent, int previousIndex) {
         Token token = scanner.scanName();
         if (token != Token.STRING) {
-            byte[] name = unescapeString(scanner.getTokenStart(), scanner.getTokenEnd());
+            byte[] name = JsonText.unescapeString(text, scanner.getTokenStart(), scanner.getTokenEnd());
             return name == null ? -1 : findMember(parent.children, name, 0, name.length);
         }
         int index = findMember(parent.children, text, scanner.getTokenStart(), scanner.getTokenEnd());
@@ -226,7 +222,7 @@ final class JsonEventDecoder implements EventDecoder {
         } else if (token != Token.ESCAPED_STRING) {
             assignField(field, token, text, member.start, member.end - member.start);
         } else {
-            byte[] content = unescapeString(member.start, member.end);
+            byte[] content = JsonText.unescapeString(text, member.start, member.end);
             if (content == null) {
                 rejectValue(field, MissingKeyCause.UNPAIRED_SURROGATE);
             } else {
@@ -243,7 +239,7 @@ final class JsonEventDecoder implements EventDecoder {
             case STRING -> value.setString(text, start, end);
             case ESCAPED_STRING, OTHER -> {
                 boolean isBoolean = token == Token.OTHER && (text[start] == 't' || text[start] == 'f');
-                byte[] content = token == Token.OTHER ? null : unescapeString(start, end);
+                byte[] content = token == Token.OTHER ? null : JsonText.unescapeString(text, start, end);
                 if (isBoolean) {
                     value.setString(text, start, end);
                 } else if (content != null) {
@@ -287,19 +283,6 @@ final class JsonEventDecoder implements EventDecoder {
         }
         if (field.eventTime()) {
             event.setEventTimeMs(timeParser.parseTime(content, offset, length));
-        }
-    }
-
-    /** The UTF-8 content of a validated string, or null if it has an unpaired surrogate, which UTF-8 cannot encode. */
-    private byte @Nullable [] unescapeString(int start, int end) {
-        try (JsonParser parser = JSON.createParser(text, start - 1, end - start + 2)) {
-            parser.nextToken();
-            ByteBuffer content = UTF_8.newEncoder().encode(CharBuffer.wrap(parser.getText()));
-            byte[] bytes = new byte[content.remaining()];
-            content.get(bytes);
-            return bytes;
-        } catch (IOException e) {
-            return null;
         }
     }
 

@@ -95,7 +95,12 @@ final class AvroRowEncoder extends RowEncoder {
                     continue;
                 }
             }
-            if (!isDecimal[index]) {
+            if (results.isText(index)) {
+                ByteWriter text = results.getText(index);
+                position = Bytes.putPaddedVarint(array, position, Bytes.encodeZigzag(text.getLength()));
+                System.arraycopy(text.getArray(), 0, array, position, text.getLength());
+                position += text.getLength();
+            } else if (!isDecimal[index]) {
                 position = Bytes.putPaddedVarint(array, position, Bytes.encodeZigzag(results.lowWords[index]));
             } else if (!results.isWide(index)) {
                 position = Decimals.putAvroDecimal(array, position, results.lowWords[index]);

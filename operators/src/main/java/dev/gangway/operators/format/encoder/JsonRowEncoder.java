@@ -2,6 +2,7 @@ package dev.gangway.operators.format.encoder;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.gangway.operators.format.avro.AvroValueReader;
 import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.format.bytes.Bytes;
 import dev.gangway.operators.format.bytes.Decimals;
@@ -13,7 +14,7 @@ import java.util.List;
 import org.apache.avro.Schema;
 
 /** Writes one flat object. A number has exactly the decimal places of its scale, and no exponent. */
-final class JsonRowEncoder extends RowEncoder {
+public final class JsonRowEncoder extends RowEncoder {
     private static final byte[] NULL = "null".getBytes(UTF_8);
 
     /** Lets {@link Bytes#copyPadded} copy whole words. */
@@ -24,6 +25,7 @@ final class JsonRowEncoder extends RowEncoder {
 
     private final int[] prefixOffsets;
     private final boolean[] isStringKey;
+    private final ByteWriter resultText = new ByteWriter(0);
 
     /** The last window end, and its field. */
     private long encodedWindowEnd;
@@ -52,6 +54,19 @@ final class JsonRowEncoder extends RowEncoder {
         if (isStringKey.length == 1 && !isStringKey[0]) {
             maxIntegerKey = JsonText.MAX_SAFE_INTEGER;
         }
+    }
+
+    /** The offset at which the included fields of {@code row} begin, or else that of its closing brace. No JSON string contains a prefix. */
+    public int findIncludedOffset(byte[] row) {
+        int fieldIndex = prefixOffsets.length - 1 - includedReaders.length;
+        int start = prefixOffsets[fieldIndex];
+        int end = includedReaders.length == 0 ? start : prefixOffsets[fieldIndex + 1];
+        for (int offset = 0; start < end && offset + end - start <= row.length; offset++) {
+            if (Arrays.equals(row, offset, offset + end - start, prefixes, start, end)) {
+                return offset;
+            }
+        }
+        return row.length - 1;
     }
 
     private int putPrefix(byte[] array, int position, int fieldIndex) {
@@ -90,12 +105,8 @@ final class JsonRowEncoder extends RowEncoder {
         position += windowEndLength;
         for (int index = 0; index < results.lowWords.length; index++) {
             position = putPrefix(array, position, fieldIndex + 1 + index);
-            if (results.isNull(index) || results.isWide(index)) {
-                byte[] text = results.isNull(index)
-                        ? NULL
-                        : results.toWideDecimal(index).toPlainString().getBytes(UTF_8);
-                System.arraycopy(text, 0, array, position, text.length);
-                position += text.length;
+            if (results.isNull(index) || results.isWide(index) || results.isText(index)) {
+                position = putOtherResult(array, position, results, index);
             } else {
                 position = Decimals.putScaledDecimal(array, position, results.lowWords[index], results.getScale(index));
             }
@@ -103,15 +114,36 @@ final class JsonRowEncoder extends RowEncoder {
         return position;
     }
 
+    /** Puts a result that is no number of 64 bits. */
+    private int putOtherResult(byte[] array, int position, RowResults results, int index) {
+        resultText.clear();
+        if (results.isNull(index)) {
+            resultText.writeBytes(NULL);
+        } else if (results.isText(index)) {
+            JsonText.writeString(
+                    results.getText(index).getArray(), 0, results.getText(index).getLength(), resultText);
+        } else {
+            resultText.writeBytes(results.toWideDecimal(index).toPlainString().getBytes(UTF_8));
+        }
+        System.arraycopy(resultText.getArray(), 0, array, position, resultText.getLength());
+        return position + resultText.getLength();
+    }
+
     @Override
     void writeNull(int fieldIndex, ByteWriter row) {
-        writeIncluded(fieldIndex, NULL, 0, NULL.length, row);
+        writePrefix(fieldIndex, row);
+        row.writeBytes(NULL);
     }
 
     @Override
     void writeIncluded(int fieldIndex, byte[] encoding, int offset, int length, ByteWriter row) {
         writePrefix(fieldIndex, row);
-        row.writeBytes(encoding, offset, length);
+        AvroValueReader reader = includedReaders[fieldIndex - (prefixOffsets.length - 1 - includedReaders.length)];
+        if (reader == null) {
+            row.writeBytes(encoding, offset, length);
+        } else {
+            reader.writeJson(encoding, offset, offset + length, row);
+        }
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.gangway.operators.format.encoder;
 
+import dev.gangway.operators.format.avro.AvroValueReader;
 import dev.gangway.operators.format.bytes.ByteReader;
 import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.format.bytes.Bytes;
@@ -10,6 +11,7 @@ import dev.gangway.operators.format.value.Key;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.RowLayout;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes the rows of a window stage, as its {@link RowLayout} defines them, directly into their batch. Only a key that is
@@ -18,6 +20,12 @@ import java.util.List;
 public abstract sealed class RowEncoder permits AvroRowEncoder, JsonRowEncoder {
     /** Above the size of a number with 128 bits, in any format and with its padding. */
     static final int MAX_NUMBER_BYTES = 64;
+
+    /** Above the size of a key's text in JSON, where an escape has up to 6 bytes. */
+    private static final int MAX_TEXT_BYTES = 6 * Key.MAX_CONTENT_BYTES;
+
+    /** For each included field; null for JSON input. */
+    final @Nullable AvroValueReader[] includedReaders;
 
     private final RowLayout layout;
     private final Key[] keyParts;
@@ -36,7 +44,14 @@ public abstract sealed class RowEncoder permits AvroRowEncoder, JsonRowEncoder {
         this.layout = layout;
         keyParts = layout.keyFields().stream().map(field -> new Key()).toArray(Key[]::new);
         includedCount = layout.includedFields().size();
-        maxFixedBytes = (4 + layout.results().size()) * MAX_NUMBER_BYTES;
+        maxFixedBytes = (4 + layout.results().size()) * MAX_NUMBER_BYTES
+                + (int) layout.results().stream()
+                                .filter(RowLayout.Result::isText)
+                                .count()
+                        * MAX_TEXT_BYTES;
+        includedReaders = layout.includedFields().stream()
+                .map(field -> field.schema() == null ? null : new AvroValueReader(field.schema()))
+                .toArray(AvroValueReader[]::new);
     }
 
     public static RowEncoder createEncoder(JobSpec job, JobSpec.Window window) {
@@ -48,7 +63,7 @@ public abstract sealed class RowEncoder permits AvroRowEncoder, JsonRowEncoder {
     }
 
     /** Writes JSON whatever the job's format. A field with one of {@code reservedNames} gets the prefix {@code value_}. */
-    public static RowEncoder createJsonEncoder(RowLayout layout, List<String> reservedNames) {
+    public static JsonRowEncoder createJsonEncoder(RowLayout layout, List<String> reservedNames) {
         return new JsonRowEncoder(layout, reservedNames);
     }
 
@@ -134,6 +149,22 @@ public abstract sealed class RowEncoder permits AvroRowEncoder, JsonRowEncoder {
             writeKeyPart(index, keyParts.length == 1 ? rowKey : keyParts[index], buffer);
         }
         return textEnd;
+    }
+
+    /** Decodes the fields that {@link #appendRow} takes into {@code values}, from {@code firstIndex} on. */
+    public final void readIncludedFields(ByteReader included, FieldValue[] values, int firstIndex) {
+        for (int index = 0; index < includedCount; index++) {
+            int length = (int) included.readVarint() - 1;
+            int start = included.skipBytes(Math.max(0, length));
+            AvroValueReader reader = includedReaders[index];
+            if (length < 0) {
+                values[firstIndex + index].setType(FieldValue.Type.NULL);
+            } else if (reader != null) {
+                reader.readValue(included.getArray(), start, start + length, values[firstIndex + index]);
+            } else {
+                JsonText.readScalar(included.getArray(), start, start + length, values[firstIndex + index]);
+            }
+        }
     }
 
     private void bufferIncludedFields(ByteReader included) {

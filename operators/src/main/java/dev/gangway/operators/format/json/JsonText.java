@@ -1,15 +1,25 @@
 package dev.gangway.operators.format.json;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import dev.gangway.operators.format.bytes.ByteSearch;
 import dev.gangway.operators.format.bytes.ByteWriter;
+import dev.gangway.operators.format.value.FieldValue;
 import dev.gangway.operators.format.value.Key;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The parts of the JSON rows. A generator would cost several times as much as the rest of an event. */
 public final class JsonText {
     /** See {@link #isSafeInteger}. */
     public static final long MAX_SAFE_INTEGER = (1L << 53) - 1;
+
+    private static final JsonFactory JSON = new JsonFactory();
 
     private JsonText() {}
 
@@ -32,6 +42,33 @@ public final class JsonText {
     /** The UTF-8 content of a JSON string, without its quotes. */
     public static byte[] escapeText(String text) {
         return JsonStringEncoder.getInstance().quoteAsUTF8(text);
+    }
+
+    /** The UTF-8 content of a validated string, or null if it has an unpaired surrogate, which UTF-8 cannot encode. */
+    public static byte @Nullable [] unescapeString(byte[] text, int start, int end) {
+        try (JsonParser parser = JSON.createParser(text, start - 1, end - start + 2)) {
+            parser.nextToken();
+            ByteBuffer content = StandardCharsets.UTF_8.newEncoder().encode(CharBuffer.wrap(parser.getText()));
+            byte[] bytes = new byte[content.remaining()];
+            content.get(bytes);
+            return bytes;
+        } catch (IOException e) {
+            return null;
+        }
+    }
+
+    /** Decodes a validated number, boolean or string, which has no unpaired surrogate. */
+    public static void readScalar(byte[] text, int start, int end, FieldValue value) {
+        if (text[start] == 't' || text[start] == 'f') {
+            value.setString(text, start, end);
+        } else if (text[start] != '"') {
+            value.setNumberText(text, start, end);
+        } else if (!needsEscaping(text, start + 1, end - 1)) {
+            value.setString(text, start + 1, end - 1);
+        } else {
+            byte[] content = Objects.requireNonNull(unescapeString(text, start + 1, end - 1));
+            value.setString(content, 0, content.length);
+        }
     }
 
     /** An integer key is a number, unless a reader of doubles would round it. Any other key is a string. */

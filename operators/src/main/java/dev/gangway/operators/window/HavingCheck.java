@@ -1,0 +1,73 @@
+package dev.gangway.operators.window;
+import java.util.Map;
+import java.util.IdentityHashMap;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.FormerWindow;
+import dev.gangway.operators.format.value.DecodedEvent;
+
+import dev.gangway.operators.event.EventProblems;
+import dev.gangway.operators.expression.Condition;
+import dev.gangway.operators.format.encoder.ExceptionRows;
+import dev.gangway.operators.format.value.FieldValue;
+import dev.gangway.protocol.job.Expression;
+import dev.gangway.protocol.job.RowLayout;
+import dev.gangway.protocol.job.WindowRules;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reports the included fields of an event that {@code having} cannot use. Only the source knows an event's offset, and it does not
+ * know the results. So it evaluates each test by itself, with 1 for every result.
+ */
+final class HavingCheck {
+    private final JobSpec.Window window;
+    private final List<FormerWindow> formerWindows;
+    /** For the definitions whose {@code having} reads included fields. */
+    private final Map<WindowRules, List<Condition>> testsByRules = new IdentityHashMap<>();
+
+    private final int[] includedIndexes;
+    /** The results, and then the included fields. */
+    private final FieldValue[] arguments;
+
+    /** {@code includedIndexes} has the index of each included field among an event's values. */
+    HavingCheck(JobSpec job, JobSpec.Window window, RowLayout layout, int[] includedIndexes) {
+        this.window = window;
+        this.includedIndexes = includedIndexes;
+        formerWindows = job.listFormerWindows(window.stageId());
+        List<String> names = RowCondition.listArgumentNames(window.rules(), layout);
+        Stream.concat(formerWindows.stream().map(FormerWindow::window), Stream.of(window))
+                .map(JobSpec.Window::rules)
+                .filter(WindowRules::selectsEvents)
+                .forEach(rules -> testsByRules.put(rules, streamTests(rules.having()).map(test -> new Condition(test, names)).toList()));
+        arguments = names.stream().map(name -> new FieldValue().setNumber(1, 0)).toArray(FieldValue[]::new);
+        for (int index = 0; index < layout.results().size(); index++) {
+            if (layout.results().get(index).isText()) {
+                arguments[index].setString(new byte[] {'1'}, 0, 1);
+            }
+        }
+    }
+
+    private static Stream<Expression> streamTests(@Nullable Expression node) {
+        return node != null
+                        && List.of(Expression.Kind.AND, Expression.Kind.OR, Expression.Kind.NOT)
+                                .contains(node.kind())
+                ? node.operands().stream().flatMap(HavingCheck::streamTests)
+                : Stream.ofNullable(node);
+    }
+
+    void reportProblems(DecodedEvent event, EventProblems problems) {
+        if (testsByRules.isEmpty()) {
+            return;
+        }
+        for (int index = 0; index < includedIndexes.length; index++) {
+            arguments[arguments.length - includedIndexes.length + index] = event.getValues()[includedIndexes[index]];
+        }
+        long effectiveTime = Math.max(event.getEventTimeMs(), event.getWatermark());
+        for (Condition test : testsByRules.getOrDefault(FormerWindow.findRules(formerWindows, window, effectiveTime + 1), List.of())) {
+            test.isSatisfied(arguments);
+            EventValue.reportValues(
+                    test.getUnusableValues(), ExceptionRows.Reason.INVALID_VALUE, "a condition", problems);
+        }
+    }
+}
