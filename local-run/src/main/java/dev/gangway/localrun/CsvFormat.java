@@ -44,8 +44,8 @@ final class CsvFormat implements InputFormat {
     }
 
     private static Column describeColumn(JobSpec job, String name) {
-        JobSpec.Deduplicate deduplicate = job.deduplicate();
-        boolean isKey = (deduplicate != null && deduplicate.keyField().equals(name))
+
+        boolean isKey = job.listIdFields().contains(name)
                 || job.windows().stream()
                         .anyMatch(window -> window.streamPlainKeyFields().anyMatch(name::equals));
         boolean isTime = name.equals(job.source().eventTimeField());

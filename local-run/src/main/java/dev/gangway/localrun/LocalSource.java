@@ -33,9 +33,7 @@ final class LocalSource implements EventSink {
     }
 
     private static List<String> listRequiredFields(JobSpec job) {
-        return Stream.concat(
-                        Stream.ofNullable(job.source().eventTimeField()),
-                        Stream.ofNullable(job.deduplicate()).map(JobSpec.Deduplicate::keyField))
+        return Stream.concat(Stream.ofNullable(job.source().eventTimeField()), job.listIdFields().stream())
                 .toList();
     }
 

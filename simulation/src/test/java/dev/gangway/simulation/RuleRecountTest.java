@@ -139,6 +139,15 @@ class RuleRecountTest {
                 output: outliers
             """;
 
+    /** The parts may be absent, empty or too long together, and have several spellings. */
+    private static final String COMPOSITE_ID_JOB = """
+            name: job
+            max_parallelism: 3
+            source: {topic: input, format: FORMAT, schema: event.avsc, event_time: header.time, mode: backfill}
+            deduplicate: {key: [shop.name, card, shop.terminal, points], retention: 100ms, output: unique}
+            windows: [{key: shop.kind, sizes: [30ms], slide: 1ms, output: kinds}]
+            """;
+
     private final Random random = new Random(1);
     private final List<LogRecord> log = new ArrayList<>();
     private final Map<String, Long> nextOffsets = new HashMap<>();
@@ -179,6 +188,26 @@ class RuleRecountTest {
                     .as(topic)
                     .isFalse();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"avro", "json"})
+    void verifierAgreesOnCompositeIds(String format) throws Exception {
+        Files.writeString(directory.resolve("event.avsc"), SCHEMA.toString());
+        Path file = Files.writeString(directory.resolve("job.yaml"), COMPOSITE_ID_JOB.replace("FORMAT", format));
+        runJob(JobFileParser.parseJobFile(file), format.equals("avro") ? this::generateAvro : this::generateJson);
+
+        RecountResult result = Recount.checkRecords(JobReader.readJob(file, null), log);
+
+        assertThat(result.isExact()).as(result::describeMismatches).isTrue();
+        long malformedCount = log.stream()
+                .filter(row -> new String(row.value(), UTF_8).contains("\"malformed\""))
+                .count();
+        assertThat(log.stream().filter(row -> row.topic().equals("unique")).count())
+                .isBetween(100L, 2_980 - malformedCount);
+        assertThat(log)
+                .anyMatch(row -> new String(row.value(), UTF_8).contains("field points: value is empty"))
+                .anyMatch(row -> new String(row.value(), UTF_8).contains("points: key has more than 256 bytes"));
     }
 
     private boolean isExactWith(Job job, LogRecord row, List<LogRecord> replacements) {

@@ -65,7 +65,7 @@ final class JobText {
         if (spec.deduplicate() != null) {
             stages.addRow(
                     "deduplicate",
-                    spec.deduplicate().keyField(),
+                    spec.deduplicate().describeKey(),
                     spec.deduplicate().outputTopic());
         }
         spec.windows().forEach(window -> stages.addRow("window", window.describeKey(), window.outputTopic()));

@@ -198,7 +198,7 @@ public final class StageBootstraps {
         JobSpec.Deduplicate ids = parent.deduplicate();
         return parent.replaceStages(
                         parent.name() + " (fill)",
-                        ids == null ? null : new JobSpec.Deduplicate(ids.keyField(), ids.retentionMs(), null),
+                        ids == null ? null : ids.replaceOutputTopic(null),
                         List.copyOf(windows))
                 .replaceReplicas(1);
     }

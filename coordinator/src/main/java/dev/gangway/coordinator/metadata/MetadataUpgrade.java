@@ -114,6 +114,11 @@ final class MetadataUpgrade {
         }
         if (version < 9) {
             record.findParents("legacyStages").forEach(rules -> ((ObjectNode) rules).remove("legacyStages"));
+            for (JsonNode stage : record.findValues("deduplicate")) {
+                if (stage instanceof ObjectNode deduplicate) {
+                    deduplicate.putArray("extraKeyFields");
+                }
+            }
             for (JsonNode rules : record.findParents("includedFields")) {
                 ((ObjectNode) rules).putArray("computedKeys");
                 rules.path("aggregates")

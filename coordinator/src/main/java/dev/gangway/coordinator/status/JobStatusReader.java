@@ -223,7 +223,7 @@ public final class JobStatusReader {
             stages.add(new JobStatus.Stage(
                     stageId,
                     "deduplicate",
-                    deduplicate.keyField(),
+                    deduplicate.describeKey(),
                     deduplicate.outputTopic(),
                     metrics == null ? null : metrics.countRows(stageId),
                     metrics == null ? null : metrics.computeRowsPerSecond(stageId)));

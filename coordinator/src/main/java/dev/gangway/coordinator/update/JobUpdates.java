@@ -93,7 +93,7 @@ public final class JobUpdates {
     }
 
     private static void requireEqualDeduplicate(JobSpec.Deduplicate old, JobSpec.Deduplicate update) {
-        requireEqual("deduplicate.key", old, update, JobSpec.Deduplicate::keyField);
+        requireEqual("deduplicate.key", old, update, JobSpec.Deduplicate::listKeyFields);
 
         requireEqual("deduplicate.output", old, update, stage -> Optional.ofNullable(stage.outputTopic()));
     }

@@ -228,12 +228,14 @@ public final class JobFileParser {
 
     private static JobSpec.Deduplicate readDeduplicate(YamlField field, List<OutputRetention> retentions) {
         Section stage = field.readSection("key", "retention", "output", OUTPUT_RETENTION, OUTPUT_RETENTION_BYTES);
+        List<String> keyFields = stage.requireField("key").readTexts();
         return new JobSpec.Deduplicate(
-                stage.requireField("key").readText(),
+                keyFields.get(0),
                 stage.requireField("retention").readDurationMs(),
                 stage.fields().keySet().stream().anyMatch(name -> name.startsWith("output"))
                         ? readOutput(stage, retentions)
-                        : null);
+                        : null,
+                List.copyOf(keyFields.subList(1, keyFields.size())));
     }
 
     private static List<JobSpec.Window> readWindows(YamlField field, List<OutputRetention> retentions) {

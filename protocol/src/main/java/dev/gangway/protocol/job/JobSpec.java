@@ -42,6 +42,7 @@ public record JobSpec(
 
     public static final int MAX_KEY_GROUPS = 4096;
     public static final int MAX_KEY_BYTES = 256;
+    public static final int MAX_KEY_FIELD_COUNT = 8;
     public static final long MAX_DURATION_MS = 3650 * 86_400_000L;
 
     public JobSpec {
@@ -113,10 +114,15 @@ public record JobSpec(
         return 1 + (deduplicate == null ? 0 : 1) + windows.size();
     }
 
+    /** The fields of the deduplication key; none without that stage. */
+    public List<String> listIdFields() {
+        return deduplicate == null ? List.of() : deduplicate.listKeyFields();
+    }
+
     /** The distinct input fields that the job reads. The deduplication key comes first. */
     public List<String> listInputFields() {
         return Stream.of(
-                        Stream.ofNullable(deduplicate).map(Deduplicate::keyField),
+                        listIdFields().stream(),
                         windows.stream().flatMap(Window::streamPlainKeyFields),
                         Stream.ofNullable(source.eventTimeField()),
                         windows.stream().flatMap(window -> window.rules().streamDistinctFields()),
@@ -214,10 +220,7 @@ public record JobSpec(
                         .buildSource(),
                 deduplicate == null || deduplicate.outputTopic() == null
                         ? deduplicate
-                        : new Deduplicate(
-                                deduplicate.keyField(),
-                                deduplicate.retentionMs(),
-                                renameTopic.apply(deduplicate.outputTopic())),
+                        : deduplicate.replaceOutputTopic(renameTopic.apply(deduplicate.outputTopic())),
                 windows.stream()
                         .map(window -> window.replaceOutputTopic(renameTopic.apply(window.outputTopic())))
                         .toList(),
@@ -441,9 +444,40 @@ public record JobSpec(
         }
     }
 
-    /** The deduplication stage. Without {@code outputTopic} it writes no unique rows. */
+    /**
+     * The deduplication stage. Without {@code outputTopic} it writes no unique rows.
+     *
+     * @param extraKeyFields the fields of a composite key after the first
+     */
     public record Deduplicate(
-            String keyField, long retentionMs, @Nullable String outputTopic) {}
+            String keyField, long retentionMs, @Nullable String outputTopic, List<String> extraKeyFields) {
+        /** A request of an earlier client omits the last field. */
+        public Deduplicate {
+            extraKeyFields = Objects.requireNonNullElse(extraKeyFields, List.of());
+        }
+
+        /** A stage whose key is one field. */
+        public Deduplicate(String keyField, long retentionMs, @Nullable String outputTopic) {
+            this(keyField, retentionMs, outputTopic, List.of());
+        }
+
+        public List<String> listKeyFields() {
+            return Stream.concat(Stream.of(keyField), extraKeyFields.stream()).toList();
+        }
+
+        /** The key's fields, for messages. */
+        public String describeKey() {
+            return String.join(", ", listKeyFields());
+        }
+
+        public Deduplicate replaceRetention(long newRetentionMs) {
+            return new Deduplicate(keyField, newRetentionMs, outputTopic, extraKeyFields);
+        }
+
+        public Deduplicate replaceOutputTopic(@Nullable String newOutputTopic) {
+            return new Deduplicate(keyField, retentionMs, newOutputTopic, extraKeyFields);
+        }
+    }
 
     /**
      * One window stage.

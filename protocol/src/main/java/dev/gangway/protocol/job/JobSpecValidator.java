@@ -53,7 +53,12 @@ public final class JobSpecValidator {
 
         JobSpec.Deduplicate deduplicate = job.deduplicate();
         if (deduplicate != null) {
-            checkKeyField("deduplicate.key", deduplicate.keyField());
+            List<String> idFields = deduplicate.listKeyFields();
+            checkRule(
+                    idFields.size() <= JobSpec.MAX_KEY_FIELD_COUNT && new HashSet<>(idFields).size() == idFields.size(),
+                    "deduplicate.key",
+                    "expected at most " + JobSpec.MAX_KEY_FIELD_COUNT + " different fields");
+            idFields.forEach(field -> checkKeyField("deduplicate.key", field));
             checkDuration("deduplicate.retention", deduplicate.retentionMs(), 1);
             if (deduplicate.outputTopic() != null) {
                 checkTopic("deduplicate.output", deduplicate.outputTopic());

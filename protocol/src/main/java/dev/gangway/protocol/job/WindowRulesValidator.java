@@ -11,7 +11,7 @@ import org.apache.avro.Schema;
 
 /** Checks the {@link WindowRules} of one window stage. Field types are checked only if the input has a schema. */
 final class WindowRulesValidator {
-    private static final int MAX_KEY_FIELD_COUNT = 8;
+
     private static final int MAX_AGGREGATE_COUNT = 16;
     private static final int MAX_INCLUDED_FIELD_COUNT = 8;
     private static final Pattern NAME = Pattern.compile("[A-Za-z_][A-Za-z0-9_]{0,63}");
@@ -25,7 +25,7 @@ final class WindowRulesValidator {
     /** The sizes of {@code window} are valid. */
     void checkRules(String path, JobSpec job, JobSpec.Window window) {
         WindowRules rules = window.rules();
-        checkSize(path + ".key", rules.extraKeyFields(), MAX_KEY_FIELD_COUNT - 1, MAX_KEY_FIELD_COUNT);
+        checkSize(path + ".key", rules.extraKeyFields(), JobSpec.MAX_KEY_FIELD_COUNT - 1, JobSpec.MAX_KEY_FIELD_COUNT);
         for (WindowRules.ComputedKey key : rules.computedKeys()) {
             checkName(path + ".key", requireValue(key, path + ".key").name());
             checkRule(

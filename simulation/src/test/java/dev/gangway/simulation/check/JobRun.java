@@ -92,7 +92,7 @@ public record JobRun(
                 deduplicate == null
                         ? null
                         : new Job.Deduplicate(
-                                deduplicate.keyField(), deduplicate.retentionMs(), deduplicate.outputTopic()),
+                                deduplicate.listKeyFields(), deduplicate.retentionMs(), deduplicate.outputTopic()),
                 spec.windows().stream()
                         .map(window -> new Job.Window(
                                 window.keyField(),

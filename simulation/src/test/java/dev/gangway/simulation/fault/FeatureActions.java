@@ -102,10 +102,7 @@ public final class FeatureActions {
         JobSpec.Deduplicate ids = job.deduplicate();
         JobSpec.Deduplicate newIds = ids == null
                 ? null
-                : new JobSpec.Deduplicate(
-                        ids.keyField(),
-                        random.nextLong(JobShapes.MAX_WINDOW_MS, JobShapes.MAX_RETENTION_MS),
-                        ids.outputTopic());
+                : ids.replaceRetention(random.nextLong(JobShapes.MAX_WINDOW_MS, JobShapes.MAX_RETENTION_MS));
         long outOfOrdernessMs = JobShapes.MAX_OUT_OF_ORDERNESS_MS * chooseInt(random, 1, 1, 3, 8, 30);
         return JobShapes.limitLateness(job.replaceStages(job.name(), newIds, job.windows()))
                 .replaceSource(job.source()

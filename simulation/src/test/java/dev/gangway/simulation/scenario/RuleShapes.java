@@ -47,11 +47,16 @@ final class RuleShapes {
 
     private RuleShapes() {}
 
-    /** {@code variant} selects the rules of the first stage, and the next stage has the next ones. */
+    /** {@code variant} selects the rules of the first stage, and the next stage has the next ones. An odd one gives a composite id. */
     static JobSpec addRules(JobSpec job, long variant) {
+        JobSpec.Deduplicate ids = job.deduplicate();
+        // The first part alone would make most events duplicates.
         return job.replaceStages(
                 job.name(),
-                job.deduplicate(),
+                ids == null || variant % 2 == 0
+                        ? ids
+                        : new JobSpec.Deduplicate(
+                                "payment.status", ids.retentionMs(), ids.outputTopic(), List.of(ids.keyField())),
                 job.windows().stream()
                         .map(window -> addRules(window, Math.floorMod(variant + window.stageId(), VARIANT_COUNT)))
                         .toList());

@@ -6,7 +6,6 @@ import dev.gangway.verifier.format.RegistrySchemas;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
@@ -75,7 +74,13 @@ public record Job(
     }
 
     public record Deduplicate(
-            String keyField, long retentionMs, @Nullable String outputTopic) {}
+            List<String> keyFields,
+            long retentionMs,
+            @Nullable String outputTopic) {
+        public Deduplicate(String keyField, long retentionMs, @Nullable String outputTopic) {
+            this(List.of(keyField), retentionMs, outputTopic);
+        }
+    }
 
     public record Window(
             String keyField,
@@ -140,7 +145,13 @@ public record Job(
 
     /** Whether an exception row writes an event id as a UUID or in hexadecimal. */
     public boolean hasBinaryIds() {
-        return deduplicate != null && Decoders.isBinaryKey(source.schema(), deduplicate.keyField());
+        return listIdFields().size() == 1
+                && Decoders.isBinaryKey(source.schema(), listIdFields().get(0));
+    }
+
+    /** The fields of the deduplication key; none without that stage. */
+    public List<String> listIdFields() {
+        return deduplicate == null ? List.of() : deduplicate.keyFields();
     }
 
     public @Nullable String getUniqueTopic() {
@@ -208,13 +219,10 @@ public record Job(
 
     /** Makes {@code decoder} resolve the schema ids of the input or of a row topic, if the job has a registry. */
     public RecordDecoder attachRegistry(RecordDecoder decoder, String topic) {
-        Stream<@Nullable String> requiredFields =
-                Stream.of(source.eventTimeField(), deduplicate == null ? null : deduplicate.keyField());
+        Stream<String> requiredFields =
+                Stream.concat(Stream.ofNullable(source.eventTimeField()), listIdFields().stream());
         return decoder.attachRegistry(
-                source.registry(),
-                findWindow(topic) == null
-                        ? requiredFields.filter(Objects::nonNull).toList()
-                        : List.of());
+                source.registry(), findWindow(topic) == null ? requiredFields.toList() : List.of());
     }
 
     /** Returns the unique topic, if any, and then the count topics. */

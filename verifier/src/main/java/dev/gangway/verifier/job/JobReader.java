@@ -172,8 +172,9 @@ public final class JobReader {
     }
 
     private static Job.Deduplicate readDeduplicate(JsonNode deduplicate) {
+        JsonNode key = deduplicate.path("key");
         return new Job.Deduplicate(
-                requireText(deduplicate, "deduplicate", "key"),
+                key.isEmpty() ? List.of(requireText(deduplicate, "deduplicate", "key")) : readTexts(key),
                 Durations.parseMs(requireText(deduplicate, "deduplicate", "retention")),
                 deduplicate.path("output").asText(null));
     }

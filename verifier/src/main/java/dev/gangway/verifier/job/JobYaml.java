@@ -44,7 +44,8 @@ final class JobYaml {
             "name function field scale where exclude_current");
 
     private static final Set<String> LIST_PATHS = Set.of(".windows", ".windows[].sizes", ".windows[].aggregates");
-    private static final Set<String> OPTIONAL_LIST_PATHS = Set.of(".windows[].key", ".windows[].include");
+    private static final Set<String> OPTIONAL_LIST_PATHS =
+            Set.of(".deduplicate.key", ".windows[].key", ".windows[].include");
 
     private JobYaml() {}
 

@@ -2,6 +2,7 @@ package dev.gangway.verifier.recount;
 
 import dev.gangway.verifier.format.Decoders;
 import dev.gangway.verifier.format.Hashes;
+import dev.gangway.verifier.format.IdReader;
 import dev.gangway.verifier.format.KeyHash;
 import dev.gangway.verifier.format.RecordDecoder;
 import dev.gangway.verifier.job.Corrections;
@@ -39,6 +40,7 @@ final class InputClassifier {
     private final DurationHistory outOfOrderness;
     private final long liveFromMs;
     private final RecordDecoder decoder;
+    private final IdReader idReader;
     private final @Nullable KeyHash eventId;
 
     /** If so, an exception may omit the id. */
@@ -76,9 +78,7 @@ final class InputClassifier {
             keyFields.addAll(window.rules().listDistinctFields());
             valueFields.addAll(window.rules().listValueFields());
         }
-        if (deduplicate != null) {
-            keyFields.add(deduplicate.keyField());
-        }
+        keyFields.addAll(job.listIdFields());
         decoder = Decoders.createDecoder(
                 source.schema(),
                 keyFields,
@@ -91,9 +91,10 @@ final class InputClassifier {
                 .map(stage -> RuleInput.findStart(job, stage))
                 .toArray();
         job.attachRegistry(decoder, source.topic());
-        eventId = deduplicate == null ? null : decoder.getKey(deduplicate.keyField());
-        isIdWindowKey = deduplicate != null
-                && job.windows().stream().anyMatch(window -> window.usesKeyField(deduplicate.keyField()));
+        idReader = new IdReader(decoder, job.listIdFields());
+        eventId = deduplicate == null ? null : idReader.getId();
+        isIdWindowKey = job.windows().stream()
+                .anyMatch(window -> job.listIdFields().stream().anyMatch(window::usesKeyField));
         retention = job.buildRetention();
         maxRetentionMs = retention.findLargestMs();
         outOfOrderness = job.buildOutOfOrderness();
@@ -126,6 +127,7 @@ final class InputClassifier {
 
     private void classifyRecord(LogRecord record, long valueHash, PartitionState partition) {
         decoder.decodeValue(record.value());
+        idReader.readId();
         boolean isValid = decoder.hasAllNumbers() && (eventId == null || (eventId.isPresent() && !eventId.isEmpty()));
         long eventTimeMs = decoder.getTimeMs(record.timestampMs());
         long maxWatermarkMs = source.isBackfill()

@@ -44,7 +44,7 @@ public record KeyShare(@Nullable String topic, int index, int count) {
                 job.source(),
                 deduplicate == null
                         ? null
-                        : new Job.Deduplicate(deduplicate.keyField(), deduplicate.retentionMs(), null),
+                        : new Job.Deduplicate(deduplicate.keyFields(), deduplicate.retentionMs(), null),
                 List.of(window),
                 job.exceptionsTopic(),
                 job.corrections(),

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import dev.gangway.verifier.format.Decoders;
 import dev.gangway.verifier.format.Hashes;
+import dev.gangway.verifier.format.IdReader;
 import dev.gangway.verifier.format.KeyHash;
 import dev.gangway.verifier.format.RecordDecoder;
 import dev.gangway.verifier.job.Job;
@@ -13,7 +14,6 @@ import dev.gangway.verifier.job.JobHistory;
 import dev.gangway.verifier.job.RowFormat;
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +29,7 @@ final class RowParser {
     private final boolean[] isBinaryPart;
     private final RecordDecoder decoder;
     private final KeyHash[] keyParts;
+    private final IdReader idReader;
     private final KeyHash key;
     private final Exchange.Outbox outbox;
     private final Violations violations;
@@ -42,7 +43,7 @@ final class RowParser {
         List<String> keyFields;
         if (window == null) {
             format = null;
-            keyFields = List.of(Objects.requireNonNull(job.deduplicate()).keyField());
+            keyFields = job.listIdFields();
             decoder = Decoders.createEventDecoder(source.schema(), keyFields, source.eventTimeField());
             outbox = exchanges.uniqueRows().createOutbox();
         } else {
@@ -54,7 +55,8 @@ final class RowParser {
         job.attachRegistry(decoder, topic);
         keyParts = (format == null ? keyFields : format.keyNames())
                 .stream().map(decoder::getKey).toArray(KeyHash[]::new);
-        key = keyParts[0];
+        idReader = new IdReader(decoder, window == null ? keyFields : List.of());
+        key = idReader.getId();
         isBinaryPart = new boolean[keyParts.length];
         for (int index = 0; index < keyParts.length; index++) {
             isBinaryPart[index] = window != null && window.isBinaryPart(source.schema(), keyFields.get(index));
@@ -71,6 +73,7 @@ final class RowParser {
             violations.addViolation(Violation.UNDECODABLE_ROW, record.topic(), record::describeLocation);
             return Recount.START_MS;
         }
+        idReader.readId();
         long keyHash = window != null ? RuleInput.hashKey(keyParts) : key.getHigh();
         if (!share.containsKey(keyHash)) {
             return decoder.getTimeMs(record.timestampMs());

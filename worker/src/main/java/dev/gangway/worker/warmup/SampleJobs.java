@@ -65,9 +65,7 @@ final class SampleJobs {
                         job.source().format(),
                         job.source().schema(),
                         job.source().eventTimeField()),
-                deduplicate == null
-                        ? null
-                        : new JobSpec.Deduplicate(deduplicate.keyField(), RETENTION_MS, deduplicate.outputTopic()),
+                deduplicate == null ? null : deduplicate.replaceRetention(RETENTION_MS),
                 job.windows().stream()
                         .limit(MAX_WINDOW_COUNT)
                         .map(window -> createWindow(

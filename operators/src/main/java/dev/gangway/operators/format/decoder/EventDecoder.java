@@ -10,14 +10,18 @@ import org.jspecify.annotations.Nullable;
 /** Validates a record's whole value and extracts the fields that a job uses. */
 public interface EventDecoder {
     static EventDecoder createDecoder(JobSpec job) {
-        return switch (job.source().format()) {
-            case AVRO -> {
-                DecodedEvent event = new DecodedEvent(job);
-                yield new AvroEventDecoder(
-                        Objects.requireNonNull(job.source().schema()), event, EventField.bindFields(job, event), true);
-            }
-            case JSON -> new JsonEventDecoder(job);
-        };
+        DecodedEvent event = new DecodedEvent(job);
+        EventDecoder decoder =
+                switch (job.source().format()) {
+                    case AVRO ->
+                        new AvroEventDecoder(
+                                Objects.requireNonNull(job.source().schema()),
+                                event,
+                                EventField.bindFields(job, event),
+                                true);
+                    case JSON -> new JsonEventDecoder(job, event);
+                };
+        return CompositeIdDecoder.wrapDecoder(job, event, decoder);
     }
 
     /**

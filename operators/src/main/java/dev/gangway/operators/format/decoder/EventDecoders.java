@@ -61,7 +61,8 @@ public final class EventDecoders {
             JobSpec job, String schemaText, List<Schema> versions, @Nullable WriterSchemas schemas) {
         DecodedEvent event = new DecodedEvent(job);
         List<EventField> fields = EventField.bindFields(job, event);
-        EventDecoder decoder = createAvroDecoder(job, schemaText, event, fields, schemas);
+        EventDecoder decoder =
+                CompositeIdDecoder.wrapDecoder(job, event, createAvroDecoder(job, schemaText, event, fields, schemas));
         if (job.source().decoding().rules().awaitsUpgrade()) {
             return decoder;
         }

@@ -81,8 +81,8 @@ final class JsonEventDecoder implements EventDecoder {
     private final TimeParser timeParser = new TimeParser();
     private byte[] text = new byte[0];
 
-    JsonEventDecoder(JobSpec job) {
-        event = new DecodedEvent(job);
+    JsonEventDecoder(JobSpec job, DecodedEvent event) {
+        this.event = event;
         bindings =
                 EventField.bindFields(job, event).stream().map(this::bindField).toArray(Binding[]::new);
     }
@@ -292,7 +292,9 @@ final class JsonEventDecoder implements EventDecoder {
             return null;
         }
         try {
-            convertField(bindings[0]);
+            for (int index = 0; index < event.getIdParts().length; index++) {
+                convertField(bindings[index]);
+            }
             return event.getId();
         } catch (MalformedDataException e) {
             return null;

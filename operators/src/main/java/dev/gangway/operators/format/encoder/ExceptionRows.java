@@ -50,7 +50,7 @@ public final class ExceptionRows {
         JobSpec.Deduplicate deduplicate = job.deduplicate();
         boolean isWindowKey = deduplicate != null
                 && job.windows().stream()
-                        .anyMatch(window -> window.usesKeyField(deduplicate.keyField())
+                        .anyMatch(window -> deduplicate.listKeyFields().stream().anyMatch(window::usesKeyField)
                                 && job.findStageEnd(window.stageId()) == null);
         idHiddenFromMs = isWindowKey ? job.source().decoding().rules().currentFromMs() : Long.MAX_VALUE;
     }

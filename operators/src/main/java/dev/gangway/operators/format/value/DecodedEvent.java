@@ -1,10 +1,12 @@
 package dev.gangway.operators.format.value;
 
 import dev.gangway.protocol.job.JobSpec;
+import java.util.stream.Stream;
 
 /** The fields of one input record that a job uses. Mutable and reused: a receiver copies what it keeps. */
 public final class DecodedEvent {
     private final Key id = new Key();
+    private final Key[] idParts;
     private final Key[] windowKeys;
     private final Key[] ruleKeys;
     private final FieldValue[] values;
@@ -16,6 +18,9 @@ public final class DecodedEvent {
 
     public DecodedEvent(JobSpec job) {
         RuleFields ruleFields = RuleFields.collectFields(job);
+        int idFieldCount = job.listIdFields().size();
+        idParts =
+                idFieldCount > 1 ? Stream.generate(Key::new).limit(idFieldCount).toArray(Key[]::new) : new Key[] {id};
         windowKeys = job.windows().stream().map(window -> new Key()).toArray(Key[]::new);
         ruleKeys = ruleFields.keyPaths().stream().map(path -> new Key()).toArray(Key[]::new);
         values = ruleFields.valuePaths().stream().map(path -> new FieldValue()).toArray(FieldValue[]::new);
@@ -24,6 +29,11 @@ public final class DecodedEvent {
     /** The deduplication key; undefined in a job without deduplication. */
     public Key getId() {
         return id;
+    }
+
+    /** One for each field of the deduplication key. A single one is the id itself. */
+    public Key[] getIdParts() {
+        return idParts;
     }
 
     /** The key of a stage without rules. {@code windowIndex} is the index in {@code JobSpec.windows()}, not a stage id. The key may be {@link Key#isMissing() missing}. */

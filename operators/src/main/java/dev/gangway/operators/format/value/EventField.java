@@ -12,21 +12,20 @@ import org.jspecify.annotations.Nullable;
  * @param name a path, in which dots separate the names of nested fields
  * @param keys the keys of the decoded event that receive the field's value
  * @param value receives the value for conditions, aggregates and rows; null if none reads it
- * @param id whether it is the deduplication key
+ * @param id whether it is the deduplication key, or a part of it
  */
 public record EventField(String name, Key[] keys, @Nullable FieldValue value, boolean id, boolean eventTime) {
     /** The distinct fields of {@code job}, bound to {@code event}. The deduplication key comes first. */
     public static List<EventField> bindFields(JobSpec job, DecodedEvent event) {
-        JobSpec.Deduplicate deduplicate = job.deduplicate();
-        @Nullable String idField = deduplicate == null ? null : deduplicate.keyField();
+        List<String> idFields = job.listIdFields();
         String timeField = job.source().eventTimeField();
         RuleFields ruleFields = RuleFields.collectFields(job);
 
         List<EventField> fields = new ArrayList<>();
         for (String name : job.listInputFields()) {
             List<Key> keys = new ArrayList<>();
-            if (name.equals(idField)) {
-                keys.add(event.getId());
+            if (idFields.contains(name)) {
+                keys.add(event.getIdParts()[idFields.indexOf(name)]);
             }
             for (int index = 0; index < job.windows().size(); index++) {
                 JobSpec.Window window = job.windows().get(index);
@@ -42,7 +41,7 @@ public record EventField(String name, Key[] keys, @Nullable FieldValue value, bo
                     name,
                     keys.toArray(Key[]::new),
                     valueIndex < 0 ? null : event.getValues()[valueIndex],
-                    name.equals(idField),
+                    idFields.contains(name),
                     name.equals(timeField)));
         }
         return fields;
