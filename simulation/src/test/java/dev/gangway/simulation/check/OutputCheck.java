@@ -180,7 +180,7 @@ public final class OutputCheck {
         Map<Integer, Long> removedCounts = new HashMap<>();
         List<LogRecord> remaining = new ArrayList<>();
         for (LogRecord row : rows) {
-            if (isMissingKeyRow(row)) {
+            if (isMissingKeyRow(row) && namesOnlyEvenKeys(row)) {
                 removedCounts.merge(row.partition(), 1L, Long::sum);
             } else {
                 long offset = row.offset() - removedCounts.getOrDefault(row.partition(), 0L);
@@ -197,7 +197,12 @@ public final class OutputCheck {
                 || RowTimes.parseException(row).path("reason").asText().equals("invalid_value");
     }
 
-    /** Only the added stage, which the recount does not know, can lack its key. */
+    /** Only the added stage, which the recount does not know, has such a key. */
+    private static boolean namesOnlyEvenKeys(LogRecord row) {
+        return Stream.of(RowTimes.parseException(row).path("detail").asText().split("; "))
+                .allMatch(problem -> problem.startsWith("field " + JobShapes.EVEN_KEY_PREFIX));
+    }
+
     private boolean isMissingKeyRow(LogRecord row) {
         return row.topic().equals(job.exceptionsTopic())
                 && RowTimes.parseException(row).path("reason").asText().equals("missing_key");
