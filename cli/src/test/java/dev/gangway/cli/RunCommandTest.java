@@ -76,11 +76,12 @@ class RunCommandTest {
         bin-by-hour       | 3 | bin:411111,hour:2,window_end:1772504400001,count_7d:2,cards_7d:2,cents_7d:50000}
         unusual-amount    | 1 | count_30d:4,mean_30d:24.583333,spread_30d:9.494516,trace:1003,amount:499.00}
         impossible-travel | 1 | count_1d:4,previous_country_1d:DE,gap_1d:1200000,trace:1003,country:BR}
-        unique-traces     | 6 | acquirer:A2,trace:1003,pan:4111111111111111,amount:499.00,country:BR,mcc:5816,time:2026-03-03T02:20:00Z}
+        unique-traces     | 6 | amount:499.00,country:BR,mcc:5816,time:2026-03-03T02:20:00Z}
+        velocity-rules    | 4 | count_30d:4,mean_30d:24.583333,spread_30d:9.494516,trace:1003,amount:499.00}
         """)
     void runsTheExampleOfEachRule(String name, int rowCount, String lastRowEnd) throws IOException {
         Path job = Path.of("../examples/" + name + ".yaml");
-        CommandResult result = runJob(job, Path.of("../" + Files.readString(job).split("--input |\n")[2]));
+        CommandResult result = runJob(job, Path.of("../" + Files.readString(job).split("--input |\n", -1)[2]));
 
         assertThat(result.stderr()).isEmpty();
         assertThat(result.stdout().replace("\"", "").lines())

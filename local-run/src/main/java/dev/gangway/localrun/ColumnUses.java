@@ -107,7 +107,9 @@ final class ColumnUses {
                             node.operands().get(1 - index));
                 } else if (node.kind() == Kind.SUBSTRING) {
                     uses.add(Use.DISTINCT);
-                } else if (!Set.of(Kind.IS_NULL, Kind.LIKE, Kind.HOUR).contains(node.kind())) {
+                } else if (node.kind() != Kind.IS_NULL
+                        && node.kind() != Kind.LIKE
+                        && !node.kind().readsTime()) {
                     uses.add(Use.NUMBER);
                 }
             }

@@ -113,7 +113,7 @@ class RuleRecountTest {
                 aggregates:
                   - {name: ratio, function: sum, field: "ROUND(score / (card - 2), 2)", scale: 2}
                   - {name: rest, function: max, field: "ABS(amount % NULLIF(rate, points))", scale: 1}
-                  - {name: hours, function: count_distinct, field: HOUR(amount * 3600000)}
+                  - {name: hours, function: count_distinct, field: HOUR(amount * 3600000) + DAY(amount * 1e9) * MONTH(amount)}
                   - {name: digits, function: count_distinct, field: SUBSTRING(amount * 100 FROM 2)}
                 having: ratio_100ms / count_100ms <> 0.1
                 output: computed

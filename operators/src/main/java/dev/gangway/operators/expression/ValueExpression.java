@@ -9,7 +9,9 @@ import dev.gangway.operators.format.value.Fraction;
 import dev.gangway.operators.format.value.TimeParser;
 import dev.gangway.protocol.job.Expression;
 import java.math.BigInteger;
+import java.time.LocalDate;
 import java.util.List;
+import java.util.function.LongToIntFunction;
 
 /**
  * An {@link Expression} with a value, compiled for one thread. The result is null if an operand is null or unusable. Evaluating it
@@ -80,7 +82,11 @@ public final class ValueExpression {
                 yield compileArithmetic(node, (result, first, second) -> result.setRounded(first, scale));
             }
             case NULLIF -> compileNullIf(node);
-            case HOUR -> compileHour(node.operands().get(0));
+            case HOUR -> compileTime(node.operands().get(0), hours -> Math.floorMod(hours, DAY_HOURS));
+            case DAY ->
+                compileTime(node.operands().get(0), hours -> findDate(hours).getDayOfMonth());
+            case MONTH ->
+                compileTime(node.operands().get(0), hours -> findDate(hours).getMonthValue());
             case SUBSTRING -> compileSubstring(node);
             default -> throw new IllegalArgumentException("kind=" + node.kind() + " is not a value");
         };
@@ -147,7 +153,12 @@ public final class ValueExpression {
         };
     }
 
-    private Operand compileHour(Expression node) {
+    private static LocalDate findDate(long epochHours) {
+        return LocalDate.ofEpochDay(Math.floorDiv(epochHours, DAY_HOURS));
+    }
+
+    /** {@code extractor} gets the hours since the epoch. */
+    private Operand compileTime(Expression node, LongToIntFunction extractor) {
         Operand operand = compileOperand(node);
         TimeParser parser = new TimeParser();
         FieldValue result = new FieldValue();
@@ -161,7 +172,7 @@ public final class ValueExpression {
                 timeMs = parseTime(parser, time);
             }
             if (timeMs != FieldValue.NO_NUMBER) {
-                return result.setNumber(Math.floorMod(Math.floorDiv(timeMs, HOUR_MS), DAY_HOURS), 0);
+                return result.setNumber(extractor.applyAsInt(Math.floorDiv(timeMs, HOUR_MS)), 0);
             } else if (time.getType() != FieldValue.Type.NULL) {
                 unusableValues.addValue(node, "expected epoch milliseconds, or ISO 8601 with an offset");
             }

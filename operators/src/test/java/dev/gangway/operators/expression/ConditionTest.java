@@ -49,6 +49,7 @@ class ConditionTest {
             ROUND(price) = 13 AND ROUND(-price) = -13 AND ROUND(2 / 3, 2) = 0.67  | true
             NULLIF(n, 5) IS NULL AND NULLIF(n, empty) = 5 AND n / (n - 5) IS NULL | true
             HOUR(-1) = 23 AND EXTRACT(HOUR FROM '2026-03-02T00:59:59+02:00') = 22 | true
+            DAY(-1) = 31 AND MONTH(-1) = 12 AND EXTRACT(MONTH FROM 2678400000) = 2 | true
             SUBSTRING(name, 4, 2) = 'é''' AND SUBSTRING(name FROM 6) = 's'       | true
             SUBSTR(huge, 1, 3) = '922' AND SUBSTRING(n FROM 2 FOR 9) = ''         | true
             name LIKE 'caf_%s' AND name NOT LIKE 'CAF%' AND huge LIKE '92%070'    | true

@@ -45,12 +45,18 @@ public record Expression(Kind kind, String text, List<Expression> operands) {
         ROUND(", "),
         ABS(", "),
         NULLIF(", "),
-        HOUR(", ");
+        HOUR(", "),
+        DAY(", "),
+        MONTH(", ");
 
         private final String separator;
 
         Kind(String separator) {
             this.separator = separator;
+        }
+
+        public boolean readsTime() {
+            return this == HOUR || this == DAY || this == MONTH;
         }
 
         boolean isFunction() {

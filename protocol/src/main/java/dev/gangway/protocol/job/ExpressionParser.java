@@ -5,7 +5,6 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -40,7 +39,7 @@ public final class ExpressionParser {
     private static final int MAX_PARENTHESIS_DEPTH = 32;
     private static final String SYNTAX =
             "an expression has fields, numbers, 'strings', TRUE, FALSE, + - * / %, = <> < <= > >=,"
-                    + " IN, BETWEEN, LIKE, IS NULL, NOT, AND, OR, parentheses, SUBSTRING, FLOOR, ROUND, ABS, NULLIF and HOUR";
+                    + " IN, BETWEEN, LIKE, IS NULL, NOT, AND, OR, parentheses, SUBSTRING, FLOOR, ROUND, ABS, NULLIF, HOUR, DAY and MONTH";
 
     private ExpressionParser() {}
 
@@ -207,8 +206,9 @@ public final class ExpressionParser {
         } else if (node instanceof net.sf.jsqlparser.expression.Function call) {
             return convertCall(call);
         } else if (node instanceof ExtractExpression extract
-                && extract.getName().equalsIgnoreCase("HOUR")) {
-            return Expression.createOperation(Kind.HOUR, convertValue(extract.getExpression()));
+                && findFunction(extract.getName(), node).readsTime()) {
+            return Expression.createOperation(
+                    findFunction(extract.getName(), node), convertValue(extract.getExpression()));
         } else if (node instanceof BinaryExpression operation) {
             Kind kind =
                     switch (operation.getStringExpression()) {
@@ -227,11 +227,7 @@ public final class ExpressionParser {
 
     /** Comparing the call's text with its arguments refuses every other clause, such as {@code DISTINCT} or {@code ORDER BY}. */
     private static Expression convertCall(net.sf.jsqlparser.expression.Function call) {
-        String name = call.getName().toUpperCase(Locale.ROOT).replaceFirst("^SUBSTR$", "SUBSTRING");
-        Kind kind = Arrays.stream(Kind.values())
-                .filter(candidate -> candidate.isFunction() && candidate.name().equals(name))
-                .findFirst()
-                .orElseThrow(() -> createFailure(call));
+        Kind kind = findFunction(call.getName(), call);
         List<?> arguments = call.getNamedParameters() != null ? call.getNamedParameters() : call.getParameters();
         if (arguments == null) {
             throw createFailure(call);
@@ -245,6 +241,14 @@ public final class ExpressionParser {
         }
         return new Expression(
                 kind, "", arguments.stream().map(ExpressionParser::convertValue).toList());
+    }
+
+    private static Kind findFunction(String name, Object node) {
+        return Arrays.stream(Kind.values())
+                .filter(kind -> kind.isFunction()
+                        && kind.name().equalsIgnoreCase(name.replaceFirst("(?i)^SUBSTR$", "SUBSTRING")))
+                .findFirst()
+                .orElseThrow(() -> createFailure(node));
     }
 
     private static Expression convertField(String name) {

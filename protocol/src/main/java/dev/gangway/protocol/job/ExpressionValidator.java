@@ -104,7 +104,7 @@ final class ExpressionValidator {
                 checkComparable(operands.get(0), types.get(0), types.get(1));
                 checkComparable(operands.get(1), types.get(1), types.get(0));
             }
-            case HOUR -> checkHour(operands.get(0), types.get(0));
+            case HOUR, DAY, MONTH -> checkTime(kind, operands.get(0), types.get(0));
             case LIKE -> {
                 checkComparable(operands.get(0), types.get(0), null);
                 checkPattern(operands.subList(1, operands.size()));
@@ -124,7 +124,7 @@ final class ExpressionValidator {
     private static boolean hasValidOperandCount(Kind kind, int count) {
         return switch (kind) {
             case FIELD, NUMBER, STRING -> count == 0;
-            case IS_NULL, NOT, FLOOR, ABS, HOUR -> count == 1;
+            case IS_NULL, NOT, FLOOR, ABS, HOUR, DAY, MONTH -> count == 1;
             case ROUND -> count == 1 || count == 2;
             case LIKE, SUBSTRING -> count == 2 || count == 3;
             case AND, OR -> count > 0;
@@ -165,7 +165,7 @@ final class ExpressionValidator {
     private static boolean hasQuotient(Expression node) {
         return switch (node.kind()) {
             case DIVIDE -> true;
-            case FLOOR, HOUR, SUBSTRING -> false;
+            case FLOOR, HOUR, DAY, MONTH, SUBSTRING -> false;
             case ROUND ->
                 node.operands().size() > 1
                         && !isZero(node.operands().get(1))
@@ -183,14 +183,14 @@ final class ExpressionValidator {
                 "expected an integer from " + min + " to " + max + " as " + subject);
     }
 
-    private void checkHour(Expression operand, @Nullable Schema type) {
+    private void checkTime(Kind function, Expression operand, @Nullable Schema type) {
         checkComparable(operand, type, operand.yieldsText() ? null : NUMBER_TYPE);
         String resolution = type == null ? null : AvroUnits.findTimeResolution(type);
         checkRule(
                 resolution == null || resolution.equals("millis"),
                 path,
-                "HOUR reads milliseconds, but its operand is a time in " + resolution
-                        + "; convert it, as in HOUR(micros / 1000)");
+                function + " reads milliseconds, but its operand is a time in " + resolution
+                        + "; convert it, as in micros / 1000");
     }
 
     /** {@code literals} has the pattern, and optionally the escape character. */

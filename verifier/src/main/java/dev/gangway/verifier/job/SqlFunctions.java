@@ -7,19 +7,24 @@ import java.math.RoundingMode;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoField;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The arithmetic operators and the functions of a job file. Their arguments are not null, and null means that one is unusable. */
 final class SqlFunctions {
+    private static final Map<String, ChronoField> TIME_FIELDS = Map.of(
+            "HOUR", ChronoField.HOUR_OF_DAY, "DAY", ChronoField.DAY_OF_MONTH, "MONTH", ChronoField.MONTH_OF_YEAR);
+
     private SqlFunctions() {}
 
     static @Nullable Object applyFunction(String name, List<Object> arguments) {
         Object first = arguments.get(0);
-        if (name.equals("HOUR")) {
-            return computeHour(first);
+        if (TIME_FIELDS.containsKey(name)) {
+            return extractField(TIME_FIELDS.get(name), first);
         } else if (name.equals("LIKE") || name.startsWith("SUBSTR")) {
             String text = readText(first);
             if (text == null) {
@@ -65,7 +70,7 @@ final class SqlFunctions {
                 : number == null ? null : Objects.toString(number.findDecimal(0), null);
     }
 
-    private static @Nullable BigDecimal computeHour(Object time) {
+    private static @Nullable BigDecimal extractField(ChronoField field, Object time) {
         Ratio number = Ratio.readRatio(time);
         try {
             long timeMs = number != null
@@ -75,7 +80,7 @@ final class SqlFunctions {
                     ? null
                     : BigDecimal.valueOf(Instant.ofEpochMilli(timeMs)
                             .atOffset(ZoneOffset.UTC)
-                            .getHour());
+                            .get(field));
         } catch (NumberFormatException | DateTimeException | ArithmeticException e) {
             return null;
         }
