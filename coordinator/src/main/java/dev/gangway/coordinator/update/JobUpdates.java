@@ -123,6 +123,7 @@ public final class JobUpdates {
     /** Refuses {@code update} unless it has the keys and the window ends of {@code old}. */
     static void requireSameRowIdentity(String prefix, JobSpec.Window old, JobSpec.Window update) {
         requireEqual(prefix + "key", old, update, JobSpec.Window::listKeyFields);
+        requireEqual(prefix + "key", old, update, window -> window.rules().computedKeys());
         requireEqual(prefix + "slide", old, update, JobSpec.Window::slideMs);
         requireEqual(prefix + "emit", old, update, JobSpec.Window::emit);
     }

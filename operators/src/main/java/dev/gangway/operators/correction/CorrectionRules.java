@@ -1,5 +1,4 @@
 package dev.gangway.operators.correction;
-import java.util.Arrays;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -21,6 +20,7 @@ import dev.gangway.protocol.job.UpdatedDuration;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.job.WindowRules;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -55,7 +55,9 @@ public final class CorrectionRules {
     public CorrectionRules(JobSpec job, JobSpec.Window stage, long minWindowStart) {
         WindowRules rules = stage.rules();
         formerWindows = job.listFormerWindows(stage.stageId());
-        boolean selectsEvents = rules.selectsEvents() || formerWindows.stream().anyMatch(former -> former.window().rules().selectsEvents());
+        boolean selectsEvents = rules.selectsEvents()
+                || formerWindows.stream()
+                        .anyMatch(former -> former.window().rules().selectsEvents());
         window = selectsEvents ? stage : stage.replaceRules(rules.removeIncludedFields());
         storedTuples = new TupleLayout(rules);
         maxLateness = job.buildMaxLateness();
@@ -64,7 +66,7 @@ public final class CorrectionRules {
         intervalMs = window.computeCorrectionIntervalMs();
         largestSizeMs = window.findLargestSizeMs();
         minWindowEnd = findSlideEnd(window.findRowTime(minWindowStart));
-        
+
         FormerWindow end = job.findStageEnd(stage.stageId());
         maxWindowEnd = end == null ? Long.MAX_VALUE : Watermarks.roundDown(end.endMs(), window.slideMs());
         valuePrefix = encodePrefix(false);
@@ -161,7 +163,8 @@ public final class CorrectionRules {
 
     /** Removes the included fields of {@code row}, unless its {@code having} reads any. */
     byte[] trimRow(byte[] row, long windowEnd) {
-        if (window.rules().includedFields().isEmpty() || FormerWindow.findRules(formerWindows, window, windowEnd).selectsEvents()) {
+        if (window.rules().includedFields().isEmpty()
+                || FormerWindow.findRules(formerWindows, window, windowEnd).selectsEvents()) {
             return row;
         }
         byte[] trimmed = Arrays.copyOf(row, encoder.findIncludedOffset(row) + 1);

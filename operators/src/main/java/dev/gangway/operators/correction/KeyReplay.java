@@ -158,7 +158,7 @@ final class KeyReplay {
         SortedMap<ByteBuffer, byte[]> rows = new TreeMap<>();
         for (byte[] row; (row = window.pollRow(windowEnd)) != null; ) {
             byte[] trimmed = rules.trimRow(row, windowEnd);
-rows.put(rules.findIdentity(trimmed), trimmed);
+            rows.put(rules.findIdentity(trimmed), trimmed);
         }
         return rows;
     }

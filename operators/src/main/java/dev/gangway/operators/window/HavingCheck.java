@@ -1,18 +1,18 @@
 package dev.gangway.operators.window;
-import java.util.Map;
-import java.util.IdentityHashMap;
-import dev.gangway.protocol.job.JobSpec;
-import dev.gangway.protocol.job.FormerWindow;
-import dev.gangway.operators.format.value.DecodedEvent;
 
 import dev.gangway.operators.event.EventProblems;
 import dev.gangway.operators.expression.Condition;
 import dev.gangway.operators.format.encoder.ExceptionRows;
+import dev.gangway.operators.format.value.DecodedEvent;
 import dev.gangway.operators.format.value.FieldValue;
 import dev.gangway.protocol.job.Expression;
+import dev.gangway.protocol.job.FormerWindow;
+import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.RowLayout;
 import dev.gangway.protocol.job.WindowRules;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +39,11 @@ final class HavingCheck {
         Stream.concat(formerWindows.stream().map(FormerWindow::window), Stream.of(window))
                 .map(JobSpec.Window::rules)
                 .filter(WindowRules::selectsEvents)
-                .forEach(rules -> testsByRules.put(rules, streamTests(rules.having()).map(test -> new Condition(test, names)).toList()));
+                .forEach(rules -> testsByRules.put(
+                        rules,
+                        streamTests(rules.having())
+                                .map(test -> new Condition(test, names))
+                                .toList()));
         arguments = names.stream().map(name -> new FieldValue().setNumber(1, 0)).toArray(FieldValue[]::new);
         for (int index = 0; index < layout.results().size(); index++) {
             if (layout.results().get(index).isText()) {
@@ -64,7 +68,8 @@ final class HavingCheck {
             arguments[arguments.length - includedIndexes.length + index] = event.getValues()[includedIndexes[index]];
         }
         long effectiveTime = Math.max(event.getEventTimeMs(), event.getWatermark());
-        for (Condition test : testsByRules.getOrDefault(FormerWindow.findRules(formerWindows, window, effectiveTime + 1), List.of())) {
+        for (Condition test : testsByRules.getOrDefault(
+                FormerWindow.findRules(formerWindows, window, effectiveTime + 1), List.of())) {
             test.isSatisfied(arguments);
             EventValue.reportValues(
                     test.getUnusableValues(), ExceptionRows.Reason.INVALID_VALUE, "a condition", problems);

@@ -1,16 +1,14 @@
 package dev.gangway.operators.window;
-import dev.gangway.protocol.job.WindowRules;
 
 import dev.gangway.operators.format.bytes.ByteReader;
 import dev.gangway.operators.format.encoder.RecordBatchWriter;
 import dev.gangway.operators.format.encoder.RowEncoder;
 import dev.gangway.operators.format.encoder.RowResults;
 import dev.gangway.operators.format.value.Key;
-import dev.gangway.protocol.job.Expression;
 import dev.gangway.protocol.job.FormerWindow;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.RowLayout;
-import java.util.Arrays;
+import dev.gangway.protocol.job.WindowRules;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +38,7 @@ final class RowWriter {
         RowLayout layout = encoder.getLayout();
         this.window = window;
         results = new RowResults(layout);
-        }
+    }
 
     void replaceEncoder(RowEncoder newEncoder) {
         encoder = newEncoder;
@@ -87,5 +85,5 @@ final class RowWriter {
             havingStartMs = Math.max(havingStartMs, former.endMs());
         }
         having = rules.having() == null ? null : new RowCondition(rules, encoder.getLayout());
-}
+    }
 }

@@ -1,4 +1,5 @@
 package dev.gangway.protocol.job;
+
 import java.util.List;
 
 /**
@@ -13,7 +14,7 @@ public record FormerWindow(JobSpec.Window window, long endMs, boolean endsStage)
         return new FormerWindow(window, Math.min(endMs, maxEndMs), endsStage);
     }
 
-/** The rules of the row at {@code windowEnd}. {@code formerWindows} are the earlier definitions of {@code current}'s stage. */
+    /** The rules of the row at {@code windowEnd}. {@code formerWindows} are the earlier definitions of {@code current}'s stage. */
     public static WindowRules findRules(List<FormerWindow> formerWindows, JobSpec.Window current, long windowEnd) {
         for (FormerWindow former : formerWindows) {
             if (windowEnd <= former.endMs) {

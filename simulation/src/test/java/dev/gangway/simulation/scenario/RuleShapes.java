@@ -56,7 +56,7 @@ final class RuleShapes {
                 ids == null || variant % 2 == 0
                         ? ids
                         : new JobSpec.Deduplicate(
-                                "payment.status", ids.retentionMs(), ids.outputTopic(), List.of(ids.keyField())),
+                                "merchant_id", ids.retentionMs(), ids.outputTopic(), List.of(ids.keyField())),
                 job.windows().stream()
                         .map(window -> addRules(window, Math.floorMod(variant + window.stageId(), VARIANT_COUNT)))
                         .toList());

@@ -1,6 +1,5 @@
 package dev.gangway.verifier.recount;
 
-import dev.gangway.verifier.format.Hashes;
 import dev.gangway.verifier.job.Job;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -210,7 +209,8 @@ final class DeduplicationShard {
                 if (!fields.isEmpty()) {
                     problemMatcher.addExpectedRow(
                             location,
-                            Hashes.hashPair(entries[start + Candidates.ID_HIGH], entries[start + Candidates.TIME]),
+                            entries[start + Candidates.ID_HIGH],
+                            entries[start + Candidates.TIME],
                             job.deduplicate() != null
                                     && entries[start + Candidates.LATEST_TIME] > entries[start + Candidates.TIME],
                             fields);

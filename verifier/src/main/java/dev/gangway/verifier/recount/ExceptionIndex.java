@@ -3,7 +3,6 @@ package dev.gangway.verifier.recount;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.gangway.verifier.format.Hashes;
 import dev.gangway.verifier.format.KeyHash;
 import dev.gangway.verifier.job.Job;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -102,7 +101,8 @@ final class ExceptionIndex {
         if (matcher != null) {
             matcher.addReceivedRow(
                     Locations.packLocation(inputPartition, inputOffset),
-                    Hashes.hashPair(row.eventId().getHigh(), timestampMs),
+                    row.eventId().getHigh(),
+                    timestampMs,
                     detail);
         } else if (rowsByPartition
                         .computeIfAbsent(inputPartition, unused -> new Long2ObjectOpenHashMap<>())
@@ -118,9 +118,7 @@ final class ExceptionIndex {
         }
         long idHigh = row.eventId().getHigh();
         if (row.reason() == Reason.LATE) {
-            lateWatermarksById
-                    .computeIfAbsent(idHigh, unused -> new LongArrayList(1))
-                    .add(row.watermarkMs());
+            addLateCopy(idHigh, row);
         }
         int outputPartition = Locations.getPartition(row.location());
         int earlierPartition = outputPartitionsById.putAndMoveToLast(idHigh, outputPartition);
@@ -129,6 +127,20 @@ final class ExceptionIndex {
         }
         if (outputPartitionsById.size() > MAX_REMEMBERED_IDS) {
             outputPartitionsById.removeFirstInt();
+        }
+    }
+
+    private void addLateCopy(long idHigh, Row row) {
+        lateWatermarksById
+                .computeIfAbsent(idHigh, unused -> new LongArrayList(1))
+                .add(row.watermarkMs());
+    }
+
+    /** Supplies the id of the input record at {@code location}, which exceptions leave out if it has a window key. {@code row} is that of its class. */
+    synchronized void restoreId(long location, long idHigh, @Nullable Row row) {
+        fieldProblems.values().forEach(matcher -> matcher.restoreId(location, idHigh));
+        if (row != null && row.reason() == Reason.LATE && !row.eventId().isPresent()) {
+            addLateCopy(idHigh, row);
         }
     }
 

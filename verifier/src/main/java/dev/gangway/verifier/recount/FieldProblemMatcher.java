@@ -1,5 +1,6 @@
 package dev.gangway.verifier.recount;
 
+import dev.gangway.verifier.format.Hashes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,8 +10,12 @@ import org.jspecify.annotations.Nullable;
 /** Pairs the canonical copies whose fields a window stage cannot use with their exception rows of one reason,
  * in either order of arrival. Thread-safe. */
 final class FieldProblemMatcher {
-    /** {@code eventHash} identifies the id and the effective time, which all copies that could be canonical share. */
-    private record Entry(long eventHash, List<String> texts) {}
+    /** All copies that could be canonical share the id and the effective time. */
+    private record Entry(long idHash, long timeMs, List<String> texts) {
+        long hashEvent() {
+            return Hashes.hashPair(idHash, timeMs);
+        }
+    }
 
     /** Unmatched entries by the input record's location. */
     private static final class Entries {
@@ -22,7 +27,7 @@ final class FieldProblemMatcher {
         /** Returns false if the location already had an entry. */
         boolean addEntry(long location, Entry entry, boolean matchesOtherCopies) {
             if (matchesOtherCopies) {
-                locationsByEvent.put(entry.eventHash, location);
+                locationsByEvent.put(entry.hashEvent(), location);
             }
             return byLocation.put(location, entry) == null;
         }
@@ -34,7 +39,7 @@ final class FieldProblemMatcher {
                     : location;
             Entry entry = byLocation.remove(found);
             if (entry != null) {
-                locationsByEvent.remove(entry.eventHash, found);
+                locationsByEvent.remove(entry.hashEvent(), found);
             }
             return entry;
         }
@@ -55,21 +60,30 @@ final class FieldProblemMatcher {
     }
 
     /** If the record {@code isAmbiguous}, it may have been late, and then the row names another copy of its event. */
-    synchronized void addExpectedRow(long location, long eventHash, boolean isAmbiguous, List<String> fields) {
-        Entry row = received.removeEntry(location, eventHash, isAmbiguous);
+    synchronized void addExpectedRow(
+            long location, long idHash, long timeMs, boolean isAmbiguous, List<String> fields) {
+        Entry row = received.removeEntry(location, Hashes.hashPair(idHash, timeMs), isAmbiguous);
         if (row == null) {
-            expected.addEntry(location, new Entry(eventHash, fields), isAmbiguous);
+            expected.addEntry(location, new Entry(idHash, timeMs, fields), isAmbiguous);
         } else {
             checkDetail(location, fields, row.texts.get(0));
         }
     }
 
-    synchronized void addReceivedRow(long location, long eventHash, String detail) {
-        Entry copy = expected.removeEntry(location, eventHash, true);
+    synchronized void addReceivedRow(long location, long idHash, long timeMs, String detail) {
+        Entry copy = expected.removeEntry(location, Hashes.hashPair(idHash, timeMs), true);
         if (copy != null) {
             checkDetail(location, copy.texts, detail);
-        } else if (!received.addEntry(location, new Entry(eventHash, List.of(detail)), true)) {
+        } else if (!received.addEntry(location, new Entry(idHash, timeMs, List.of(detail)), true)) {
             reportRecord(Violation.DUPLICATE_ROW, location, "has two " + reason + " rows");
+        }
+    }
+
+    /** Gives the received row of the input record at {@code location}, if there is one, the id that it has left out. */
+    synchronized void restoreId(long location, long idHash) {
+        Entry row = received.removeEntry(location, 0, false);
+        if (row != null) {
+            addReceivedRow(location, idHash, row.timeMs, row.texts.get(0));
         }
     }
 

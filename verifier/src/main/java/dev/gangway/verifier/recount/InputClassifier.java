@@ -147,6 +147,9 @@ final class InputClassifier {
                     "is reported with trailing bytes that are optional fields now");
             isValid = false;
         }
+        if (isValid && isIdWindowKey) {
+            exceptions.restoreId(record.packLocation(), idReader.getId().getHigh(), exception);
+        }
         if (exception != null || isValid) {
             long neededWatermarkMs =
                     Math.max(exception != null ? exception.watermarkMs() : eventTimeMs, Recount.START_MS);
