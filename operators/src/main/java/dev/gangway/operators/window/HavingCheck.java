@@ -12,7 +12,6 @@ import dev.gangway.protocol.job.RowLayout;
 import dev.gangway.protocol.job.WindowRules;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +23,7 @@ final class HavingCheck {
     private final JobSpec.Window window;
     private final List<FormerWindow> formerWindows;
     /** For the definitions whose {@code having} reads included fields. */
-    private final Map<WindowRules, List<Condition>> testsByRules = new IdentityHashMap<>();
+    private final IdentityHashMap<WindowRules, List<Condition>> testsByRules = new IdentityHashMap<>();
 
     private final int[] includedIndexes;
     /** The results, and then the included fields. */
