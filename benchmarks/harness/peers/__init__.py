@@ -1,1 +1,1 @@
-"""Apache Kafka, Flink and Kafka Streams on loopback, for comparisons."""
+"""Apache Kafka and the peer engines on loopback, for comparisons."""

@@ -26,8 +26,10 @@ def start_jet(processes: Processes, options: argparse.Namespace, settings: PeerS
     for index in range(options.workers):
         name, is_last = f"worker-{index}", index == options.workers - 1
         arguments = [
-            "dev.gangway.peers.JetJob", "--bootstrap", bootstrap_servers, "--guarantee", settings.guarantee,
+            "dev.gangway.peers.JetMember", "--bootstrap", bootstrap_servers, "--guarantee", settings.guarantee,
             "--snapshot-interval-ms", settings.interval_ms, "--watermark-interval-ms", settings.flush_ms, "--submit", int(is_last),
+            "--partitions", options.parallelism, "--changelog", int(settings.state == "changelog"), "--linger-ms", max(2, settings.flush_ms),
+            "--kafka-threads", min(2, options.parallelism // options.workers),
         ]
         processes.start_java(name, "jet-job", arguments, java_options)
         status = "RUNNING" if is_last else "STARTED"
@@ -61,6 +63,10 @@ def build_configuration(options: argparse.Namespace) -> dict[str, Any]:
             "hazelcast.wait.seconds.before.join": 0,
             # Each partition costs a map operation per vertex and snapshot.
             "hazelcast.partition.count": 6 * options.parallelism,
+            # The default pool sizes assume one member per machine.
+            "hazelcast.operation.thread.count": 2, "hazelcast.operation.generic.thread.count": 2,
+            "hazelcast.io.thread.count": min(3, options.parallelism // options.workers),
+            "hazelcast.socket.receive.buffer.size": 1024, "hazelcast.socket.send.buffer.size": 1024,
             "hazelcast.jet.idle.cooperative.max.microseconds": 200,
             "hazelcast.jet.idle.noncooperative.max.microseconds": 200,
         },

@@ -10,6 +10,7 @@ from .jet import start_jet
 from .kafka import create_topics, start_brokers
 from .processes import Processes
 from .settings import select_settings
+from .spark import start_spark
 from .streams import start_streams
 
 
@@ -27,7 +28,7 @@ class PeerCluster:
         """The job is compiled into the peer; job_file gives only the names of its topics."""
         output_topics = find_fields(job_file.read_text(encoding="utf-8"), "output")
         create_topics(self.processes, self.bootstrap_servers, output_topics, options.parallelism)
-        start_engine = {"flink": start_flink, "jet": start_jet, "streams": start_streams}[options.engine.partition("-")[0]]
+        start_engine = {"flink": start_flink, "jet": start_jet, "spark": start_spark, "streams": start_streams}[options.engine.partition("-")[0]]
         start_engine(self.processes, options, select_settings(options.engine, options.peer_interval_ms), self.bootstrap_servers)
 
     def create_client_arguments(self) -> list[Any]:

@@ -7,7 +7,7 @@ from typing import Optional
 @dataclass(frozen=True)
 class PeerSettings:
     state: str
-    """heap or rocksdb."""
+    """heap, rocksdb, or changelog for the Jet job's incremental snapshots."""
     interval_ms: int
     """Checkpoint or commit interval."""
     flush_ms: int
@@ -35,7 +35,9 @@ PEER_SETTINGS = {
         "rocksdb", interval_ms=50, flush_ms=10, heap_gib=8, collector="G1GC", materialization_s=10
     ),
     "jet-exactly-once": PeerSettings("heap", interval_ms=100, flush_ms=1, heap_gib=16, collector="G1GC"),
+    "jet-incremental": PeerSettings("changelog", interval_ms=50, flush_ms=10, heap_gib=24),
     "jet-at-least-once": PeerSettings("heap", interval_ms=10_000, flush_ms=1, heap_gib=16, collector="G1GC", guarantee="AT_LEAST_ONCE"),
+    "spark-real-time": PeerSettings("rocksdb", interval_ms=300_000, flush_ms=0, heap_gib=8, collector="G1GC"),
     "streams-heap": PeerSettings("heap", interval_ms=100, flush_ms=50, heap_gib=16),
     "streams-rocksdb": PeerSettings("rocksdb", interval_ms=100, flush_ms=50, heap_gib=8),
 }

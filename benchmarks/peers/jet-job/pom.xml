@@ -23,10 +23,5 @@
       <artifactId>hazelcast-jet-kafka</artifactId>
       <version>5.6.0</version>
     </dependency>
-    <dependency>
-      <groupId>it.unimi.dsi</groupId>
-      <artifactId>fastutil-core</artifactId>
-      <version>8.5.15</version>
-    </dependency>
   </dependencies>
 </project>
