@@ -8,6 +8,7 @@ The [manual](../README.md) describes the present.
 | [decisions/](#decisions) | one design decision in each file |
 | [measurements/](#measurements) | benchmark runs, promise checks and reviews |
 | [bugs/](#bugs) | each bug's cause, by subject |
+| [release-notes.md](release-notes.md) | every change up to release 0.5.0 |
 
 ## Decisions
 

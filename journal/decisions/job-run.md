@@ -18,7 +18,7 @@ state that it would have in a cluster, and chooses its own barriers. The stages 
 | Rows are merged as they are produced if all key groups fit; otherwise they are spilled | Spilling always would write 3.2 GB more for 10M rows |
 | Temporary files are unlinked when they are opened | Nothing remains after `kill -9` |
 | Direct converters between JSON and Avro, which decline what is unusual | The tree converter still handles those fields and words every error. A test compares both |
-| A tokenizer for CSV | It works in place on chunks, and must also find row boundaries without parsing. A test compares it with Commons CSV, which was not timed alone |
+| A tokenizer for CSV | It works in place on chunks, and must also find row boundaries without parsing. A test compares it with Commons CSV. Splitting a row of five cells into bytes took 77 to 121 ns of thread CPU time, against 174 to 324 with FastCSV 4.1, 217 to 356 with univocity 2.9 and 406 to 766 with Commons CSV 1.14 (four alternating rounds in one JVM, on a busy host). No library finds the boundaries, which is a third of the class |
 | CSV key cells are logged, and sorted only if a column has two notations | The map of spellings grew with the keys |
 
 ## What we measured

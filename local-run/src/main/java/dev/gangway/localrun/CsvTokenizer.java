@@ -7,7 +7,8 @@ import java.util.stream.IntStream;
 
 /**
  * Splits CSV rows in place, without allocation: RFC 4180, where whitespace around a cell is ignored, and a quote inside
- * an unquoted cell is text. A test compares it with Commons CSV, which takes ten times as long.
+ * an unquoted cell is text. A test compares it with Commons CSV. Libraries take at least twice as long; see
+ * journal/decisions/job-run.md.
  */
 final class CsvTokenizer {
     private final char delimiter;
