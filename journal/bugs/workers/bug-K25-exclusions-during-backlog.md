@@ -8,4 +8,8 @@
 
 **Fix.** They differ in throughput: [a node that stores more than usual is saturated](../../decisions/saturation-and-failure.md), and is not excluded.
 
-**Tests.** `SlowNodeTest.logNodesWhoseQueuesEndWithTheBacklogAreNotExcluded`, beside `verySlowLogNodeIsExcludedDuringABacklog`.
+**Two cases remained.** A backlog or a restore that reads limit does not raise the stored bytes. And a new active coordinator took the backlog's rate for the usual one.
+Each log node now measures its own usual rates, of stored and of served bytes (`TrafficMeter`). Served bytes count only while a worker has a backlog or restores: they also rise on a node that takes over shards,
+which would then have been safe from exclusion for a minute. A log node that starts during a backlog still has no earlier rate.
+
+**Tests.** `SlowNodeTest.readsExplainTheDelayOfALogNodeOnlyDuringABacklog`, `newCoordinatorKnowsThatALogNodeIsSaturated`, and `SlowNodeTest.logNodesWhoseQueuesEndWithTheBacklogAreNotExcluded`, beside `verySlowLogNodeIsExcludedDuringABacklog`.

@@ -218,6 +218,32 @@ class SlowNodeTest {
         assertThat(sumLeaderEpochs(cluster)).isEqualTo(leaderEpochSum);
     }
 
+    @ParameterizedTest(name = "backlog={0}")
+    @ValueSource(booleans = {true, false})
+    void readsExplainTheDelayOfALogNodeOnlyDuringABacklog(boolean backlog) {
+        SimulatedCluster cluster = new SimulatedCluster(1, 3, 4, 8);
+        cluster.behavior.backlogEndMs = backlog ? 60_000 : 0;
+        cluster.submitJob("job", 3);
+        cluster.runForMs(20_000);
+        cluster.logNodes.get("log-1").readBytesPerHeartbeat *= 3;
+        cluster.logNodes.get("log-1").stalledMs = 240;
+        cluster.runForMs(8_000);
+        assertThat(cluster.getNode("log-1").state())
+                .isEqualTo(backlog ? NodeStatus.State.UP : NodeStatus.State.EXCLUDED);
+    }
+
+    @Test
+    void newCoordinatorKnowsThatALogNodeIsSaturated() {
+        SimulatedCluster cluster = startJob();
+        cluster.runForMs(30_000);
+        cluster.logNodes.get("log-1").bytesPerHeartbeat *= 3;
+        cluster.logNodes.get("log-1").stalledMs = 240;
+        cluster.runForMs(2_000);
+        cluster.getLeaderHost().killProcess();
+        cluster.runForMs(12_000);
+        assertThat(cluster.getNode("log-1").state()).isEqualTo(NodeStatus.State.UP);
+    }
+
     @Test
     void saturatedLeaderWithALongQueueStaysOnlyWhileItsShardsCommit() {
         SimulatedCluster cluster = startJob();

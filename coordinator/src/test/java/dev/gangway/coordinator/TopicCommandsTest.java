@@ -464,7 +464,9 @@ class TopicCommandsTest {
     @Test
     void incompleteMessageClosesOnlyItsConnection() {
         cluster.submitJob("job", 1);
-        cluster.logNodes.get("log-0").sendMessage(new NodeMessage.LogHeartbeat(0, 0, 0, null, null, null, null, 0));
+        cluster.logNodes
+                .get("log-0")
+                .sendMessage(new NodeMessage.LogHeartbeat(0, 0, 0, null, null, null, null, 0, null));
         cluster.logNodes.get("log-1").sendMessage(new NodeMessage.CommitOffsets(1, 0, ORIGIN, null, "", List.of()));
         cluster.runForMs(500);
         cluster.waitUntilRunning("job", job -> job.attempt() == 1, 1);

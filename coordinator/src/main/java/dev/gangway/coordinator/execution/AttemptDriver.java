@@ -18,6 +18,7 @@ import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.registry.SchemaRegistry;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -55,6 +56,7 @@ public final class AttemptDriver {
     private final EpochCommitter committer;
     private final AttemptMetrics metrics;
     private final RestartTimer restartTimer;
+    private @Nullable CatchUpTrace catchUp;
     private Deployment deployment;
     private @Nullable String registryFailure;
     private boolean fenced;
@@ -79,6 +81,13 @@ public final class AttemptDriver {
         hasAdvanced = job.state() == JobState.RUNNING;
         if (!hasAdvanced) {
             unpreparedWorkers.addAll(incarnations.keySet());
+            JobSpec.Source source = job.spec().source();
+            if (deployment.base().watermark() > Watermarks.MIN && source.mode() == JobSpec.Mode.LIVE) {
+                catchUp = new CatchUpTrace(
+                        membership.estimateLogTimeOrWallClockMs(),
+                        deployment.base().watermark(),
+                        source.maxOutOfOrdernessMs());
+            }
         }
         committer = new EpochCommitter(clock, store, this, job);
     }
@@ -219,6 +228,7 @@ public final class AttemptDriver {
     void handlePrepared(Session session) {
         if (unpreparedWorkers.remove(session.getNodeId()) && isStarted() && !stopped) {
             restartTimer.recordPrepared();
+            recordEvent("prepared", session);
             committer.start();
             instructWorkers(listSessions());
             LOG.info("Job {} started attempt={} on {} workers", name, getAttempt(), incarnations.size());
@@ -229,8 +239,26 @@ public final class AttemptDriver {
         committer.handleInputArrived();
     }
 
-    void handleRestored() {
+    void handleRestored(Session session) {
         restartTimer.recordRestored();
+        recordEvent("restored", session);
+    }
+
+    private void recordEvent(String event, Session session) {
+        if (catchUp != null) {
+            catchUp.recordEvent(event, session.getNodeId(), membership.estimateLogTimeOrWallClockMs());
+        }
+    }
+
+    /** Every member has the rows and the changelog below {@code watermark} on the log's disks. */
+    void handleDurableWatermark(long watermark) {
+        String description = catchUp == null
+                ? null
+                : catchUp.recordDurableWatermark(watermark, membership.estimateLogTimeOrWallClockMs());
+        if (description != null) {
+            catchUp = null;
+            LOG.info("Job {} attempt={} {}", name, getAttempt(), description);
+        }
     }
 
     /** Returns the invariant that {@code report} violates, or null. */
@@ -248,6 +276,9 @@ public final class AttemptDriver {
         if (report.durableWatermark() < deployment.base().watermark()) {
             return "durableWatermark=" + report.durableWatermark() + " is below the committed "
                     + deployment.base().watermark();
+        }
+        if (catchUp != null) {
+            catchUp.recordReport(report, session.getNodeId());
         }
         if (!stopped) {
             committer.handleReport(report);

@@ -103,6 +103,7 @@ final class EpochCommitter {
         }
         long nowMs = clock.getTimeMs();
         long durableWatermark = collector.findDurableWatermark();
+        driver.handleDurableWatermark(durableWatermark);
         boolean awaitsInput = collector.awaitsInput();
         backlog = collector.hasBacklog();
         notAwaitingInputMs = awaitsInput ? notAwaitingInputMs : nowMs;

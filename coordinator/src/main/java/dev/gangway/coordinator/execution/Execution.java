@@ -199,7 +199,7 @@ public final class Execution {
         } else if (report instanceof NodeMessage.InputArrived) {
             driver.handleInputArrived();
         } else if (report instanceof NodeMessage.Restored) {
-            driver.handleRestored();
+            driver.handleRestored(session);
         } else {
             driver.handlePrepared(session);
         }

@@ -300,7 +300,8 @@ final class StallDetector {
                 .flatMap(member -> member.waitingFor().stream())
                 .distinct()
                 .map(membership::findLiveLogNode)
-                .anyMatch(node -> node != null && node.isSaturatedSince(clock.getTimeMs() - STALL_TIMEOUT_MS));
+                .anyMatch(node -> node != null
+                        && membership.getSlowNodes().isSaturatedSince(node, clock.getTimeMs() - STALL_TIMEOUT_MS));
     }
 
     private boolean isLogNode(String nodeId) {

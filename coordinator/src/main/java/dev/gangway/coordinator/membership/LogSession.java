@@ -4,6 +4,7 @@ import dev.gangway.protocol.cluster.DiskForecast;
 import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.protocol.control.CoordinatorSession;
 import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.protocol.control.Traffic;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -17,16 +18,16 @@ public final class LogSession extends Session {
     private final NodeMessage.RegisterLogNode registration;
     private final Map<Integer, ShardReport> reports = new HashMap<>();
     private NodeMessage.LogHeartbeat heartbeat =
-            new NodeMessage.LogHeartbeat(0, 0, 0, List.of(), List.of(), List.of(), DiskForecast.NONE, 0);
+            new NodeMessage.LogHeartbeat(0, 0, 0, List.of(), List.of(), List.of(), DiskForecast.NONE, 0, Traffic.NONE);
     private long lastHeartbeatMs;
     private long lastSlowMs;
-    private final ThroughputHistory throughput;
+    private final ThroughputHistory storedBytes = new ThroughputHistory();
+    private final ThroughputHistory readBytes = new ThroughputHistory();
 
     LogSession(NodeConnection connection, NodeMessage.RegisterLogNode registration, long nowMs) {
         super(connection, registration.nodeId(), registration.incarnation(), registration.host(), nowMs);
         this.registration = registration.createSummary();
         lastHeartbeatMs = nowMs;
-        throughput = new ThroughputHistory(nowMs);
     }
 
     /** Has only the summary of the node's metadata. */
@@ -59,27 +60,15 @@ public final class LogSession extends Session {
         }
         lastHeartbeatMs = nowMs;
         heartbeat = newHeartbeat;
-        throughput.addBytes(
-                nowMs,
-                newHeartbeat.shards().stream().mapToLong(this::countNewBytes).sum());
+        storedBytes.addSample(nowMs, newHeartbeat.traffic().stored());
+        readBytes.addSample(nowMs, newHeartbeat.traffic().read());
         reports.clear();
         newHeartbeat.shards().forEach(report -> reports.put(report.shardId(), report));
     }
 
-    /** The bytes that a replica has synced since its last report. One that recovers may skip to the tail. */
-    private long countNewBytes(ShardReport report) {
-        ShardReport previous = reports.get(report.shardId());
-        return previous == null || previous.state() == ShardReport.State.RECOVERING
-                ? 0
-                : Math.max(
-                        0,
-                        report.progress().syncedPosition() - previous.progress().syncedPosition());
-    }
-
-    /** Whether the node has stored more than usual since {@code startMs}. Its delay is then a queue, and no fault. */
-    @Override
-    public boolean isSaturatedSince(long startMs) {
-        return throughput.isAboveUsualRate(startMs);
+    /** Whether the node has stored more than usual since {@code startMs}, or with {@code countsReads} served more. */
+    boolean isAboveUsualRate(long startMs, boolean countsReads) {
+        return storedBytes.isAboveUsualRate(startMs) || (countsReads && readBytes.isAboveUsualRate(startMs));
     }
 
     boolean isLeader() {

@@ -122,11 +122,6 @@ public abstract sealed class Session permits WorkerSession, LogSession {
     /** Whether the node must send a heartbeat every {@link CoordinatorSession#HEARTBEAT_INTERVAL_MS}. */
     abstract boolean isBusy();
 
-    /** Whether load explains the node's delay since {@code startMs}. A worker's delay includes no queue. */
-    boolean isSaturatedSince(long startMs) {
-        return false;
-    }
-
     /** Null without TLS. */
     public final @Nullable Long getCertificateExpiryMs() {
         return connection.getCertificateExpiryMs();

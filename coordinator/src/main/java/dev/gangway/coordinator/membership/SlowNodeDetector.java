@@ -74,6 +74,14 @@ public final class SlowNodeDetector {
         return node.getDelays().computeMeanMs(startMs) > LAG_FACTOR * medianMs + LAG_MARGIN_MS;
     }
 
+    /**
+     * Whether {@code node} is a log node that has done more than its usual work since {@code startMs}. Its delay is then a
+     * queue, and no fault. Reads count only while workers catch up, since they also rise when it leads more shards.
+     */
+    public boolean isSaturatedSince(Session node, long startMs) {
+        return node instanceof LogSession logNode && logNode.isAboveUsualRate(startMs, hadBacklogSince(startMs));
+    }
+
     private void checkLogNodes() {
         logNodes.forEach(node -> node.setWorkDelayMs(node.computeWriteDelayMs(logNodes)));
         Session.sendProbeUnlessPending(logNodes, clock.getNanoTime());
@@ -133,7 +141,7 @@ public final class SlowNodeDetector {
         List<T> candidates = nodes.stream()
                 .filter(node -> node.isAlive() && !exclusions.isExcluded(node.getNodeId()))
                 .filter(node ->
-                        node.getDelays().isSustained(startMs, (double) limitMs) && !node.isSaturatedSince(startMs))
+                        node.getDelays().isSustained(startMs, (double) limitMs) && !isSaturatedSince(node, startMs))
                 .toList();
         double medianMs = candidates.isEmpty() ? Double.NaN : computeMedianMs(nodes, startMs);
         return candidates.stream()

@@ -46,7 +46,8 @@ public final class WorkerSession extends Session {
     void recordHeartbeat(NodeMessage.WorkerHeartbeat heartbeat, long nowMs) {
         for (NodeMessage.MemberProgress member : heartbeat.members()) {
             passMs = Math.max(passMs, member.passMs());
-            if (member.metrics() != null && member.metrics().inputLag() > MAX_STEADY_LAG) {
+            if (member.restoring()
+                    || (member.metrics() != null && member.metrics().inputLag() > MAX_STEADY_LAG)) {
                 lastBacklogMs = nowMs;
             }
         }

@@ -171,7 +171,7 @@ public final class ShardLeaderSupervisor {
     /** Whether the shard still commits, and its entries only queue. A change of the leader would add to the load. */
     private boolean isSaturated(LogSession leader, ShardTimes times) {
         return clock.getTimeMs() - times.lastCommitMs < STALLED_OPERATION_MS
-                && leader.isSaturatedSince(clock.getTimeMs() - STALL_TIMEOUT_MS);
+                && membership.getSlowNodes().isSaturatedSince(leader, clock.getTimeMs() - STALL_TIMEOUT_MS);
     }
 
     /** The leader works, so it stays unless the change is certain to be quick. */

@@ -6,6 +6,7 @@ import dev.gangway.log.replication.PeerHandler;
 import dev.gangway.log.replication.PeerMessage;
 import dev.gangway.protocol.cluster.MetadataExcerpt;
 import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.control.TrafficMeter;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.runtime.Connection;
 import io.netty.buffer.ByteBuf;
@@ -20,11 +21,18 @@ final class InboundConnection implements Connection.Listener {
     private final LocalNode node;
     private final Connection connection;
     private final ShardRegistry shards;
+    private final TrafficMeter traffic;
     private final PeerHandler peerHandler;
     private final NodeMetadataStore metadataStore;
     private LogRequest.@Nullable Hello hello;
 
-    InboundConnection(LocalNode node, Connection connection, ShardRegistry shards, NodeMetadataStore metadataStore) {
+    InboundConnection(
+            LocalNode node,
+            Connection connection,
+            ShardRegistry shards,
+            NodeMetadataStore metadataStore,
+            TrafficMeter traffic) {
+        this.traffic = traffic;
         this.metadataStore = metadataStore;
         this.node = node;
         this.connection = connection;
@@ -43,7 +51,7 @@ final class InboundConnection implements Connection.Listener {
             return;
         }
         LogRequest request = LogRequest.CODEC.decodeMessage(frame);
-        Responder responder = new Responder(node.getAllocator(), connection, request.requestId());
+        Responder responder = new Responder(node.getAllocator(), connection, request.requestId(), traffic);
         if (request instanceof LogRequest.Hello firstMessage) {
             hello = firstMessage;
         } else if (request instanceof LogRequest.Append append) {

@@ -14,6 +14,7 @@ import dev.gangway.protocol.control.CoordinatorClient;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.CoordinatorSession;
 import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.protocol.control.TrafficMeter;
 import dev.gangway.protocol.wire.VersionRange;
 import dev.gangway.runtime.Disk;
 import dev.gangway.runtime.Environment;
@@ -35,6 +36,7 @@ public final class LogService implements CoordinatorSession.Listener {
     private final LocalNode node;
     private final NodeServices services;
     private final ShardRegistry shards;
+    private final TrafficMeter traffic;
     private final CoordinatorClient coordinator;
     private final CoordinatorRequests coordinatorRequests;
     private final LocalPartitionService partitionService;
@@ -54,6 +56,7 @@ public final class LogService implements CoordinatorSession.Listener {
         metadataStore = new NodeMetadataStore(disk, this::applyDeferredAssignment);
         node = new LocalNode(config.nodeId(), environment);
         services = NodeServices.createServices(node, disk, config.diskLimitBytes());
+        traffic = new TrafficMeter(TimeUnit.NANOSECONDS.toMillis(node.getNanoTime()));
         shards = new ShardRegistry(services, disk, config, this::handleShardChange);
         coordinator = new CoordinatorClient(environment, config.coordinators(), this);
         coordinatorRequests = new CoordinatorRequests(node, coordinator);
@@ -69,7 +72,9 @@ public final class LogService implements CoordinatorSession.Listener {
         shards.scanDisk();
         node.getEnvironment()
                 .network()
-                .listen(config.address(), connection -> new InboundConnection(node, connection, shards, metadataStore));
+                .listen(
+                        config.address(),
+                        connection -> new InboundConnection(node, connection, shards, metadataStore, traffic));
         coordinator.start();
         MetadataExcerpt copy = metadataStore.getCopy();
         services.faults().start(copy == null ? null : copy.topology());
@@ -226,6 +231,7 @@ public final class LogService implements CoordinatorSession.Listener {
                 services.budget().getForecast(),
                 services.clock().isReady()
                         ? services.clock().getWallClockErrorMs()
-                        : NodeMessage.LogHeartbeat.CLOCK_NOT_READY));
+                        : NodeMessage.LogHeartbeat.CLOCK_NOT_READY,
+                traffic.createReport(TimeUnit.NANOSECONDS.toMillis(node.getNanoTime()), reports)));
     }
 }

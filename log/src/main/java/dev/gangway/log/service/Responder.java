@@ -2,6 +2,7 @@ package dev.gangway.log.service;
 
 import dev.gangway.log.replication.Leader;
 import dev.gangway.log.storage.Buffers;
+import dev.gangway.protocol.control.TrafficMeter;
 import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.runtime.Connection;
 import io.netty.buffer.ByteBuf;
@@ -10,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Sends the one response to a worker's request. */
-record Responder(ByteBufAllocator allocator, Connection connection, long requestId) {
+record Responder(ByteBufAllocator allocator, Connection connection, long requestId, TrafficMeter traffic) {
     void sendResponse(LogResponse response) {
         connection.sendFrame(LogResponse.CODEC.encodeMessage(allocator, response));
     }
@@ -21,6 +22,7 @@ record Responder(ByteBufAllocator allocator, Connection connection, long request
         parts.add(LogResponse.CODEC.encodeMessage(allocator, response));
         for (ByteBuf payload : payloads) {
             if (payload.isReadable()) {
+                traffic.addReadBytes(payload.readableBytes());
                 parts.add(payload);
             } else {
                 payload.release();

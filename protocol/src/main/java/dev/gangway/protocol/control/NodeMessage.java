@@ -179,7 +179,8 @@ public sealed interface NodeMessage {
             List<String> unreachablePeers,
             List<InputEnd> inputEnds,
             DiskForecast disk,
-            long clockErrorMs)
+            long clockErrorMs,
+            Traffic traffic)
             implements NodeMessage {
         public static final long CLOCK_NOT_READY = Long.MIN_VALUE;
 
