@@ -17,9 +17,17 @@ final class Cluster implements AutoCloseable {
     /** {@code launcher} is the {@code bin/gangway} that starts the cluster first. */
     record Shape(String launcher, int workerCount, int logNodeCount, String options) {
         static final Shape SMALL = new Shape(LAUNCHER, 3, 3, "--epoch-interval-ms 40 --worker-heap 1g --data-loops 1");
+
+        /** Each loop has 10 MiB for state. */
+        static Shape createWithSmallMemory(int workerCount) {
+            return new Shape(LAUNCHER, workerCount, 3, "--worker-heap 128m --data-loops 8");
+        }
     }
 
     static final String LAUNCHER = System.getProperty("gangway.launcher");
+
+    /** A rolling restart takes longest. */
+    private static final long COMMAND_TIMEOUT_S = 300;
 
     record Result(int exitCode, String stdout, String stderr, long durationMs) {
         JsonNode parseJson() {
@@ -51,9 +59,9 @@ final class Cluster implements AutoCloseable {
                     .redirectOutput(stdout.toFile())
                     .redirectError(stderr.toFile())
                     .start();
-            if (!process.waitFor(150, TimeUnit.SECONDS)) {
+            if (!process.waitFor(COMMAND_TIMEOUT_S, TimeUnit.SECONDS)) {
                 process.destroyForcibly();
-                throw new IllegalStateException(command + " did not exit in 150 s");
+                throw new IllegalStateException(command + " did not exit in " + COMMAND_TIMEOUT_S + " s");
             }
             Result result = new Result(
                     process.exitValue(),
@@ -91,10 +99,21 @@ final class Cluster implements AutoCloseable {
         return result;
     }
 
-    /** Starts every node with this checkout's release, which may be an upgrade. */
+    /** Starts every node with this checkout's release, which may be an upgrade, or with the installed next one. */
     void restartNodes() {
-        launcher = LAUNCHER;
+        launcher = launcher.equals(firstLauncher) ? LAUNCHER : launcher;
         startNodes();
+    }
+
+    /** Commands, and the nodes that start from now on, use a build with one more cluster version. */
+    void installNextRelease() {
+        Path homeDirectory = directory.resolve("next-release");
+        Path script = Path.of(LAUNCHER).getParent().resolveSibling("system-tests/create-next-release");
+        Result result = runProcess(List.of(script.toString(), homeDirectory.toString()));
+        if (result.exitCode() != 0) {
+            throw new IllegalStateException(script + " failed: " + result);
+        }
+        launcher = homeDirectory.resolve("bin/gangway").toString();
     }
 
     void startNodes() {

@@ -57,7 +57,7 @@ record Codec(Workload workload) {
     String createId(Random random) {
         return switch (workload.idType()) {
             case FIXED -> new UUID(random.nextLong(), random.nextLong()).toString();
-            case STRING -> "réf/" + "x".repeat(random.nextInt(50) == 0 ? 200 : 0) + random.nextLong();
+            case STRING -> "réf/" + "x".repeat(random.nextInt(50) == 0 || workload.hasLongState() ? 200 : 0) + random.nextLong();
             case LONG -> Long.toString(random.nextLong());
         };
     }
@@ -175,18 +175,19 @@ record Codec(Workload workload) {
         return output.toByteArray();
     }
 
+    /** Corrections and lookup answers have these fields too. */
+    static CountRow decodeJsonRow(Workload.Window window, JsonNode row) {
+        return new CountRow(
+                row.required(window.keyField()).asText(),
+                row.required("window_end").longValue(),
+                window.sizesMs().stream().map(size -> row.required("count_" + size + "ms").longValue()).toList());
+    }
+
     CountRow decodeCountRow(Workload.Window window, byte[] value) throws IOException {
-        List<Long> counts = new ArrayList<>();
         if (workload.isJson()) {
-            JsonNode row = parseJson(value);
-            window.sizesMs()
-                    .forEach(size ->
-                            counts.add(row.required("count_" + size + "ms").longValue()));
-            return new CountRow(
-                    row.required(window.keyField()).asText(),
-                    row.required("window_end").longValue(),
-                    counts);
+            return decodeJsonRow(window, parseJson(value));
         }
+        List<Long> counts = new ArrayList<>();
         BinaryDecoder decoder = DecoderFactory.get().binaryDecoder(value, null);
         String key;
         if (window.keyField().equals("account")) {

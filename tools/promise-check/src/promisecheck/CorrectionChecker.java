@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 import promisecheck.Classifier.ClassifiedRecord;
 import promisecheck.Codec.CountRow;
 import promisecheck.RecordingConsumer.Row;
@@ -69,11 +68,9 @@ record CorrectionChecker(Workload workload, List<Row> corrections, long startTim
                 continue;
             }
             correctionCount++;
-            Identity identity = new Identity(
-                    correction.required(window.keyField()).asText(), correction.required("window_end").asLong());
-            List<Long> counts = window.sizesMs().stream()
-                    .map(sizeMs -> correction.required("count_" + sizeMs + "ms").asLong())
-                    .toList();
+            CountRow corrected = Codec.decodeJsonRow(window, correction);
+            Identity identity = new Identity(corrected.key(), corrected.windowEnd());
+            List<Long> counts = corrected.counts();
             boolean isChange = correction.required("deleted").booleanValue()
                     ? current.remove(identity) != null
                     : !counts.equals(current.put(identity, counts));
@@ -86,9 +83,7 @@ record CorrectionChecker(Workload workload, List<Row> corrections, long startTim
 
     private static Map<Identity, List<Long>> computeRows(Workload.Window window, List<ClassifiedRecord> records) {
         Map<Identity, List<Long>> rows = new HashMap<>();
-        records.stream()
-                .filter(record -> record.sent().event.getKey(window.keyField()) != null)
-                .collect(Collectors.groupingBy(record -> record.sent().event.getKey(window.keyField())))
+        ResultChecker.groupByKey(window, records)
                 .forEach((key, copies) -> ResultChecker.computeCountRows(
                                 window, key, copies, ResultChecker.listWindowEnds(window, copies))
                         .forEach(row -> rows.put(new Identity(key, row.windowEnd()), row.counts())));

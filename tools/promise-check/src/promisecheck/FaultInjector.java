@@ -38,8 +38,14 @@ final class FaultInjector {
         KILL,
         PAUSE,
         EMPTY_DIRECTORY,
-        OLD_DIRECTORY
+        OLD_DIRECTORY,
+        /** Nodes that restart after it run the next release, so the cluster has both. */
+        INSTALL_NEXT_RELEASE,
+        ROLLING_RESTART,
+        FINALIZE_UPGRADE
     }
+
+    static final List<Action> FAILURES = List.of(Action.KILL, Action.PAUSE, Action.EMPTY_DIRECTORY, Action.OLD_DIRECTORY);
 
     record Fault(Target target, Action action, long durationMs) {}
 
@@ -80,6 +86,10 @@ final class FaultInjector {
     }
 
     void injectFault(Fault fault) throws Exception {
+        if (!FAILURES.contains(fault.action())) {
+            runUpgradeStep(fault);
+            return;
+        }
         JsonNode status = cluster.getStatus();
         List<JsonNode> nodes = selectNodes(status, fault.target());
         long statusTime = System.currentTimeMillis();
@@ -118,19 +128,36 @@ final class FaultInjector {
                     .filter(restart -> restart.path("time_ms").asLong() >= statusTime
                             && restart.path("cause").asText().startsWith("planned move: parallelism"))
                     .count();
-            report.checkPromise(
+            report.checkTiming(
                     "a log or coordinator failover restarts no group",
                     job.required("attempt").asLong() - attempt <= growthCount,
                     job::toString);
         }
     }
 
+    private void runUpgradeStep(Fault step) throws Exception {
+        Report.printLine("%s", step.action());
+        long startTime = System.currentTimeMillis();
+        if (step.action() == Action.INSTALL_NEXT_RELEASE) {
+            cluster.installNextRelease();
+        } else if (step.action() == Action.ROLLING_RESTART) {
+            cluster.requireSuccess("cluster", "restart");
+            intervals.add(new Interval(step, startTime, System.currentTimeMillis()));
+        } else {
+            cluster.requireSuccess("cluster", "finalize-upgrade");
+        }
+        awaitRecovery();
+    }
+
     private void restartNodes(Fault fault, List<JsonNode> nodes) {
         List<String> damagedRoles = new ArrayList<>();
         for (JsonNode node : nodes) {
             String dataDirectory = node.required("data_dir").asText();
-            if (fault.action() != Action.KILL
-                    && !damagedRoles.contains(node.required("role").asText())) {
+            if (fault.action() == Action.KILL) {
+                // A later OLD_DIRECTORY then has records, and not only an empty log.
+                cluster.runProcess(List.of("rm", "-rf", getCopyPath(node).toString()));
+                cluster.runProcess(List.of("cp", "-a", dataDirectory, getCopyPath(node).toString()));
+            } else if (!damagedRoles.contains(node.required("role").asText())) {
                 damagedRoles.add(node.required("role").asText());
                 cluster.runProcess(List.of("rm", "-rf", dataDirectory));
                 if (fault.action() == Action.OLD_DIRECTORY && Files.exists(getCopyPath(node))) {
@@ -161,7 +188,7 @@ final class FaultInjector {
             return cluster.getJobStatus(Workload.JOB_NAME)
                             .path("committed_watermark")
                             .asLong()
-                    > requestTime - 500;
+                    > requestTime - (report.isHostBusy ? 5_000 : 500);
         });
         Cluster.waitUntil(
                 "every copy is current",

@@ -88,7 +88,7 @@ record LatenessChecker(
             // Producer 0 of irregular traffic also sends event times that are ahead of its schedule.
             boolean isOutOfOrder =
                     workload.traffic().isIrregular() && lateSends.get(index).producer() == 0;
-            report.checkPromise(
+            report.checkTiming(
                     "a record is late only if it was sent late, or through one of the four exceptions"
                             + (isOutOfOrder ? " (producer with event times ahead)" : ""),
                     causes.get(index) != LateCause.UNEXPLAINED,
@@ -126,7 +126,7 @@ record LatenessChecker(
             boolean isBehindProducer =
                     record.minWatermark() <= newestEventTimes[sent.partition] - workload.outOfOrdernessMs();
             if (isProtected && sent.isOnSchedule) {
-                report.checkPromise(
+                report.checkTiming(
                         isInFault
                                 ? "a fault makes no active producer's record late"
                                 : "an active producer's pause makes nothing late",

@@ -24,6 +24,7 @@ record LoadScenario(Cluster.Shape shape, Workload workload, int producerPauseCou
         implements Scenario {
     private static final long WARM_UP_MS = 8_000;
     private static final long FAULT_GAP_MS = 3_000;
+    private static final int MAX_LOOKUP_SERVER_COUNT = 4;
     private static final long CORRECTION_INTERVAL_MS = 1_000;
 
     LoadScenario(Workload workload, int producerPauseCount, List<Fault> faults) {
@@ -63,6 +64,12 @@ record LoadScenario(Cluster.Shape shape, Workload workload, int producerPauseCou
         var uncommittedConsumer = new RecordingConsumer(servers, allTopics, "read_uncommitted", report);
         var sampler = new WatermarkSampler(cluster, servers, Workload.JOB_NAME, workload.listOutputTopics());
 
+        List<LookupRecorder> lookups = Stream.of(cluster.getStatus().path("lookup_servers").asText().split(","))
+                .filter(server -> !server.isEmpty())
+                .limit(MAX_LOOKUP_SERVER_COUNT)
+                .map(server -> new LookupRecorder(server, workload, server.hashCode(), report))
+                .toList();
+
         Queue<ClientStall> stalls = new ConcurrentLinkedQueue<>();
         List<SentRecord> sent;
         List<SuccessorRecorder> successors = new ArrayList<>();
@@ -74,8 +81,15 @@ record LoadScenario(Cluster.Shape shape, Workload workload, int producerPauseCou
         try (ClientMonitor monitor = new ClientMonitor(stalls::add)) {
             sent = runProducers(servers, injector, afterFault, monitor, random, report);
         }
-        long lastWindowEnd = System.currentTimeMillis() + Workload.CLOCK_SKEW_MS + workload.getLargestSizeMs();
+        long lastWindowEnd = System.currentTimeMillis() + Workload.CLOCK_SKEW_MS + workload.getRowDelayMs();
         cluster.awaitWatermark(Workload.JOB_NAME, lastWindowEnd + CORRECTION_INTERVAL_MS);
+        List<LookupRecorder.Answer> answers = new ArrayList<>();
+        for (LookupRecorder lookup : lookups) {
+            answers.addAll(lookup.finishRecording());
+        }
+        if (workload.hasLongState()) {
+            checkSpill(cluster, sent, report);
+        }
         Map<TopicPartition, List<Row>> output = committedConsumer.finishReading();
         Map<TopicPartition, List<Row>> stored =
                 new RecordingConsumer(servers, allTopics, "read_committed", report).finishReading();
@@ -109,17 +123,31 @@ record LoadScenario(Cluster.Shape shape, Workload workload, int producerPauseCou
                         .toList();
         new LatenessChecker(workload, injector.getIntervals(), new ClientStallIndex(stalls), upgradeTime, report)
                 .checkLateness(records);
+        List<ClassifiedRecord> canonical = resultChecker.checkResults(records);
+        new LookupChecker(workload, answers, report).checkAnswers(canonical);
         new CorrectionChecker(
                         workload,
                         corrections.values().stream().flatMap(List::stream).toList(),
                         settings.at("/former_max_lateness/0/until_ms").asLong(),
                         successors.isEmpty() ? Long.MIN_VALUE : successors.get(0).getStartTime(),
                         report)
-                .checkCorrections(resultChecker, resultChecker.checkResults(records));
+                .checkCorrections(resultChecker, canonical);
         if (report.hasViolations()) {
             Files.write(cluster.directory.resolve("input-records.txt"), (Iterable<String>)
                     records.stream().map(ClassifiedRecord::toString)::iterator);
         }
+    }
+
+    /** No status says what has left memory, so it compares the state's size with that of the retained ids. */
+    private void checkSpill(Cluster cluster, List<SentRecord> sent, Report report) {
+        long stateBytes = cluster.getJobStatus(Workload.JOB_NAME).requiredAt("/metrics/state_bytes").asLong();
+        long minTime = System.currentTimeMillis() - workload.retentionMs();
+        long idBytes = sent.stream()
+                .filter(record -> record.isOnSchedule && record.event.eventTime() > minTime)
+                .mapToLong(record -> record.event.id().length())
+                .sum();
+        Report.printLine("the state has %d bytes in memory, and the retained ids have %d", stateBytes, idBytes);
+        report.checkPromise("long state leaves memory", stateBytes < idBytes, () -> stateBytes + " bytes");
     }
 
     private static List<List<Row>> listAllRows(ResultChecker... checkers) {

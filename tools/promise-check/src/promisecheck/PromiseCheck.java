@@ -31,6 +31,10 @@ public final class PromiseCheck {
             "sparse-80k",
             "large-group",
             "two-copies",
+            "short",
+            "long-state",
+            "rolling-upgrade",
+            "rolling-upgrade-two-copies",
             "sticky-1k",
             "sticky-100k");
 
@@ -42,6 +46,7 @@ public final class PromiseCheck {
     public static void main(String[] arguments) throws Exception {
         long seed = 1;
         int basePort = 21_000;
+        boolean isHostBusy = false;
         List<String> names = new ArrayList<>();
         for (Iterator<String> iterator = List.of(arguments).iterator(); iterator.hasNext(); ) {
             String argument = iterator.next();
@@ -49,26 +54,27 @@ public final class PromiseCheck {
                 seed = Long.parseLong(iterator.next());
             } else if (argument.equals("--base-port") && iterator.hasNext()) {
                 basePort = Integer.parseInt(iterator.next());
+            } else if (argument.equals("--busy-host")) {
+                isHostBusy = true;
             } else if (SCENARIO_NAMES.contains(argument) || EXTRA_SCENARIO_NAMES.contains(argument)) {
                 names.add(argument);
             } else {
-                System.err.println("usage: run [--seed N] [--base-port P] [SCENARIO...]; scenarios: " + SCENARIO_NAMES
+                System.err.println("usage: run [--seed N] [--base-port P] [--busy-host] [SCENARIO...]; scenarios: " + SCENARIO_NAMES
                         + " and, only if named, " + EXTRA_SCENARIO_NAMES);
                 System.exit(2);
             }
         }
         boolean hasPassed = true;
         for (String name : names.isEmpty() ? SCENARIO_NAMES : names) {
-            hasPassed &= runScenario(name, seed, basePort);
+            hasPassed &= runScenario(name, seed, basePort, new Report(isHostBusy));
         }
         System.exit(hasPassed ? 0 : 1);
     }
 
-    private static boolean runScenario(String name, long seed, int basePort) throws Exception {
+    private static boolean runScenario(String name, long seed, int basePort, Report report) throws Exception {
         Path directory = Files.createTempDirectory("promise-check-");
         Report.printLine("scenario %s, seed %d, in %s", name, seed, directory);
         Random random = new Random(new Random(seed).nextLong() + name.hashCode());
-        Report report = new Report();
         try {
             createScenario(name, random).runChecks(directory, basePort, random, report);
         } catch (Exception exception) {
@@ -88,6 +94,7 @@ public final class PromiseCheck {
     private static Scenario createScenario(String name, Random random) {
         int partitionCount = List.of(1, 2, 6, 7, 12).get(random.nextInt(5));
         Traffic irregular = new Traffic(4_000, 3, Partitioner.ROUND_ROBIN, true, false);
+        Traffic lowRate = new Traffic(1_500, 3, Partitioner.ROUND_ROBIN, true, false);
         Traffic manyPartitions = new Traffic(14_000, 2, Partitioner.ROUND_ROBIN, true, false);
         List<Fault> logFailovers = List.of(
                 new Fault(Target.LOG_LEADER, Action.KILL, 3_000),
@@ -178,6 +185,30 @@ public final class PromiseCheck {
                                 new Fault(Target.ONE_COPY, Action.PAUSE, 4_000),
                                 new Fault(Target.ONE_OF_EACH, Action.KILL, 1_000),
                                 new Fault(Target.WHOLE_CLUSTER, Action.KILL, 1_000)));
+            case "short" ->
+                new LoadScenario(
+                        Cluster.Shape.createWithSmallMemory(2),
+                        Workload.createRandom(random, 2, irregular).addLongState(),
+                        0,
+                        List.of(new Fault(Target.ONE_OF_EACH, Action.EMPTY_DIRECTORY, 200)));
+            case "long-state" ->
+                new LoadScenario(
+                        Cluster.Shape.createWithSmallMemory(3),
+                        Workload.createRandom(random, partitionCount, lowRate).addLongState(),
+                        2,
+                        createFaults(random, Target.WORKER, Target.ONE_OF_EACH, Target.ALL_WORKERS, Target.WHOLE_CLUSTER));
+            case "rolling-upgrade" ->
+                new LoadScenario(
+                        Cluster.Shape.createWithSmallMemory(4),
+                        Workload.createRandom(random, partitionCount, lowRate).addLongState(),
+                        2,
+                        createUpgrade(random, Target.ALL_WORKERS));
+            case "rolling-upgrade-two-copies" ->
+                new LoadScenario(
+                        Cluster.Shape.createWithSmallMemory(4),
+                        Workload.createRandom(random, partitionCount, lowRate).addLongState().addSecondCopy(),
+                        2,
+                        createUpgrade(random, Target.ONE_COPY));
             case "150-workers" ->
                 new LoadScenario(
                         new Cluster.Shape(Cluster.LAUNCHER, 150, 3, "--worker-heap 384m --data-loops 1"),
@@ -213,11 +244,24 @@ public final class PromiseCheck {
         };
     }
 
-    /** Returns each action on each target, in random order. */
+    /** Nodes fail while the cluster has both releases, and return with directories from before the upgrade after it is final. */
+    private static List<Fault> createUpgrade(Random random, Target workers) {
+        List<Fault> faults = new ArrayList<>();
+        faults.add(new Fault(Target.WHOLE_CLUSTER, Action.KILL, 500));
+        faults.add(new Fault(Target.WHOLE_CLUSTER, Action.INSTALL_NEXT_RELEASE, 0));
+        faults.addAll(createFaults(random, Target.ONE_OF_EACH));
+        faults.add(new Fault(Target.WHOLE_CLUSTER, Action.ROLLING_RESTART, 0));
+        faults.add(new Fault(Target.WHOLE_CLUSTER, Action.FINALIZE_UPGRADE, 0));
+        faults.add(new Fault(Target.ONE_OF_EACH, Action.OLD_DIRECTORY, 500));
+        faults.addAll(createFaults(random, workers, Target.TWO_LOG_NODES, Target.WHOLE_CLUSTER).subList(0, 4));
+        return faults;
+    }
+
+    /** Returns each failure on each target, in random order. */
     private static List<Fault> createFaults(Random random, Target... targets) {
         List<Fault> faults = new ArrayList<>();
         for (Target target : targets) {
-            for (Action action : Action.values()) {
+            for (Action action : FaultInjector.FAILURES) {
                 faults.add(new Fault(target, action, random.nextInt(200, 5_000)));
             }
         }

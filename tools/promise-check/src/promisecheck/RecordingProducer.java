@@ -108,8 +108,8 @@ final class RecordingProducer extends Thread {
             case 0, 1 -> earlier;
             case 2 -> codec.createEvent(earlier.id(), scheduledTime, random);
             case 3 -> codec.createEvent(earlier.id(), restampedTime, random);
-            case 4 -> codec.createEvent(earlier.id(), scheduledTime - random.nextLong(retentionMs), random);
-            case 5 -> codec.createEvent(id, scheduledTime - random.nextLong(2 * retentionMs), random);
+            case 4 -> codec.createEvent(earlier.id(), scheduledTime - random.nextLong(workload.getLatenessRangeMs()), random);
+            case 5 -> codec.createEvent(id, scheduledTime - random.nextLong(2 * workload.getLatenessRangeMs()), random);
             case 6 -> codec.createEvent(id, scheduledTime + random.nextLong(2 * Workload.CLOCK_SKEW_MS), random);
             case 7 -> codec.createEvent(id, extremeTimes[random.nextInt(extremeTimes.length)], random);
             case 8 -> codec.createEventWithoutAccount(random.nextBoolean() ? id : earlier.id(), scheduledTime, random);

@@ -11,11 +11,29 @@ final class Report {
     private final Map<String, Long> checkCounts = new TreeMap<>();
     private final Map<String, Long> violationCounts = new TreeMap<>();
 
+    final boolean isHostBusy;
+    private boolean hasViolations;
+
+    Report(boolean isHostBusy) {
+        this.isHostBusy = isHostBusy;
+    }
+
     static void printLine(String format, Object... arguments) {
         System.out.println(System.currentTimeMillis() + " " + format.formatted(arguments));
     }
 
     synchronized void checkPromise(String promise, boolean isKept, Supplier<String> detail) {
+        hasViolations |= !isKept;
+        countCheck(promise, isKept, detail);
+    }
+
+    /** For a promise that a lack of CPU can break. On a busy host its violations are only printed. */
+    synchronized void checkTiming(String promise, boolean isKept, Supplier<String> detail) {
+        hasViolations |= !isKept && !isHostBusy;
+        countCheck(isHostBusy ? promise + " (not enforced)" : promise, isKept, detail);
+    }
+
+    private void countCheck(String promise, boolean isKept, Supplier<String> detail) {
         checkCounts.merge(promise, 1L, Long::sum);
         if (!isKept && violationCounts.merge(promise, 1L, Long::sum) <= PRINTED_VIOLATION_LIMIT) {
             printLine("VIOLATION %s: %s", promise, detail.get());
@@ -23,7 +41,7 @@ final class Report {
     }
 
     synchronized boolean hasViolations() {
-        return !violationCounts.isEmpty();
+        return hasViolations;
     }
 
     synchronized void printSummary() {

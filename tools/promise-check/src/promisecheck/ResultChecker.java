@@ -144,9 +144,7 @@ record ResultChecker(
 
     private void checkCountRows(Workload.Window window, List<ClassifiedRecord> canonical) throws IOException {
         Set<CountRow> expectedRows = new HashSet<>();
-        Map<String, List<ClassifiedRecord>> recordsByKey = canonical.stream()
-                .filter(record -> record.sent().event.getKey(window.keyField()) != null)
-                .collect(Collectors.groupingBy(record -> record.sent().event.getKey(window.keyField())));
+        Map<String, List<ClassifiedRecord>> recordsByKey = groupByKey(window, canonical);
         recordsByKey.forEach((key, records) ->
                 expectedRows.addAll(computeCountRows(window, key, records, listWindowEnds(window, records))));
         expectedRows.removeIf(row -> row.windowEnd() > endTime);
@@ -188,6 +186,12 @@ record ResultChecker(
                 latencies.get(latencies.size() / 2),
                 latencies.get(latencies.size() * 99 / 100),
                 latencies.get(latencies.size() - 1));
+    }
+
+    static Map<String, List<ClassifiedRecord>> groupByKey(Workload.Window window, List<ClassifiedRecord> records) {
+        return records.stream()
+                .filter(record -> record.sent().event.getKey(window.keyField()) != null)
+                .collect(Collectors.groupingBy(record -> record.sent().event.getKey(window.keyField())));
     }
 
     /** The plain recount is what the same canonical copies give if none is late. */

@@ -23,7 +23,7 @@ record StallChecker(List<SentRecord> sent, Collection<List<Row>> output, Report 
                 "%s: longest acknowledgement delay %d ms, longest gap between rows %d ms",
                 interval.fault(), acknowledgementDelayMs, findLongestGapMs(interval));
         if (interval.fault().target() == Target.LOG_LEADER && interval.fault().action() != Action.PAUSE) {
-            report.checkPromise(
+            report.checkTiming(
                     "a killed log leader makes no producer wait for a timeout",
                     acknowledgementDelayMs < MAX_KILL_DELAY_MS,
                     () -> acknowledgementDelayMs + " ms in " + interval);

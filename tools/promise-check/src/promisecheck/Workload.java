@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 
 /** The job and the traffic of one scenario. A {@code retentionMs} of 0 means no deduplication. */
 record Workload(
@@ -22,6 +23,7 @@ record Workload(
     static final String EXCEPTION_TOPIC = "audit.exceptions";
     static final long CLOCK_SKEW_MS = 3_000;
     static final long PRODUCER_TIMEOUT_MS = 2_000;
+    static final long LONG_STATE_MS = 300_000;
     static final long FAILOVER_TIMEOUT_MS = 75_000;
 
     enum IdType {
@@ -97,6 +99,34 @@ record Workload(
                 isJson, idType, partitionCount, parallelism, 2, outOfOrdernessMs, getStateDurationMs(), windows, traffic);
     }
 
+    /** The result has long ids, and retains them and the accounts' events for long enough to spill them to the log. */
+    Workload addLongState() {
+        Window account = windows.get(0);
+        List<Long> sizesMs = Stream.concat(
+                        account.sizesMs().stream(), Stream.of(21_000L, LONG_STATE_MS + 1_000))
+                .toList();
+        List<Window> newWindows = List.of(new Window(account.keyField(), sizesMs, account.slideMs(), false), windows.get(1));
+        return new Workload(
+                isJson, IdType.STRING, partitionCount, 3, copyCount, outOfOrdernessMs, LONG_STATE_MS, newWindows, traffic);
+    }
+
+    boolean hasLongState() {
+        return retentionMs >= LONG_STATE_MS;
+    }
+
+    /** A late event corrects all of its key's rows since its time, so that time stays recent in a job with long state. */
+    long getLatenessRangeMs() {
+        return hasLongState() ? 2_000 : getStateDurationMs();
+    }
+
+    /** Returns how long after its time an event can cause a row. */
+    long getRowDelayMs() {
+        return windows.stream()
+                .mapToLong(window -> window.isEveryWindow() ? window.getLargestSizeMs() : window.slideMs())
+                .max()
+                .orElseThrow();
+    }
+
     boolean hasDeduplication() {
         return retentionMs > 0;
     }
@@ -109,7 +139,7 @@ record Workload(
         return hasDeduplication() ? retentionMs : Duration.ofDays(3650).toMillis();
     }
 
-    /** Returns the period over which copies and delayed events are spread. */
+    /** Returns the period over which copies are spread. */
     long getStateDurationMs() {
         return hasDeduplication() ? retentionMs : getLargestSizeMs();
     }
