@@ -36,6 +36,10 @@ final class EventQueue {
         return event;
     }
 
+    void skipTime(long durationNs) {
+        timeNs += durationNs;
+    }
+
     /** If no event is due by {@code deadlineNs}, advances the clock to it and returns false. */
     boolean runNextEvent(long deadlineNs) {
         Event event = pendingEvents.peek();
@@ -48,7 +52,7 @@ final class EventQueue {
         if (eventCountAtInstant > MAX_EVENTS_PER_INSTANT) {
             throw new IllegalStateException("livelock: " + eventCountAtInstant + " events ran without time advancing");
         }
-        timeNs = event.timeNs;
+        timeNs = Math.max(timeNs, event.timeNs);
         if (event.action != null) {
             eventCount++;
             event.action.run();

@@ -106,6 +106,11 @@ public final class Simulator {
         tryRunUntil(() -> false, duration);
     }
 
+    /** Advances every clock without running an event, as if all hosts were suspended. The overdue events run next. */
+    public void skipTime(Duration duration) {
+        events.skipTime(duration.toNanos());
+    }
+
     /**
      * Runs until {@code condition}, which is evaluated after every event, is true.
      *

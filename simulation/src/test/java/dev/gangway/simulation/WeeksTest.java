@@ -36,15 +36,12 @@ class WeeksTest {
                             JobSpec.Emit.ON_EVENT,
                             COUNTS_TOPIC)));
 
-    /** All nodes are paused between the rounds, which takes no simulation time. */
     @Test
     void rowsAreExactAfterEightWeeksWithPauses() {
         fixture.submitJob(spec);
         for (int round = 0; round < 15; round++) {
             runRound();
-            fixture.simulator.getHosts().forEach(SimulatedHost::pauseProcess);
-            fixture.simulator.runFor(Duration.ofDays(4));
-            fixture.simulator.getHosts().forEach(SimulatedHost::resumeProcess);
+            fixture.simulator.skipTime(Duration.ofDays(4));
             fixture.awaitJobProgress();
         }
         checkRows();

@@ -19,6 +19,7 @@ public final class ModelConsumers {
     private final Predicate<String> topicFilter;
     private final Set<Integer> topicIds = new HashSet<>();
     private final List<PartitionConsumer> consumers = new ArrayList<>();
+    private boolean finishing;
 
     public ModelConsumers(SimulatedCluster cluster, History history) {
         this(cluster, history, name -> true);
@@ -33,6 +34,7 @@ public final class ModelConsumers {
 
     /** Has every partition read once more, from its start to its end. */
     public void finishReading() {
+        finishing = true;
         consumers.forEach(PartitionConsumer::finishReading);
     }
 
@@ -41,6 +43,9 @@ public final class ModelConsumers {
     }
 
     private void discoverTopics() {
+        if (finishing && isFinished()) {
+            return;
+        }
         cluster.getSimulator().scheduleAction(DISCOVERY_INTERVAL, this::discoverTopics);
         for (TopicInfo topic : cluster.refreshTopology().topics()) {
             if (topic.kind() != TopicKind.CHANGELOG && topicFilter.test(topic.name()) && topicIds.add(topic.id())) {
