@@ -24,6 +24,9 @@ record LoadScenario(Cluster.Shape shape, Workload workload, int producerPauseCou
         implements Scenario {
     private static final long WARM_UP_MS = 8_000;
     private static final long FAULT_GAP_MS = 3_000;
+    /** Their long ids have 30 MB, which exceeds the memory of two loops. */
+    private static final long SPILLING_EVENT_COUNT = 140_000;
+
     private static final int MAX_LOOKUP_SERVER_COUNT = 4;
     private static final long CORRECTION_INTERVAL_MS = 1_000;
 
@@ -174,6 +177,8 @@ record LoadScenario(Cluster.Shape shape, Workload workload, int producerPauseCou
             producers.add(new RecordingProducer(servers, workload, index, seed, monitor, report));
         }
         producers.forEach(Thread::start);
+        long minEventCount = workload.hasLongState() ? SPILLING_EVENT_COUNT : 0;
+        long minEndTime = System.currentTimeMillis() + 1000 * minEventCount / workload.traffic().eventsPerSecond();
         try {
             Thread.sleep(WARM_UP_MS);
             for (int index = 0; index < producerPauseCount; index++) {
@@ -185,7 +190,7 @@ record LoadScenario(Cluster.Shape shape, Workload workload, int producerPauseCou
                 afterFault.run();
                 Thread.sleep(FAULT_GAP_MS);
             }
-            Thread.sleep(WARM_UP_MS / 2);
+            Thread.sleep(Math.max(WARM_UP_MS / 2, minEndTime - System.currentTimeMillis()));
         } finally {
             producers.forEach(RecordingProducer::endSchedule);
         }

@@ -77,6 +77,7 @@ class KafkaRequestFuzzTest {
         if (!fixture.listTopicNames().contains(TOPIC)) {
             fixture.createTopic(TOPIC);
         }
+        fixture.createTopic("created-afterwards");
 
         assertThat(answeredApis).contains(ApiKeys.PRODUCE).isEqualTo(advertisedApis);
         assertThat(fixture.getStatus().shards()).allMatch(shard -> shard.available());

@@ -74,7 +74,10 @@ class WeeksTest {
         fixture.runForSeconds(2);
         List<SimulatedHost> role = Choices.chooseElement(
                 fixture.simulator.getRandom(),
-                List.of(fixture.cluster.getWorkers(), fixture.cluster.getLogNodes(), fixture.cluster.getCoordinators()));
+                List.of(
+                        fixture.cluster.getWorkers(),
+                        fixture.cluster.getLogNodes(),
+                        fixture.cluster.getCoordinators()));
         SimulatedHost host = Choices.chooseElement(fixture.simulator.getRandom(), role.subList(1, role.size()));
         host.killProcess();
         fixture.runForSeconds(1);
