@@ -142,6 +142,7 @@ The [manual](../README.md) describes the present.
 - [feature-check](measurements/feature-check.md): Updates, bridges and the registry in the simulation.
 - [final-check](measurements/final-check.md): The repeated check of the promises.
 - [latency-on-hosts](measurements/latency-on-hosts.md): Where the latency goes on several hosts.
+- [separate-hosts-0.6.0](measurements/separate-hosts-0.6.0.md): The main job on 150 separate hosts.
 - [peers](measurements/peers.md): Comparing with Flink and Kafka Streams.
 - [promise-check-0.3.0](measurements/promise-check-0.3.0.md): The promise check after the redesign.
 - [promise-check-0.4.0](measurements/promise-check-0.4.0.md): The promise check of release 0.4.0.

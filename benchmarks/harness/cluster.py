@@ -3,15 +3,18 @@
 import argparse
 import json
 import subprocess
+import tempfile
 import urllib.error
 import urllib.request
+from contextlib import contextmanager
 from dataclasses import dataclass
 from http import HTTPStatus
 from pathlib import Path
-from typing import Any, Optional
+from typing import Any, Iterator, Optional
 
 from .job_file import find_fields
 
+LAUNCHER = Path(__file__).resolve().parents[2] / "bin/gangway"
 COMMAND_TIMEOUT_S = 600
 STATUS_TIMEOUT_S = 10
 # The part of a log node's disk that the input retains, and that all outputs together retain.
@@ -20,6 +23,14 @@ DISK_SHARE = 0.3
 
 def pin_command(cores: Optional[str], command: list[Any]) -> list[str]:
     return (["taskset", "--cpu-list", cores] if cores else []) + [str(argument) for argument in command]
+
+
+def run_program(*command: Any, input_text: Optional[str] = None) -> str:
+    arguments = [str(argument) for argument in command]
+    result = subprocess.run(arguments, input=input_text, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_S, check=False)
+    if result.returncode != 0:
+        raise RuntimeError(f"'{' '.join(arguments)}' exited with {result.returncode}: {result.stderr.strip() or result.stdout}")
+    return result.stdout
 
 
 def request_job_status(api_addresses: list[str], name: str) -> dict[str, Any]:
@@ -42,11 +53,7 @@ class Cluster:
 
     def run_command(self, *arguments: Any) -> str:
         """Returns the command's stdout. Nodes inherit the CPU affinity of the command that starts them."""
-        command = pin_command(self.cores, [self.launcher, *arguments, "--dir", self.directory])
-        result = subprocess.run(command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_S, check=False)
-        if result.returncode != 0:
-            raise RuntimeError(f"'{' '.join(command)}' exited with {result.returncode}: {result.stderr.strip()}")
-        return result.stdout
+        return run_program(*pin_command(self.cores, [self.launcher, *arguments, "--dir", self.directory]))
 
     def start_log(self, options: argparse.Namespace, topic: str) -> None:
         self.run_command(
@@ -77,5 +84,29 @@ class Cluster:
     def fetch_status(self) -> dict[str, Any]:
         return json.loads(self.run_command("cluster", "status", "--json"))
 
+    def find_pids(self, role: Optional[str] = None) -> dict[str, int]:
+        """By the id of each running node."""
+        return {node["id"]: node["pid"] for node in self.fetch_status()["nodes"] if node["pid"] and role in (None, node["role"])}
+
     def fetch_job_status(self, name: str) -> dict[str, Any]:
         return json.loads(self.run_command("job", "status", name, "--json"))
+
+
+@contextmanager
+def run_small_cluster(*options: str) -> Iterator[Cluster]:
+    """Three log nodes and one worker, in a temporary directory."""
+    with tempfile.TemporaryDirectory(prefix="gangway-") as parent:
+        cluster = Cluster(LAUNCHER, Path(parent, "cluster"), None)
+        try:
+            cluster.run_command("cluster", "start", "--workers=1", "--worker-heap=384m", *options)
+            yield cluster
+        finally:
+            cluster.stop_cluster()
+
+
+@contextmanager
+def serve_input_topic() -> Iterator[tuple[Cluster, str]]:
+    """Yields a small cluster with the topic `input`, and its bootstrap servers."""
+    with run_small_cluster("--coordinators=1", "--log-heap=384m", "--log-disk-limit=1g") as cluster:
+        cluster.run_command("topic", "create", "input", "--partitions=6")
+        yield cluster, cluster.fetch_status()["bootstrap_servers"]

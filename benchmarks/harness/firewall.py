@@ -12,9 +12,9 @@ NAMESPACE_VARIABLE = "GANGWAY_BENCHMARK_IN_NAMESPACE"
 
 
 def enter_network_namespace() -> None:
-    """Starts this program again in a network namespace of its own, so that no rule affects another program."""
+    """Starts this program again in network and mount namespaces of its own, so that no rule or mount affects another program."""
     if NAMESPACE_VARIABLE not in os.environ:
-        os.execvpe("unshare", ["unshare", "--net", sys.executable, *sys.argv], {**os.environ, NAMESPACE_VARIABLE: "1"})
+        os.execvpe("unshare", ["unshare", "--net", "--mount", sys.executable, *sys.argv], {**os.environ, NAMESPACE_VARIABLE: "1"})
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
 
