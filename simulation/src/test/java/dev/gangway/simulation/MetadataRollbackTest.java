@@ -21,6 +21,7 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.simulatedruntime.SimulatedDisk;
 import dev.gangway.simulatedruntime.SimulatedHost;
+import dev.gangway.simulation.check.JobRun;
 import dev.gangway.simulation.check.OutputCheck;
 import dev.gangway.simulation.check.VisibilityCheck;
 import dev.gangway.simulation.client.History;
@@ -267,7 +268,7 @@ class MetadataRollbackTest {
         fixture.awaitJobProgress();
 
         fixture.verifyRecords();
-        new OutputCheck(original, fixture.history).checkRecount();
+        new OutputCheck(JobRun.createUpdated(original, fixture.getJob(JOB)), fixture.history).checkRecount();
     }
 
     /** Only the workers know the newer commits. Their attempt has read offsets that the log assigns again. */

@@ -254,8 +254,7 @@ class PendingRowsTest {
     }
 
     /** One key group of the bootstrap lags when large keys exceed the memory limit. The other stage has no key in those events. */
-    @Test
-    void stageThatIsRemovedWhileItsBootstrapHasFailedGetsItsOtherRowsWhenAddedAgain() {
+    private void failBootstrapOfCards() {
         base.cluster.setMemoryLimit(256 << 10);
         throttleStage(2, 1);
         base.runForSeconds(3);
@@ -268,6 +267,39 @@ class PendingRowsTest {
             base.simulator.runFor(Duration.ofMillis(1));
         }
         assertThat(base.getJob("job").reason()).contains("the added stages have failed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void changeOfAStageWhoseBootstrapHasFailedMixesNoDefinitions(boolean removesFirst) {
+        failBootstrapOfCards();
+        if (removesFirst) {
+            fixture.updateJob(createJob(MERCHANTS));
+        }
+        long updateMs = fixture.getTimeMs();
+        fixture.updateJob(createJob(MERCHANTS, SHORT_CARDS));
+        base.runForSeconds(1);
+        base.cluster.setMemoryLimit(64 << 20);
+        base.cluster.removeSlowKeyGroup();
+        base.cluster.getWorkers().forEach(SimulatedHost::restartProcess);
+        base.runForSeconds(3);
+        fixture.stopSending("job");
+
+        long switchMs = base.getJob("job").history().rowsAfterMs().get("cards");
+        List<String> rows = fixture.readRows("cards");
+        assertThat(switchMs).isBetween(updateMs - 1_000, updateMs);
+        assertThat(rows).allMatch(row -> row.contains("count_1s") == parseWindowEnd(row) > switchMs);
+        assertThat(rows)
+                .filteredOn(row -> row.contains("count_1s") && row.length() < 250)
+                .isEqualTo(fixture.recountRows("card", 1, switchMs));
+        if (!removesFirst) {
+            assertThat(rows).filteredOn(row -> row.length() > 250).hasSize(4_000);
+        }
+    }
+
+    @Test
+    void stageThatIsRemovedWhileItsBootstrapHasFailedGetsItsOtherRowsWhenAddedAgain() {
+        failBootstrapOfCards();
         fixture.updateJob(createJob(MERCHANTS));
         base.runForSeconds(3);
         assertThat(base.getJob("job").coverage()).isEmpty();

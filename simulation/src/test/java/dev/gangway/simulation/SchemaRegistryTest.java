@@ -382,6 +382,23 @@ class SchemaRegistryTest {
     }
 
     @Test
+    void fieldOfARemovedStageStaysInTheSchemaUntilItsCorrectionsEnd() {
+        JobSpec.Window cards = CountingFixture.createWindow("card", "cards");
+        fixture.submitJob(createJob(VERSION_2, cards, CountingFixture.createWindow("terminal", "terminals")));
+        fixture.startSending(() -> sendEvent(VERSION_2));
+        base.runForSeconds(2);
+        fixture.updateJob(createJob(VERSION_2, cards));
+
+        assertThat(base.readRefusal((service, id) ->
+                        service.updateJob(new AdminRequest.UpdateJob(id, createJob(VERSION_1, cards)))))
+                .contains("lacks the field terminal", "earlier rows of terminals");
+        base.runForSeconds(6);
+        fixture.updateJob(createJob(VERSION_1, cards));
+        fixture.stopSending("job");
+        assertEachEventCountedOnce();
+    }
+
+    @Test
     void updateReadsANewFieldOfTheWriters() {
         submitJob();
         fixture.startSending(() -> sendEvent(VERSION_2));

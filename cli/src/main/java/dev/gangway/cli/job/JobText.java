@@ -16,9 +16,12 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.WatermarkHold;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -36,9 +39,28 @@ final class JobText {
     static String formatOutcome(JobStatus job) {
         return "Job " + job.name() + " is " + formatState(job) + "."
                 + describeRenamedCorrections(job)
+                + listSwitches(job).stream()
+                        .map(line -> "\nSwitch: " + line + ".")
+                        .collect(Collectors.joining())
                 + job.coverage().stream()
                         .map(limit -> "\nCoverage: " + limit.detail() + ".")
                         .collect(Collectors.joining());
+    }
+
+    /** The last change of each topic's definition. */
+    private static List<String> listSwitches(JobStatus job) {
+        Map<String, Long> endsMsByTopic = new TreeMap<>();
+        job.history()
+                .formerWindows()
+                .forEach(former -> endsMsByTopic.put(former.window().output(), former.throughMs()));
+        List<String> lines = new ArrayList<>();
+        endsMsByTopic.forEach((topic, endMs) -> {
+            if (endMs < Watermarks.MAX) {
+                lines.add("the former definition of " + topic + " ends at window_end " + endMs + " ("
+                        + formatWatermark(endMs) + ")");
+            }
+        });
+        return lines;
     }
 
     private static String describeRenamedCorrections(JobStatus job) {
@@ -121,6 +143,7 @@ final class JobText {
                 summary.addRow("Succession:", DataLossText.formatSuccession(succession));
             }
         }
+        listSwitches(job).forEach(line -> summary.addRow("Switch:", line));
         job.coverage().forEach(limit -> summary.addRow("Coverage:", limit.detail()));
         JobStatus.WatermarkHolder holder = job.watermarkHolder();
         if (holder != null) {

@@ -46,7 +46,8 @@ public final class FormerStages {
             } else if (!window.equals(update)) {
                 // A job that has started again has the rows up to its start.
                 long endMs = stage.bootstrapping() ? watermark : Math.max(watermark, running.startMs());
-                formerWindows.add(new FormerWindow(window, endMs, update == null));
+                formerWindows.add(
+                        new FormerWindow(window, window.findRowTime(stage.correctionsStart()), endMs, update == null));
                 if (update == null) {
                     stages.add(stage);
                 }
@@ -121,8 +122,9 @@ public final class FormerStages {
     }
 
     /**
-     * The former stages that will write nothing more. Removing a stage is the remedy for a failed bootstrap, so its former
-     * stages end where it has failed. A backfill keeps its former stages for the live job that may continue it.
+     * The former stages that will write nothing more. Removing a stage is the remedy for a failed bootstrap, so such a stage
+     * ends where it has failed. One that is replaced waits, since its partitions would switch at different times.
+     * A backfill keeps its former stages for the live job that may continue it.
      */
     public static List<Stage> listObsoleteStages(Job job, List<Job> bootstraps) {
         JobDefinition definition = job.definition();
@@ -136,7 +138,9 @@ public final class FormerStages {
                             : job.findEmittedWatermark();
                     long endMs = findEndMs(definition, stage);
                     return window.findRowTime(stage.correctionsStart()) >= endMs
-                            || (bootstrap != null && bootstrap.state() == JobState.FAILED)
+                            || (bootstrap != null
+                                    && bootstrap.state() == JobState.FAILED
+                                    && !job.spec().hasWindowTopic(window.outputTopic()))
                             || (stage.isRetired() && !mayBeCorrected(job.spec(), window, endMs, watermark));
                 })
                 .toList();
@@ -150,17 +154,12 @@ public final class FormerStages {
     static void deleteObsoleteStages(Transaction transaction, Job job, long timeMs) {
         List<Job> bootstraps = transaction.getMetadata().listBootstraps(job);
         List<Stage> obsoleteStages = listObsoleteStages(job, bootstraps);
-        JobDefinition old = job.definition();
+        obsoleteStages.forEach(stage -> transaction.addChange(new Change.DeleteTopic(stage.changelogTopicId())));
+        // The record of a removed topic keeps its start, since rows may be missing from there on.
+        JobDefinition old = retireStages(job.definition(), obsoleteStages::contains);
         List<FormerWindow> formerWindows = new ArrayList<>(old.spec().formerWindows());
-        for (Stage stage : obsoleteStages) {
-            transaction.addChange(new Change.DeleteTopic(stage.changelogTopicId()));
-            if (!stage.isRetired()) {
-                // The next stage of the topic writes the rows that are missing in its range.
-                formerWindows.removeAll(old.spec().listFormerWindows(stage.stageId()));
-            }
-        }
         List<Stage> stages = old.stages().stream()
-                .filter(stage -> !obsoleteStages.contains(stage))
+                .filter(stage -> obsoleteStages.stream().noneMatch(other -> other.stageId() == stage.stageId()))
                 .toList();
         long watermark = transaction.getMetadata().findCompleteWatermark(job);
         formerWindows
@@ -173,7 +172,9 @@ public final class FormerStages {
         transaction.addChange(new Change.DefineJob(
                 job.id(),
                 old.replaceStageLists(
-                        old.spec().replaceFormerWindows(List.copyOf(formerWindows)), stages, old.removedStages()),
+                        old.spec().replaceFormerWindows(List.copyOf(formerWindows)),
+                        stages,
+                        job.definition().removedStages()),
                 timeMs));
     }
 

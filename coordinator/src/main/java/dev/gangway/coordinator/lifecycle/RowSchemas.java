@@ -28,8 +28,9 @@ public final class RowSchemas {
      * Refuses {@code update} unless the consumers of {@code topic} can decode its rows like the earlier ones. A JSON row names its
      * fields, and so does the schema id of an Avro row.
      */
-    public static void requireCompatibleRows(Topic topic, JobSpec job, JobSpec.Window update) {
-        String oldText = topic.schema() == null ? null : topic.schema().schema();
+    public static void requireCompatibleRows(
+            String topic, @Nullable TopicSchema topicSchema, JobSpec job, JobSpec.Window update) {
+        String oldText = topicSchema == null ? null : topicSchema.schema();
         String newText = OutputSchemas.buildCountSchema(job, update).schema();
         if (oldText == null || newText == null) {
             return;
@@ -42,8 +43,7 @@ public final class RowSchemas {
         if (problem != null) {
             throw new AdminException(
                     AdminError.Kind.INVALID,
-                    "the rows of topic " + topic.info().name() + " cannot change: " + problem
-                            + "; give the stage a new output");
+                    "the rows of topic " + topic + " cannot change: " + problem + "; give the stage a new output");
         }
     }
 

@@ -157,7 +157,7 @@ public final class StageBootstraps {
     }
 
     /** Whether an update of {@code parent} has replaced or removed a stage of the bootstrap. */
-    public static boolean hasFormerStage(Job parent, Job bootstrap) {
+    private static boolean hasFormerStage(Job parent, Job bootstrap) {
         return bootstrap.spec().windows().stream()
                 .anyMatch(window -> parent.spec().findWindow(window.stageId()) == null);
     }

@@ -316,8 +316,10 @@ public final class SwitchSupervisor {
         long nowMs = clock.getWallClockMs();
         List<Job> copies = store.getProposed().listCopies(job);
 
-        if (bootstrap.state() == JobState.FAILED && StageBootstraps.hasFormerStage(job, bootstrap)) {
-            // It continues once its former stages are deleted.
+        if (bootstrap.state() == JobState.FAILED
+                && !bootstrap.spec().windows().stream()
+                        .allMatch(window -> job.spec().hasWindowTopic(window.outputTopic()))) {
+            // It continues once the removed stages are deleted.
             return null;
         }
         Execution execution = executor.findExecution(bootstrap);

@@ -7,6 +7,7 @@ import dev.gangway.coordinator.metadata.Fence;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.admin.WindowEntry;
 import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.FormerWindow;
 import dev.gangway.protocol.job.JobSpec;
@@ -14,6 +15,7 @@ import dev.gangway.protocol.job.UpdateHistory;
 import dev.gangway.protocol.job.Watermarks;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -138,6 +140,9 @@ final class JobCoverage {
             if (rowTime > requireNonNullElse(continuedAtMs, Watermarks.MIN)) {
                 rowsAfterMs.put(window.outputTopic(), rowTime);
             }
+            job.spec().formerWindows().stream()
+                    .filter(former -> former.window().outputTopic().equals(window.outputTopic()))
+                    .forEach(former -> rowsAfterMs.merge(window.outputTopic(), former.endMs(), Math::max));
         }
         return new JobStatus.History(
                 updates.outOfOrderness(),
@@ -145,7 +150,24 @@ final class JobCoverage {
                 updates.liveFromMs(),
                 decoding.readsOutput(),
                 rowsAfterMs,
-                job.spec().source().schema());
+                job.spec().source().schema(),
+                describeFormerWindows(job.spec()));
+    }
+
+    /** Omits a definition that an update has replaced before its first window end. */
+    private static List<JobStatus.FormerWindow> describeFormerWindows(JobSpec spec) {
+        List<JobStatus.FormerWindow> formerWindows = new ArrayList<>();
+        Map<String, Long> endsMsByTopic = new HashMap<>();
+        for (FormerWindow former : spec.formerWindows()) {
+            String topic = former.window().outputTopic();
+            long afterMs = Math.max(former.startMs(), endsMsByTopic.getOrDefault(topic, Watermarks.MIN));
+            if (afterMs < former.endMs()) {
+                formerWindows.add(
+                        new JobStatus.FormerWindow(afterMs, former.endMs(), WindowEntry.createEntry(former.window())));
+                endsMsByTopic.put(topic, former.endMs());
+            }
+        }
+        return formerWindows;
     }
 
     /** Every stage that an update has added or resized has a higher id. A topic that was deleted since may be left out. */

@@ -18,10 +18,12 @@ import dev.gangway.protocol.admin.OutputSchemas;
 import dev.gangway.protocol.admin.TopicSchema;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.job.FormerWindow;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Creates the topics and shards of a new or updated job. A refusal is an {@link AdminException}. */
 public final class JobDefinitions {
@@ -174,12 +176,10 @@ public final class JobDefinitions {
             ChainedJobs.requireNoReader(transaction.getMetadata(), removed.outputTopicId());
             removedStages.remove(removed);
             stage = createWindowStage(
-                    window,
-                    removed.outputTopicId(),
-                    window.findWindowStart(removed.window().findRowTime(removed.historyStart())));
+                    window, removed.outputTopicId(), window.findWindowStart(findContinuationMs(removed, window)));
 
             Topic topic = transaction.getMetadata().getTopic(removed.outputTopicId());
-            RowSchemas.requireCompatibleRows(topic, spec, window);
+            RowSchemas.requireCompatibleRows(window.outputTopic(), topic.schema(), spec, window);
             transaction.addChange(
                     new Change.PutTopic(topic.replaceSchema(OutputSchemas.buildCountSchema(spec, window))));
         }
@@ -189,6 +189,18 @@ public final class JobDefinitions {
         return spec.source().mode() != JobSpec.Mode.BACKFILL
                 ? stage.replaceHistory(stage.historyStart(), true)
                 : stage.replaceHistory(JobDefinition.Stage.NEXT_SWITCH, false);
+    }
+
+    /** A stage that was removed after a failure lacks some rows of its range. Only an equal definition may write those. */
+    private long findContinuationMs(JobDefinition.RemovedStage removed, JobSpec.Window window) {
+        return spec.formerWindows().stream()
+                .filter(former -> former.window().outputTopic().equals(window.outputTopic())
+                        && !former.window()
+                                .equals(window.replaceStageId(former.window().stageId())))
+                .flatMap(former ->
+                        Stream.ofNullable(spec.findStageEnd(former.window().stageId())))
+                .mapToLong(FormerWindow::endMs)
+                .reduce(removed.window().findRowTime(removed.historyStart()), Math::max);
     }
 
     private static int findLastStageId(JobSpec spec, int earlierStageId) {

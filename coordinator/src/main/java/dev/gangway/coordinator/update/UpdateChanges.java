@@ -66,7 +66,7 @@ public final class UpdateChanges {
             changes.add("replace source.schema");
         }
         for (JobSpec.Window window : old.spec().windows()) {
-            if (findWindow(update, window.outputTopic()) == null) {
+            if (!update.spec().hasWindowTopic(window.outputTopic())) {
                 changes.add("remove " + describeWindow(window) + "; the topic and its rows stay");
             }
         }

@@ -183,7 +183,7 @@ final class StatusFixtures {
                 restartTimeMs - 60_000,
                 null,
                 List.of(),
-                new JobStatus.History(List.of(), List.of(), null, false, Map.of(), null),
+                new JobStatus.History(List.of(), List.of(), null, false, Map.of(), null, List.of()),
                 name + "-input",
                 stages,
                 null,

@@ -86,8 +86,9 @@ public record JobStatus(
      * @param retention likewise, by effective time
      * @param liveFromMs where the rows of the backfill end that the job continues
      * @param readsOutput whether another job writes the input
-     * @param rowsAfterMs by output topic: its current stage writes the rows after this {@code window_end}
+     * @param rowsAfterMs by output topic: its current definition applies to the rows after this {@code window_end}
      * @param schema the Avro schema that the job reads, which may be its topic's; null for JSON
+     * @param formerWindows the definitions of the window stages before their updates, oldest first
      */
     public record History(
             List<FormerValue> maxOutOfOrderness,
@@ -95,7 +96,11 @@ public record JobStatus(
             @Nullable Long liveFromMs,
             boolean readsOutput,
             Map<String, Long> rowsAfterMs,
-            @Nullable String schema) {}
+            @Nullable String schema,
+            List<FormerWindow> formerWindows) {}
+
+    /** A definition of the rows with a {@code window_end} after {@code afterMs} and up to {@code throughMs}, and of their corrections. */
+    public record FormerWindow(long afterMs, long throughMs, WindowEntry window) {}
 
     /**
      * A limit of the rows of a job, or of one of its stages.

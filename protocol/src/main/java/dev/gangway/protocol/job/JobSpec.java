@@ -235,6 +235,7 @@ public record JobSpec(
                                 former.window()
                                         .replaceOutputTopic(renameTopic.apply(
                                                 former.window().outputTopic())),
+                                former.startMs(),
                                 former.endMs(),
                                 former.endsStage()))
                         .toList());
@@ -339,6 +340,10 @@ public record JobSpec(
                 .filter(window -> window.stageId() == stageId)
                 .findFirst()
                 .orElse(null);
+    }
+
+    public boolean hasWindowTopic(String topic) {
+        return windows.stream().anyMatch(window -> window.outputTopic().equals(topic));
     }
 
     /** The former definitions of one stage, oldest first. */

@@ -1,7 +1,12 @@
 package dev.gangway.coordinator.metadata;
 
 import dev.gangway.coordinator.lifecycle.JobSwitches;
+import dev.gangway.coordinator.update.JobDefinitions;
+import dev.gangway.coordinator.update.JobUpdates;
+import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.job.DecodingRules;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.simulation.cluster.ConsensusGroup;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +44,23 @@ public final class FormerRules {
             Transaction transaction = new Transaction(metadata);
             transaction.addChange(new Change.DefineJob(job.id(), change.apply(job.definition()), 0));
             JobSwitches.fenceJob(transaction, job, null, "upgrading");
+            return MetadataCodec.encodeValue(new Command(1, metadata.getLastCommandId(), transaction.getChanges()));
+        });
+    }
+
+    /** Commits an update to {@code file} whose switch has no end watermark, as release 0.5.0 stored it during a bootstrap. */
+    public static void addUnboundedSwitch(ConsensusGroup consensus, JobSpec file) {
+        consensus.injectCommand(commands -> {
+            Metadata metadata = replayCommands(commands);
+            Job job = Objects.requireNonNull(metadata.findJob(file.name()));
+            Transaction transaction = new Transaction(metadata);
+            transaction.addChange(new Change.UpdateFence(
+                    job.id(), Long.MAX_VALUE, new Fence.Switch(job.definition(), null, 0, Watermarks.MIN)));
+            Job switching = transaction.getMetadata().getJob(job.id());
+            JobSpec spec = JobUpdates.mergeUpdate(job.definition(), new AdminRequest.UpdateJob("update", file));
+            transaction.addChange(
+                    new Change.DefineJob(job.id(), JobDefinitions.redefineJob(transaction, switching, spec), 0));
+
             return MetadataCodec.encodeValue(new Command(1, metadata.getLastCommandId(), transaction.getChanges()));
         });
     }

@@ -1,34 +1,36 @@
 package dev.gangway.simulation.check;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
+import dev.gangway.protocol.admin.AdminJson;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.job.Expression;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.UpdatedDuration;
 import dev.gangway.protocol.job.WindowRules;
-import dev.gangway.protocol.registry.SchemaPrefix;
 import dev.gangway.simulation.client.AvroVersions;
 import dev.gangway.simulation.cluster.SimulatedSchemaRegistry;
-import dev.gangway.simulation.scenario.JobShapes;
 import dev.gangway.verifier.format.RegistrySchemas;
 import dev.gangway.verifier.job.Condition;
 import dev.gangway.verifier.job.Corrections;
 import dev.gangway.verifier.job.DurationHistory;
 import dev.gangway.verifier.job.Job;
 import dev.gangway.verifier.job.JobHistory;
+import dev.gangway.verifier.job.JobReader;
+import dev.gangway.verifier.job.RowRange;
 import dev.gangway.verifier.job.Rules;
-import dev.gangway.verifier.recount.LogRecord;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the verifier must know about a job.
  *
+ * @param submitted its first file
  * @param file of its last update, without the added stage
  * @param updates from its status
  * @param registry null if values have no schema id
@@ -48,32 +50,35 @@ public record JobRun(
         return new JobRun(
                 spec,
                 spec,
-                new JobStatus.History(List.of(), List.of(), null, false, Map.of(), null),
+                new JobStatus.History(List.of(), List.of(), null, false, Map.of(), null, List.of()),
                 null,
                 false,
                 spec.corrections(),
                 Long.MAX_VALUE);
     }
 
-    /** The topic of the stage that has got new sizes, if one has. */
-    @Nullable
-    String findResizedTopic() {
-        return file.windows().stream()
-                .filter(window -> !submitted.windows().contains(window))
-                .map(JobSpec.Window::outputTopic)
-                .findFirst()
-                .orElse(null);
+    /** A JSON or raw Avro job that has had {@code file} since its last update. */
+    public static JobRun createUpdated(JobSpec file, JobStatus status) {
+        return new JobRun(file, file, status.history(), null, false, status.corrections(), status.committedWatermark());
     }
 
-    boolean hasNewSizes(LogRecord row) {
-        byte[] value = row.value();
-        return (registry == null
-                        ? new String(value, ISO_8859_1)
-                        : registry.getSchema(SchemaPrefix.readId(value, 0, value.length)))
-                .contains(JobShapes.RESIZED_COUNT_FIELD);
+    /** Each definition of a topic begins where the previous one ends, whatever else the status says of its start. */
+    Job convertJob() {
+        Job job = convertFile(file);
+        List<Job.Window> windows = new ArrayList<>();
+        List<Job.Window> formerWindows =
+                JobReader.readFormerWindows(job, AdminJson.createMapper().valueToTree(updates));
+        Map<String, Long> endsMsByTopic = new HashMap<>();
+        Stream.concat(formerWindows.stream(), job.windows().stream()).forEach(window -> {
+            long throughMs = window.range().throughMs();
+            Long afterMs = endsMsByTopic.put(window.outputTopic(), throughMs);
+            windows.add(
+                    window.replaceRange(new RowRange(Objects.requireNonNullElse(afterMs, Long.MIN_VALUE), throughMs)));
+        });
+        return job.replaceWindows(windows);
     }
 
-    Job convertJob(JobSpec spec, Map<String, JobHistory.RowRange> rowRanges) {
+    private Job convertFile(JobSpec spec) {
         JobSpec.Source source = spec.source();
         JobSpec.Deduplicate deduplicate = spec.deduplicate();
         Schema schema = source.schema() == null ? null : new Schema.Parser().parse(source.schema());
@@ -111,7 +116,7 @@ public record JobRun(
                                 new DurationHistory(
                                         corrections.maxLatenessMs(), convertValues(corrections.formerMaxLateness())),
                                 committedWatermark),
-                convertHistory(rowRanges));
+                convertHistory());
     }
 
     private static Rules convertRules(WindowRules rules, @Nullable Schema schema) {
@@ -145,13 +150,12 @@ public record JobRun(
         return Condition.parseSql(expression == null ? null : expression.formatSql());
     }
 
-    private JobHistory convertHistory(Map<String, JobHistory.RowRange> rowRanges) {
+    private JobHistory convertHistory() {
         return new JobHistory(
                 convertValues(updates.maxOutOfOrderness()),
                 convertValues(updates.retention()),
                 Objects.requireNonNullElse(updates.liveFromMs(), Long.MIN_VALUE),
-                updates.readsOutput(),
-                rowRanges);
+                updates.readsOutput());
     }
 
     private static List<DurationHistory.FormerValue> convertValues(List<UpdatedDuration.FormerValue> values) {

@@ -12,7 +12,7 @@ import dev.gangway.simulation.client.History;
 import dev.gangway.simulation.scenario.JobShapes;
 import dev.gangway.verifier.format.RecordDecoder;
 import dev.gangway.verifier.job.Job;
-import dev.gangway.verifier.job.JobHistory.RowRange;
+import dev.gangway.verifier.job.RowRange;
 import dev.gangway.verifier.recount.LogRecord;
 import dev.gangway.verifier.recount.LookupAnswer;
 import dev.gangway.verifier.recount.Recount;
@@ -42,7 +42,7 @@ public final class OutputCheck {
         this.run = run;
         this.history = history;
         spec = run.file();
-        job = run.convertJob(spec, Map.of());
+        job = run.convertJob();
     }
 
     public void checkOutput(JobStatus status, VisibilityCheck visibility) {
@@ -63,7 +63,7 @@ public final class OutputCheck {
                                 ? row.timestampMs()
                                 : RowTimes.parseException(row).path("watermark").asLong()));
         for (Job.Window window : job.windows()) {
-            RecordDecoder decoder = createTimeDecoder(window.outputTopic());
+            RecordDecoder decoder = job.createTimeDecoder(window.outputTopic());
             visibility.checkTopic(history, window.outputTopic(), row -> RowTimes.readTime(decoder, row));
         }
         if (status.stages().stream()
@@ -92,38 +92,16 @@ public final class OutputCheck {
 
     /** Each definition of a stage has its part of the topic. */
     public void checkRecount() {
-        String topic = run.findResizedTopic();
-        if (topic == null) {
-            checkRecount(job);
-            return;
-        }
-        long switchMs = run.updates().rowsAfterMs().get(topic);
-        require(
-                history.listRecords(topic).stream()
-                        .allMatch(row -> run.hasNewSizes(row) == (row.timestampMs() > switchMs)),
-                "the rows of topic=%s do not change their sizes at switchMs=%d",
-                topic,
-                switchMs);
-        JobSpec former = spec.replaceStages(
-                spec.name(), spec.deduplicate(), run.submitted().windows());
-        checkRecount(run.convertJob(former, Map.of(topic, new RowRange(Long.MIN_VALUE, switchMs))));
-        checkRecountAfter(topic, switchMs);
+        checkRecount(job);
     }
 
     /** Compares the rows of {@code topic} after {@code rowsAfterMs}, and all rows of the other topics. */
     public void checkRecountAfter(String topic, long rowsAfterMs) {
-        checkRecount(run.convertJob(spec, Map.of(topic, new RowRange(rowsAfterMs, Long.MAX_VALUE))));
-    }
-
-    /** Reads no count of a stage whose rows have had several sizes. */
-    private RecordDecoder createTimeDecoder(String topic) {
-        if (!topic.equals(run.findResizedTopic())) {
-            return job.createTimeDecoder(topic);
-        }
-        Job.Window window = job.findWindow(topic);
-        return job.replaceWindows(List.of(
-                        new Job.Window(window.keyField(), List.of(), List.of(), window.slideMs(), false, topic)))
-                .createTimeDecoder(topic);
+        checkRecount(job.replaceWindows(job.windows().stream()
+                .map(window -> window.outputTopic().equals(topic)
+                        ? window.replaceRange(new RowRange(rowsAfterMs, Long.MAX_VALUE))
+                        : window)
+                .toList()));
     }
 
     private LogRecord markProgress(LogRecord record) {
@@ -139,7 +117,7 @@ public final class OutputCheck {
                 .flatMap(topic -> removeMissingKeyRows(history.listRecords(topic)).stream())
                 .map(this::markProgress)
                 .toList();
-        RecountResult result = Recount.checkRecords(definition, records, listLookupAnswers(definition));
+        RecountResult result = Recount.checkRecords(definition, records, listLookupAnswers());
         require(
                 result.isExact(),
                 "the rows or lookups of job=%s differ from the recount: %s",
@@ -149,11 +127,11 @@ public final class OutputCheck {
     }
 
     /** The added stage has only even keys, and for those it answers as the first stage does. */
-    private List<LookupAnswer> listLookupAnswers(Job definition) {
+    private List<LookupAnswer> listLookupAnswers() {
         return history.getLookupAnswers().stream()
                 .map(answer -> answer.topic().equals(JobShapes.getAddedTopic(spec))
                         ? new LookupAnswer(
-                                definition.windows().get(0).outputTopic(),
+                                spec.windows().get(0).outputTopic(),
                                 answer.key(),
                                 answer.json().replace(JobShapes.EVEN_KEY_PREFIX, ""))
                         : answer)
@@ -217,7 +195,7 @@ public final class OutputCheck {
      * @param mayHaveGaps whether earlier rows may be missing after its first row
      */
     private void checkAddedWindow(long stageStartMs, long announcedFirstRowMs, boolean mayHaveGaps) {
-        String originalTopic = job.windows().get(0).outputTopic();
+        String originalTopic = spec.windows().get(0).outputTopic();
         RecordDecoder decoder = job.createTimeDecoder(originalTopic);
         List<LogRecord> addedRows = history.listRecords(JobShapes.getAddedTopic(spec)).stream()
                 .map(OutputCheck::removeKeyPrefix)
@@ -227,7 +205,7 @@ public final class OutputCheck {
         }
         long lastAllowedStartMs = Math.min(stageStartMs, Recount.END_MS)
                 + JobShapes.MAX_WINDOW_MS
-                + job.windows().get(0).slideMs();
+                + spec.windows().get(0).slideMs();
         long firstWindowEnd = addedRows.stream()
                 .filter(row -> !mayHaveGaps)
                 .mapToLong(LogRecord::timestampMs)
@@ -251,7 +229,7 @@ public final class OutputCheck {
                         Long.parseLong(text.substring(0, text.indexOf(' '))) >= firstWindowEnd || added.contains(text))
                 .toList();
         require(
-                originalTopic.equals(run.findResizedTopic()) || added.equals(expected),
+                job.listWindows(originalTopic).size() > 1 || added.equals(expected),
                 "the added stage of job=%s has correctionCount=%d, which differ from the expected %d",
                 spec.name(),
                 added.size(),
@@ -271,12 +249,12 @@ public final class OutputCheck {
     }
 
     private static boolean hasEvenKey(LogRecord row) {
-        return Long.parseLong(new String(row.key(), ISO_8859_1).replaceAll("\\D", "")) % 2 == 0;
+        return Long.parseLong(new String(row.key(), ISO_8859_1).replaceFirst("\\D*(\\d+).*", "$1")) % 2 == 0;
     }
 
     /** A row's timestamp is its own time, and so does not depend on the batch that it was written in. */
     private void checkTimestamps(String topic, VisibilityCheck visibility) {
-        RecordDecoder decoder = createTimeDecoder(topic);
+        RecordDecoder decoder = job.createTimeDecoder(topic);
         if (job.findWindow(topic) != null) {
             history.listRecords(topic).forEach(row -> requireTimestamp(row, RowTimes.readTime(decoder, row)));
             return;

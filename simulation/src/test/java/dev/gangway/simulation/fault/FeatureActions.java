@@ -10,6 +10,7 @@ import dev.gangway.simulation.cluster.SimulatedCluster;
 import dev.gangway.simulation.scenario.Features;
 import dev.gangway.simulation.scenario.Features.Feature;
 import dev.gangway.simulation.scenario.JobShapes;
+import dev.gangway.simulation.scenario.RuleUpdates;
 import dev.gangway.simulation.scenario.Scenario;
 import java.time.Duration;
 import java.util.function.UnaryOperator;
@@ -50,6 +51,9 @@ public final class FeatureActions {
         if (scenario.hasFeature(Feature.SIZES_UPDATE)) {
             scheduleEdit(JobShapes::resizeLastWindow);
         }
+        if (scenario.hasFeature(Feature.RULE_UPDATES)) {
+            scheduleRuleUpdates();
+        }
         if (scenario.hasFeature(Feature.SCHEMA_UPDATE)) {
             scheduleEdit(job -> job.replaceSource(job.source()
                     .replaceSchema(
@@ -62,6 +66,17 @@ public final class FeatureActions {
                 scheduleRegistryState(start, false);
                 scheduleRegistryState(start.plusMillis(random.nextInt(chooseInt(random, 500, 4_000, 20_000))), true);
             }
+        }
+    }
+
+    private void scheduleRuleUpdates() {
+        RandomGenerator choices = Features.createRandom(cluster.getSimulator().getSeed(), "rules");
+        boolean namesFields = scenario.getFormat() == JobSpec.Format.JSON || scenario.hasFeature(Feature.REGISTRY);
+        for (int count = choices.nextInt(1, 7); count > 0; count--) {
+            operator.scheduleEdit(
+                    Duration.ofMillis(choices.nextLong(scenario.faultPeriodMs())),
+                    scenario.jobs().get(0).name(),
+                    job -> RuleUpdates.changeRules(job, choices, namesFields));
         }
     }
 

@@ -27,7 +27,9 @@ public final class Features {
         DURATION_UPDATES,
         SIZES_UPDATE,
         SCHEMA_UPDATE,
-        CONTINUED_BACKFILL
+        CONTINUED_BACKFILL,
+        /** The last stage gets another {@code having}, {@code where} or aggregate, several times. */
+        RULE_UPDATES
     }
 
     private Features() {}
@@ -41,10 +43,14 @@ public final class Features {
     static Set<Feature> drawFeatures(long seed, List<JobSpec> jobs, boolean allowsRestarts) {
         RandomGenerator random = createRandom(seed, "features");
         Set<Feature> features = EnumSet.noneOf(Feature.class);
+        if (choosePercent(createRandom(seed, "rule updates"), FEATURE_PERCENT)
+                && isApplicable(Feature.RULE_UPDATES, jobs, features, allowsRestarts)) {
+            features.add(Feature.RULE_UPDATES);
+        }
         if (random.nextBoolean()) {
             return features;
         }
-        for (Feature feature : Feature.values()) {
+        for (Feature feature : EnumSet.complementOf(EnumSet.of(Feature.RULE_UPDATES))) {
             if (choosePercent(random, feature == Feature.CONTINUED_BACKFILL ? 80 : FEATURE_PERCENT)
                     && isApplicable(feature, jobs, features, allowsRestarts)) {
                 features.add(feature);
@@ -82,6 +88,7 @@ public final class Features {
             case DURATION_UPDATES -> allowsRestarts;
             case SIZES_UPDATE ->
                 allowsRestarts && !first.windows().isEmpty() && (!avro || earlier.contains(Feature.REGISTRY));
+            case RULE_UPDATES -> allowsRestarts && !first.windows().isEmpty();
             case SCHEMA_UPDATE -> allowsRestarts && avro;
             // The producers of both topics write the same fields.
             case CONTINUED_BACKFILL ->

@@ -63,8 +63,8 @@ public record Scenario(
         // A later job starts at the earliest retained offset, which the recount knows only if nothing is deleted.
         long inputRetentionMs = !hasSecondLiveJob && random.nextBoolean() ? 2_000 : TimeUnit.DAYS.toMillis(1);
         Set<Features.Feature> features = Features.drawFeatures(seed, jobs, !failoverOnly);
-        if (features.contains(Features.Feature.BRIDGE) || features.contains(Features.Feature.SIZES_UPDATE)) {
-            // Only consumers record the bridge's input, and new sizes are computed from retained input.
+        if (features.contains(Features.Feature.BRIDGE) || replacesStages(features)) {
+            // Only consumers record the bridge's input, and a replaced stage is computed from retained input.
             inputRetentionMs = TimeUnit.DAYS.toMillis(1);
         }
         ClusterShape shape = ClusterShape.generateShape(random, jobs, failoverOnly);
@@ -89,6 +89,10 @@ public record Scenario(
                 features);
     }
 
+    private static boolean replacesStages(Set<Features.Feature> features) {
+        return features.contains(Features.Feature.SIZES_UPDATE) || features.contains(Features.Feature.RULE_UPDATES);
+    }
+
     public boolean hasFeature(Features.Feature feature) {
         return features.contains(feature);
     }
@@ -96,7 +100,7 @@ public record Scenario(
     /** The check of an added stage needs the first stage unchanged, and a backfill continues only with its stages. */
     public boolean allowsAddedWindow(JobSpec job) {
         return job.equals(jobs.get(0))
-                ? !hasFeature(Features.Feature.SIZES_UPDATE) || job.windows().size() > 1
+                ? !replacesStages(features) || job.windows().size() > 1
                 : !hasFeature(Features.Feature.CONTINUED_BACKFILL);
     }
 
@@ -111,7 +115,8 @@ public record Scenario(
     }
 
     public boolean hasRules() {
-        return jobs.stream().flatMap(job -> job.windows().stream()).anyMatch(JobSpec.Window::hasRules);
+        return hasFeature(Features.Feature.RULE_UPDATES)
+                || jobs.stream().flatMap(job -> job.windows().stream()).anyMatch(JobSpec.Window::hasRules);
     }
 
     public boolean hasBackfill() {

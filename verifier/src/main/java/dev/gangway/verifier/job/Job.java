@@ -10,7 +10,11 @@ import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
-/** The parts of a job file that determine its output rows, and its updates. */
+/**
+ * The parts of a job file that determine its output rows, and its updates.
+ *
+ * @param windows each definition of a topic is a stage of the recount. Those of one topic are in the order of their ranges
+ */
 public record Job(
         Source source,
         @Nullable Deduplicate deduplicate,
@@ -89,7 +93,8 @@ public record Job(
             long slideMs,
             boolean emitsEveryWindow,
             String outputTopic,
-            Rules rules) {
+            Rules rules,
+            RowRange range) {
         /** A stage that only counts. */
         public Window(
                 String keyField,
@@ -99,6 +104,22 @@ public record Job(
                 boolean emitsEveryWindow,
                 String outputTopic) {
             this(keyField, sizesMs, countFields, slideMs, emitsEveryWindow, outputTopic, Rules.NONE);
+        }
+
+        /** A stage that defines all rows of its topic. */
+        public Window(
+                String keyField,
+                List<Long> sizesMs,
+                List<String> countFields,
+                long slideMs,
+                boolean emitsEveryWindow,
+                String outputTopic,
+                Rules rules) {
+            this(keyField, sizesMs, countFields, slideMs, emitsEveryWindow, outputTopic, rules, RowRange.ALL);
+        }
+
+        public Window replaceRange(RowRange newRange) {
+            return new Window(keyField, sizesMs, countFields, slideMs, emitsEveryWindow, outputTopic, rules, newRange);
         }
 
         public boolean hasRules() {
@@ -190,13 +211,6 @@ public record Job(
         return new Job(source, deduplicate, windows, exceptionsTopic, newCorrections, history);
     }
 
-    /** The corrections of {@code window} are compared up to this time. A stage that an update has replaced has no later ones. */
-    public long findLastRoundMs(Window window) {
-        return Math.min(
-                corrections == null ? Long.MIN_VALUE : corrections.throughMs(),
-                history.findRowRange(window.outputTopic()).throughMs());
-    }
-
     /** Returns for how long an event affects the rows. */
     public long findStateDurationMs() {
         return findRetentionMs()
@@ -211,6 +225,17 @@ public record Job(
     /** Returns a decoder of the input or of a row topic, for reading the time of its records. */
     public RecordDecoder createTimeDecoder(String topic) {
         Window window = findWindow(topic);
+        if (window != null && listWindows(topic).size() > 1 && (source.schema() == null || source.registry() != null)) {
+            // Rows that name their fields may have other results under each definition.
+            window = new Window(
+                    window.keyField(),
+                    List.of(),
+                    List.of(),
+                    window.slideMs(),
+                    false,
+                    topic,
+                    window.rules().retainKey());
+        }
         RecordDecoder decoder = window == null
                 ? Decoders.createEventDecoder(source.schema(), List.of(), source.eventTimeField())
                 : RowFormat.createFormat(source.schema(), window).createDecoder();
@@ -232,7 +257,7 @@ public record Job(
         if (uniqueTopic != null) {
             topics.add(uniqueTopic);
         }
-        windows.forEach(window -> topics.add(window.outputTopic()));
+        windows.stream().map(Window::outputTopic).distinct().forEach(topics::add);
         return topics;
     }
 
@@ -243,11 +268,26 @@ public record Job(
                 .toList();
     }
 
-    /** Returns the window stage that writes {@code topic}, or null. */
-    public @Nullable Window findWindow(String topic) {
+    /** Returns the definitions of {@code topic}, oldest first. */
+    public List<Window> listWindows(String topic) {
         return windows.stream()
                 .filter(window -> window.outputTopic().equals(topic))
-                .findFirst()
-                .orElse(null);
+                .toList();
+    }
+
+    /** Returns the current definition of {@code topic}, or null if no window stage writes it. */
+    public @Nullable Window findWindow(String topic) {
+        return listWindows(topic).stream().reduce((earlier, later) -> later).orElse(null);
+    }
+
+    /** Returns the index in {@link #windows} of the definition of {@code topic} at {@code windowEnd}, or -1 if none is known. */
+    public int findStageIndex(String topic, long windowEnd) {
+        for (int index = 0; index < windows.size(); index++) {
+            Window window = windows.get(index);
+            if (window.range().containsTime(windowEnd) && window.outputTopic().equals(topic)) {
+                return index;
+            }
+        }
+        return -1;
     }
 }

@@ -106,18 +106,36 @@ public final class JobReader {
 
     /** A successor also corrects rows before its start, which its own topics do not have. */
     private static Job addHistory(Job job, JsonNode history, boolean isSuccessor) {
-        Map<String, JobHistory.RowRange> ranges = new TreeMap<>();
-        history.path("rows_after_ms").forEachEntry((topic, afterMs) -> {
-            if (isSuccessor || afterMs.asLong() > job.source().startFromMs()) {
-                ranges.put(topic, new JobHistory.RowRange(afterMs.asLong(), Long.MAX_VALUE));
-            }
-        });
-        return job.replaceHistory(new JobHistory(
-                readFormerValues(history.path("max_out_of_orderness")),
-                readFormerValues(history.path("retention")),
-                history.path("live_from_ms").asLong(Long.MIN_VALUE),
-                history.path("reads_output").asBoolean(),
-                ranges));
+        List<Job.Window> windows = new ArrayList<>(readFormerWindows(job, history));
+        for (Job.Window window : job.windows()) {
+            long afterMs =
+                    history.path("rows_after_ms").path(window.outputTopic()).asLong(Long.MIN_VALUE);
+            windows.add(
+                    isSuccessor || afterMs > job.source().startFromMs()
+                            ? window.replaceRange(new RowRange(afterMs, Long.MAX_VALUE))
+                            : window);
+        }
+        return job.replaceWindows(windows)
+                .replaceHistory(new JobHistory(
+                        readFormerValues(history.path("max_out_of_orderness")),
+                        readFormerValues(history.path("retention")),
+                        history.path("live_from_ms").asLong(Long.MIN_VALUE),
+                        history.path("reads_output").asBoolean()));
+    }
+
+    /** The former definitions of the topics of {@code job}, from the {@code history} of its status. */
+    public static List<Job.Window> readFormerWindows(Job job, JsonNode history) {
+        return history.path("former_windows")
+                .valueStream()
+                .filter(former ->
+                        job.findWindow(former.path("window").path("output").asText()) != null)
+                .map(former -> readWindow(former.path("window"), job.source().schema())
+                        .replaceRange(new RowRange(
+                                Math.max(
+                                        former.path("after_ms").asLong(),
+                                        job.source().startFromMs()),
+                                former.path("through_ms").asLong())))
+                .toList();
     }
 
     private static List<DurationHistory.FormerValue> readFormerValues(JsonNode values) {

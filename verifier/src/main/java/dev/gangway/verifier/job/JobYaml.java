@@ -30,7 +30,10 @@ final class JobYaml {
     /** The field names of each mapping, by its path. */
     private static final Map<String, String> FIELDS_BY_PATH = Map.of(
             "",
-            "name parallelism min_parallelism max_parallelism replicas source deduplicate windows exceptions",
+            "name parallelism min_parallelism max_parallelism replicas source deduplicate windows exceptions"
+                    + " corrections",
+            ".corrections",
+            "max_lateness" + OUTPUT,
             ".source",
             "topic format schema schema_registry event_time max_out_of_orderness max_clock_skew"
                     + " producer_timeout retry_timeout reconnect_timeout failover_timeout mode start_from",

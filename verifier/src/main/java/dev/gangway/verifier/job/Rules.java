@@ -79,6 +79,11 @@ public record Rules(
         }
     }
 
+    /** Has only the parts of the key. */
+    Rules retainKey() {
+        return new Rules(extraKeyFields, Condition.ALWAYS, List.of(), Condition.ALWAYS, List.of(), computedKeys);
+    }
+
     /** The included fields that {@code having} reads. With any, a correction has the included fields. */
     public List<String> listHavingFields() {
         return includedFields.stream().filter(having.getFieldNames()::contains).toList();

@@ -99,7 +99,9 @@ public final class LookupSampler implements AutoCloseable {
     private void readKeys(Consumers consumers, Job job) {
         try (Consumer<byte[], byte[]> consumer = consumers.createConsumer(FETCH_LIMITS)) {
             List<TopicPartition> partitions = job.windows().stream()
-                    .flatMap(window -> Consumers.listPartitions(consumer, window.outputTopic(), 0, 1).stream())
+                    .map(Job.Window::outputTopic)
+                    .distinct()
+                    .flatMap(topic -> Consumers.listPartitions(consumer, topic, 0, 1).stream())
                     .toList();
             Random choices = new Random(1);
             while (!closed && !partitions.isEmpty()) {

@@ -2,15 +2,15 @@ package dev.gangway.verifier.recount;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.gangway.verifier.job.Job;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 
 /** Decodes corrections, checks their record keys, and passes them to the shards of their stage. */
 final class CorrectionParser {
-    private record Stage(Job.Window window, JsonRowReader rows, Exchange.Outbox outbox) {}
+    private record Stage(JsonRowReader rows, Exchange.Outbox outbox) {}
 
-    private final Map<String, Stage> stagesByTopic = new HashMap<>();
+    private final List<Stage> stages = new ArrayList<>();
     private final Job job;
     private final KeyShare share;
     private final Violations violations;
@@ -20,32 +20,25 @@ final class CorrectionParser {
         this.share = share;
         this.violations = violations;
         for (Job.Window window : job.windows()) {
-            stagesByTopic.put(
-                    window.outputTopic(),
-                    new Stage(
-                            window,
-                            new JsonRowReader(job, window, List.of("topic", "deleted")),
-                            exchanges
-                                    .corrections()
-                                    .get(job.windows().indexOf(window))
-                                    .createOutbox()));
+            stages.add(new Stage(
+                    new JsonRowReader(job, window, List.of("topic", "deleted")),
+                    exchanges.corrections().get(stages.size()).createOutbox()));
         }
     }
 
-    /** Returns the correction's round. It skips those of other shares and of former stages. */
+    /** Returns the correction's round. It skips those of other shares and of unknown definitions. */
     long addCorrection(LogRecord record) {
         JsonNode value = LogRecord.parseJson(record.value());
-        Stage stage = stagesByTopic.get(value.path("topic").asText());
+        int stageIndex = job.findStageIndex(
+                value.path("topic").asText(), value.path("window_end").asLong());
         if (!value.path("topic").isTextual()
                 || !value.path("deleted").isBoolean()
                 || !value.path("window_end").isIntegralNumber()) {
             violations.addViolation(Violation.UNDECODABLE_ROW, record.topic(), record::describeLocation);
-        } else if (stage != null
-                && job.history()
-                        .findRowRange(stage.window().outputTopic())
-                        .containsTime(value.path("window_end").asLong())
-                && record.timestampMs() <= job.findLastRoundMs(stage.window())) {
-            sendCorrection(record, value, stage);
+        } else if (stageIndex >= 0
+                && record.timestampMs()
+                        <= Objects.requireNonNull(job.corrections()).throughMs()) {
+            sendCorrection(record, value, stages.get(stageIndex));
         }
         return record.timestampMs();
     }

@@ -70,7 +70,7 @@ final class CorrectionRecount {
         this.startFromMs = startFromMs;
         this.violations = violations;
         intervalMs = Corrections.computeIntervalMs(window);
-        throughMs = job.findLastRoundMs(window);
+        throughMs = corrections.throughMs();
         ruleLength = RuleInput.countLongs(window);
         mayBeLate = !job.source().isBackfill() && job.source().eventTimeField() != null;
         matcher = new CorrectionMatcher(corrections.outputTopic(), window, violations);
@@ -203,10 +203,11 @@ final class CorrectionRecount {
 
     private void compareRows(long key, List<Duplicates> copies, long roundMs, LongLongPair range) {
         long firstEnd = Math.max(range.leftLong(), window.findNextWindowEnd(Math.max(startFromMs, Recount.START_MS)));
-        Map<RowId, long[]> current = new KeyRecount(job, window, valueTable)
-                .computeRows(copies, roundMs - intervalMs, firstEnd, range.rightLong());
+        long lastEnd = Math.min(range.rightLong(), window.range().throughMs());
+        Map<RowId, long[]> current =
+                new KeyRecount(job, window, valueTable).computeRows(copies, roundMs - intervalMs, firstEnd, lastEnd);
         Map<RowId, long[]> corrected =
-                new KeyRecount(job, window, valueTable).computeRows(copies, roundMs, firstEnd, range.rightLong());
+                new KeyRecount(job, window, valueTable).computeRows(copies, roundMs, firstEnd, lastEnd);
         TreeSet<RowId> ids = new TreeSet<>(RowId.ORDER);
         ids.addAll(current.keySet());
         ids.addAll(corrected.keySet());

@@ -1,6 +1,7 @@
 package dev.gangway.verifier.recount;
 
 import dev.gangway.verifier.job.Job;
+import dev.gangway.verifier.job.RowRange;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -219,11 +220,9 @@ final class DeduplicationShard {
         }
     }
 
-    /** A stage that an update has added reports none while it is computed from retained input. */
+    /** A definition reports them only between the switches of its updates, which its range does not show. */
     private boolean reportsAllProblems(int stage) {
-        return !job.history()
-                .rowRangesByTopic()
-                .containsKey(job.windows().get(stage).outputTopic());
+        return job.windows().get(stage).range().equals(RowRange.ALL);
     }
 
     /** The bit mask of {@link RuleInput#PROBLEMS}. A stage without rules has none in the candidate, and can only lack its key. */

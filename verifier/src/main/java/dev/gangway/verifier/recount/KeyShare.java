@@ -35,8 +35,7 @@ public record KeyShare(@Nullable String topic, int index, int count) {
         if (topic.equals(job.getUniqueTopic())) {
             return job.replaceWindows(List.of());
         }
-        Job.Window window = job.findWindow(topic);
-        if (window == null) {
+        if (job.findWindow(topic) == null) {
             throw new IllegalArgumentException("--share names topic=" + topic + ", not one of " + job.listRowTopics());
         }
         Job.Deduplicate deduplicate = job.deduplicate();
@@ -45,7 +44,7 @@ public record KeyShare(@Nullable String topic, int index, int count) {
                 deduplicate == null
                         ? null
                         : new Job.Deduplicate(deduplicate.keyFields(), deduplicate.retentionMs(), null),
-                List.of(window),
+                job.listWindows(topic),
                 job.exceptionsTopic(),
                 job.corrections(),
                 job.history());

@@ -54,7 +54,7 @@ final class PlainComparison {
 
     void addLateCopy(long key, long eventTimeMs, long effectiveTimeMs) {
         long firstEnd = window.findNextWindowEnd(Math.max(eventTimeMs, startFromMs));
-        long lastEnd = Math.min(effectiveTimeMs, eventTimeMs + largestSizeMs);
+        long lastEnd = Math.min(Math.min(effectiveTimeMs, window.range().throughMs()), eventTimeMs + largestSizeMs);
         if (firstEnd > lastEnd) {
             return;
         }

@@ -2,6 +2,7 @@ package dev.gangway.verifier.recount;
 
 import dev.gangway.verifier.job.Corrections;
 import dev.gangway.verifier.job.Job;
+import dev.gangway.verifier.job.RowRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -129,7 +130,8 @@ public final class Recount {
             sink = new TopicSink(
                     topic, 0, new CorrectionParser(job, share, exchanges, violations)::addCorrection, violations);
         } else {
-            sink = new TopicSink(topic, 0, new RowParser(job, share, topic, exchanges, violations)::addRow, violations);
+            sink = new TopicSink(
+                    topic, 0, new RowDispatcher(job, share, topic, exchanges, violations)::addRow, violations);
         }
         sinks.add(sink);
         return sink;
@@ -230,7 +232,8 @@ public final class Recount {
                 .getFieldProblems()
                 .values()
                 .forEach(matcher -> matcher.reportUnmatchedRows(share.topic() == null
-                        && job.history().rowRangesByTopic().isEmpty()));
+                        && job.windows().stream()
+                                .allMatch(window -> window.range().equals(RowRange.ALL))));
         LogDigest input = new LogDigest();
         classifiers.forEach(classifier -> input.addBlocks(classifier.getDigest().listBlocks()));
         return createResult(input.confirmAcknowledged(acknowledged, job.source().topic(), inputReader, violations));

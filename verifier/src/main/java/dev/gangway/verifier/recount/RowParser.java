@@ -10,20 +10,19 @@ import dev.gangway.verifier.format.IdReader;
 import dev.gangway.verifier.format.KeyHash;
 import dev.gangway.verifier.format.RecordDecoder;
 import dev.gangway.verifier.job.Job;
-import dev.gangway.verifier.job.JobHistory;
 import dev.gangway.verifier.job.RowFormat;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes the unique rows or the count rows of one topic, checks their record keys, and passes them to the shards. */
+/** Decodes the unique rows or the count rows of one definition, checks their record keys, and passes them to the shards. */
 final class RowParser {
     private static final ObjectReader PARTS_READER = new ObjectMapper().readerFor(String[].class);
 
     private final KeyHash recordKey = new KeyHash();
     private final KeyShare share;
-    private final JobHistory.RowRange rowRange;
+
     private final Job.@Nullable Window window;
     private final @Nullable RowFormat format;
     private final boolean[] isBinaryPart;
@@ -34,12 +33,18 @@ final class RowParser {
     private final Exchange.Outbox outbox;
     private final Violations violations;
 
-    RowParser(Job job, KeyShare share, String topic, Exchanges exchanges, Violations violations) {
+    /** {@code window} is null for the unique topic. */
+    RowParser(
+            Job job,
+            KeyShare share,
+            String topic,
+            Job.@Nullable Window window,
+            Exchanges exchanges,
+            Violations violations) {
         this.share = share;
         this.violations = violations;
         Job.Source source = job.source();
-        window = job.findWindow(topic);
-        rowRange = job.history().findRowRange(topic);
+        this.window = window;
         List<String> keyFields;
         if (window == null) {
             format = null;
@@ -65,9 +70,7 @@ final class RowParser {
 
     /** Returns the row's event time or window end. */
     long addRow(LogRecord record) {
-        if (!rowRange.containsTime(record.timestampMs())) {
-            return record.timestampMs();
-        }
+
         byte[] value = record.value();
         if (value == null || !decoder.decodeValue(value)) {
             violations.addViolation(Violation.UNDECODABLE_ROW, record.topic(), record::describeLocation);

@@ -2,7 +2,6 @@ package dev.gangway.verifier.recount;
 
 import dev.gangway.verifier.format.Hashes;
 import dev.gangway.verifier.job.Job;
-import dev.gangway.verifier.job.JobHistory;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -54,7 +53,7 @@ final class WindowShard {
     private final @Nullable CorrectionRecount corrections;
     private final long[] expectedRow;
     private final long startFromMs;
-    private final JobHistory.RowRange rowRange;
+
     private final @Nullable RuleTable ruleTable;
 
     /** The number of longs of {@link RuleInput}. */
@@ -66,8 +65,8 @@ final class WindowShard {
     private long prefetchedBits;
 
     WindowShard(Job job, Job.Window window, int maxKeyCount, ValueTable valueTable, Violations violations) {
-        rowRange = job.history().findRowRange(window.outputTopic());
-        startFromMs = Math.max(job.source().startFromMs(), rowRange.afterMs());
+
+        startFromMs = Math.max(job.source().startFromMs(), window.range().afterMs());
         plainComparison = new PlainComparison(
                 window,
                 job.source().isBackfill()
@@ -105,6 +104,9 @@ final class WindowShard {
     }
 
     void addCanonicalCopy(long[] entries, int start) {
+        if (entries[start + COPY_EVENT_TIME] >= window.range().throughMs()) {
+            return;
+        }
         if (entries[start + COPY_EFFECTIVE_TIME] > entries[start + COPY_EVENT_TIME]) {
             plainComparison.addLateCopy(
                     entries[start + COPY_KEY], entries[start + COPY_EVENT_TIME], entries[start + COPY_EFFECTIVE_TIME]);
@@ -283,7 +285,7 @@ final class WindowShard {
     }
 
     private void expectRow(long key, long havingHash) {
-        if (lastWindowEnd <= startFromMs || !rowRange.containsTime(lastWindowEnd)) {
+        if (lastWindowEnd <= startFromMs || !window.range().containsTime(lastWindowEnd)) {
             return;
         }
         expectedRow[RowMatcher.KEY] = key;

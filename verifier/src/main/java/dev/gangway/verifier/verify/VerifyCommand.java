@@ -5,6 +5,7 @@ import dev.gangway.verifier.job.Corrections;
 import dev.gangway.verifier.job.Durations;
 import dev.gangway.verifier.job.Job;
 import dev.gangway.verifier.job.JobReader;
+import dev.gangway.verifier.job.RowRange;
 import dev.gangway.verifier.kafka.ClientOptions;
 import dev.gangway.verifier.kafka.CommittedWatermarks;
 import dev.gangway.verifier.kafka.Consumers;
@@ -179,11 +180,12 @@ public final class VerifyCommand implements Callable<Integer> {
         Job job = statusFile == null
                 ? JobReader.readJobWithSchema(jobFile, startFrom, schemaCheck)
                 : JobReader.readJob(jobFile, startFrom, statusFile);
-        job.history()
-                .rowRangesByTopic()
-                .forEach((topic, range) -> command.commandLine()
+        job.windows().stream()
+                .filter(window -> !window.range().equals(RowRange.ALL))
+                .forEach(window -> command.commandLine()
                         .getErr()
-                        .println("topic=" + topic + " is compared only after window_end=" + range.afterMs()));
+                        .println("topic=" + window.outputTopic() + " is compared with "
+                                + describeDefinition(window.range())));
         Corrections corrections = job.corrections();
         if (statusFile == null
                 && corrections != null
@@ -195,6 +197,12 @@ public final class VerifyCommand implements Callable<Integer> {
             return job.replaceCorrections(null);
         }
         return job;
+    }
+
+    private static String describeDefinition(RowRange range) {
+        return range.throughMs() == Long.MAX_VALUE
+                ? "the file after window_end=" + range.afterMs()
+                : "a former definition through window_end=" + range.throughMs();
     }
 
     private VerifyReport verifyJob(Job job, JobSchemaCheck schemaCheck) throws IOException {

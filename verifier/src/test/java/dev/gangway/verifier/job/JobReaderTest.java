@@ -29,7 +29,10 @@ class JobReaderTest {
 
     @Test
     void comparesASuccessorFromItsStart(@TempDir Path directory) throws IOException {
-        Path file = Files.writeString(directory.resolve("job.yaml"), "source: {topic: in, format: json}");
+        Path file = Files.writeString(
+                directory.resolve("job.yaml"),
+                "{source: {topic: in, format: json}, corrections: {max_lateness: 1s},"
+                        + " windows: [{key: card, sizes: [1s], slide: 1s, output: counts}]}");
         Path status = Files.writeString(
                 directory.resolve("status.json"),
                 "{\"predecessor\":{},\"start_ms\":5000,\"history\":{\"rows_after_ms\":{\"counts\":5000}}}");
@@ -37,7 +40,7 @@ class JobReaderTest {
         Job job = JobReader.readJob(file, null, status);
 
         assertThat(job.source().startFromMs()).isEqualTo(5_000);
-        assertThat(job.history().findRowRange("counts").containsTime(5_000)).isFalse();
+        assertThat(job.windows().get(0).range().containsTime(5_000)).isFalse();
     }
 
     @Test

@@ -209,6 +209,24 @@ class JobOptionsRecountTest {
         assertThat(listViolations(file)).contains(Violation.MISSING_ROW, Violation.UNDECODABLE_ROW);
     }
 
+    /** The former definition has another size, and drops a count of 1. */
+    @Test
+    void comparesEachRowWithTheDefinitionOfItsWindowEnd() throws IOException {
+        for (long timeMs : new long[] {1000, 1100, 1600}) {
+            String event = "{'id':%d,'card':7,'time':%d}".formatted(timeMs, timeMs);
+            addRecord("input", timeMs, null, event);
+            addRecord("unique", timeMs, null, event);
+        }
+        Job job = JobReader.addHistory(createJob("time", Job.Source.EARLIEST), new ObjectMapper().readTree("""
+                {"rows_after_ms": {"counts": 1500}, "former_windows": [{"after_ms": 0, "through_ms": 1500, "window":
+                 {"key": ["card"], "sizes": ["1s"], "slide": "1ms", "having": "count_1s > 1", "output": "counts"}}]}"""));
+        addRecord("counts", 1601, "7", "{'card':7,'window_end':1601,'count':1}");
+        assertThat(listViolations(job)).containsExactly(Violation.MISSING_ROW);
+
+        addRecord("counts", 1101, "7", "{'card':7,'window_end':1101,'count_1s':2}");
+        assertThat(listViolations(job)).containsExactly(Violation.WINDOW_OUT_OF_ORDER);
+    }
+
     @Test
     void comparesLookupsAtWindowEndsWithAndWithoutRows() {
         addRecord("input", 1000, null, "{'id':1,'card':7,'time':1000}");
