@@ -5,10 +5,10 @@
 
 | busy loops | late records: release 0.5.0 | before the fix | after |
 |---|---|---|---|
-| 5 to 24 on the three cores of nodes and clients, with a worker kill | 0, 0, 2.8%, 10% | 18%, 26%, 29%, 29% | 0, 0 |
+| 5 to 24 on the three cores of nodes and clients, with a worker kill | 0, 0, 2.8%, 10% | 18%, 26%, 29%, 29% | 0, 0, 0, 0 |
 | 12 on the nodes' two cores; the clients had other cores | 10% | 21% | 0, 0 |
 
-The host had other work, so the shares do not rank the releases. The watermark's rules were the same in both.
+The host had other work, so the shares do not rank the releases. The watermark's rules were the same in both. In two runs after the fix, the live recount gave up during the hold and reported dropped records; a second recount of their data was exact.
 
 **Wrong guess:** [a starved producer](bug-starved-producer.md). A replay of the shards through `LiveWatermark` did show that each late backlog followed a gap of 4 to 18 s of one producer at one shard.
 But the gaps remained when only the nodes were starved.
