@@ -14,22 +14,36 @@ public final class Cells {
     /** Up to this size the messages of a mesh cost less than the time of two more hops. */
     private static final int MAX_MESH_MEMBERS = 16;
 
+    /** This many loops decode about 12M JSON records per second, which is more than a log delivers. */
+    private static final int MIN_READER_COUNT = 12;
+
     /** The first member of each cell, and then the member count. */
     private final int[] boundaries;
 
-    /** Added to the index of each relay in its cell. */
+    /**
+     * The members of each cell, ordered by a hash of their addresses. A lost member shifts the indexes of all later ones,
+     * but most relays remain, with their connections and compiled code.
+     */
+    private final int[] rankedMembers;
+
+    /** The rank of the first round's relay in each cell. */
     private final long relayShift;
 
-    private Cells(int[] boundaries, long relayShift) {
+    private final int readersPerCell;
+
+    private Cells(int[] boundaries, int[] rankedMembers, long relayShift, int readersPerCell) {
         this.boundaries = boundaries;
+        this.rankedMembers = rankedMembers;
         this.relayShift = relayShift;
+        this.readersPerCell = readersPerCell;
     }
 
     /** Chooses a mesh for a small group, and otherwise the cells with the fewest frames per relay. */
     public static Cells chooseCells(List<Address> addresses) {
         int memberCount = addresses.size();
-        return divideIntoCells(
+        Cells cells = divideIntoCells(
                 addresses, memberCount <= MAX_MESH_MEMBERS ? 1 : (int) Math.ceil(Math.sqrt(memberCount)));
+        return new Cells(cells.boundaries, cells.rankedMembers, 0, (MIN_READER_COUNT - 1) / cells.countCells() + 1);
     }
 
     /**
@@ -55,12 +69,27 @@ public final class Cells {
             }
             hostStart += hostSize;
         }
-        return new Cells(boundaries.add(addresses.size()).build().toArray(), 0);
+        int[] boundaryArray = boundaries.add(addresses.size()).build().toArray();
+        return new Cells(boundaryArray, rankMembers(addresses, boundaryArray), 0, 1);
+    }
+
+    private static int[] rankMembers(List<Address> addresses, int[] boundaries) {
+        long[] keys = new long[addresses.size()];
+        Arrays.setAll(keys, member -> (long) hashAddress(addresses.get(member)) << Integer.SIZE | member);
+        for (int cell = 1; cell < boundaries.length; cell++) {
+            Arrays.sort(keys, boundaries[cell - 1], boundaries[cell]);
+        }
+        return Arrays.stream(keys).mapToInt(key -> (int) key).toArray();
+    }
+
+    /** Equal in all JVMs. The multiplication scatters consecutive ports and host numbers. */
+    private static int hashAddress(Address address) {
+        return (31 * address.host().hashCode() + address.port()) * 0x9E3779B9;
     }
 
     /** The same cells with other relays, so that jobs on the same members share that work. */
     public Cells shiftRelays(long shift) {
-        return new Cells(boundaries, shift);
+        return new Cells(boundaries, rankedMembers, shift, readersPerCell);
     }
 
     /** The members of the cell that contains {@code member}, in ascending order. */
@@ -77,9 +106,18 @@ public final class Cells {
     }
 
     /** The relay of the cell that contains {@code member}. Rounds have different relays, which shares the work. */
-    public int findRelay(int round, int member) {
+    int findRelay(int round, int member) {
         int cell = findCell(member);
-        return boundaries[cell] + Math.floorMod(round + relayShift, getCellSize(cell));
+        return rankedMembers[boundaries[cell] + Math.floorMod(round + relayShift, getCellSize(cell))];
+    }
+
+    /**
+     * The member that reads the input of {@code member}. Every record passes the first round's relay, so that one reads for its
+     * whole cell. If there are few cells, further members share the work.
+     */
+    public int findReader(int member) {
+        int cell = findCell(member);
+        return findRelay(-((member - boundaries[cell]) % Math.min(readersPerCell, getCellSize(cell))), member);
     }
 
     /** A bound on the channels on which one member sends in {@code roundCount} rounds. */

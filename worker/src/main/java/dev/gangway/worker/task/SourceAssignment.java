@@ -5,9 +5,8 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
- * The input that one member reads. Every record passes its cell's relay, so the relay of the first round reads the
- * partitions of its whole cell. That saves a hop, and the other members' requests to the log. In a mesh each member is its
- * own relay. See journal/decisions/member-cost.md.
+ * The input that one member reads. In a mesh those are the partitions of its own source tasks. A larger group has {@linkplain
+ * Cells#findReader few readers}, which saves a hop and the other members' requests to the log. See journal/decisions/member-cost.md.
  *
  * @param partitions in ascending order
  * @param ownerCount the members whose source tasks have those partitions, and whose budgets the reader therefore gets
@@ -15,7 +14,7 @@ import java.util.stream.IntStream;
 record SourceAssignment(int[] partitions, int ownerCount) {
     static SourceAssignment assignPartitions(int[] partitionOwners, Cells cells, int memberIndex) {
         int[] partitions = IntStream.range(0, partitionOwners.length)
-                .filter(partition -> cells.findRelay(SourceTask.ROUND, partitionOwners[partition]) == memberIndex)
+                .filter(partition -> cells.findReader(partitionOwners[partition]) == memberIndex)
                 .toArray();
         return new SourceAssignment(partitions, (int) Arrays.stream(partitions)
                 .map(partition -> partitionOwners[partition])

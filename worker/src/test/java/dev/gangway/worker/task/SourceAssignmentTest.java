@@ -19,12 +19,14 @@ final class SourceAssignmentTest {
     @Test
     void relayReadsThePartitionsOfItsCell() {
         List<SourceAssignment> assignments = assignPartitions(3);
+        List<SourceAssignment> readers = assignments.stream()
+                .filter(assignment -> assignment.partitions().length > 0)
+                .toList();
 
-        assertThat(assignments)
-                .extracting(assignment ->
-                        IntStream.of(assignment.partitions()).boxed().toList())
-                .containsExactly(List.of(0, 1, 2, 3, 6), List.of(), List.of(), List.of(4, 5), List.of(), List.of());
-        assertThat(assignments).extracting(SourceAssignment::ownerCount).containsExactly(3, 0, 0, 2, 0, 0);
+        assertThat(readers)
+                .extracting(SourceAssignment::partitions)
+                .containsExactly(new int[] {0, 1, 2, 3, 6}, new int[] {4, 5});
+        assertThat(readers).extracting(SourceAssignment::ownerCount).containsExactly(3, 2);
     }
 
     @Test
