@@ -35,6 +35,13 @@ public final class Worker implements CoordinatorSession.Listener {
 
     private static final int HEARTBEATS_PER_METRICS = 10;
 
+    /** An epoch request wakes the control loop and the data loops anyway, so a heartbeat that is nearly due accompanies it. */
+    private static final long MIN_HEARTBEAT_INTERVAL_NS =
+            TimeUnit.MILLISECONDS.toNanos(CoordinatorSession.HEARTBEAT_INTERVAL_MS * 3 / 4);
+
+    /** The timer would otherwise fire just before the epoch request that is due at the same time. */
+    private static final long EPOCH_JITTER_MS = 10;
+
     /** A member that has read this much input compiles its code itself, and needs the CPU of the warm-up. */
     private static final long MAX_WARM_UP_INPUT_RECORDS = 5_000;
 
@@ -52,6 +59,7 @@ public final class Worker implements CoordinatorSession.Listener {
     private @Nullable SampleWarmUp warmUp;
     private long incarnation;
     private long heartbeatCount;
+    private long heartbeatNs;
     private @Nullable String clusterId;
     private long topologyVersion = -1;
     private MetadataPosition position = MetadataPosition.INITIAL;
@@ -143,6 +151,9 @@ public final class Worker implements CoordinatorSession.Listener {
     @Override
     public void onMessage(CoordinatorMessage message) {
         if (message instanceof CoordinatorMessage.PrepareEpoch request) {
+            if (loop.getNanoTime() - heartbeatNs >= MIN_HEARTBEAT_INTERVAL_NS) {
+                sendHeartbeat(EPOCH_JITTER_MS);
+            }
             findAttempt(request.attempt())
                     .ifPresent(assigned -> runOnMembers(assigned, member -> member.prepareEpoch(request)));
         } else if (message instanceof CoordinatorMessage.AdvancePreload advance) {
@@ -261,13 +272,19 @@ public final class Worker implements CoordinatorSession.Listener {
     }
 
     private void sendHeartbeat() {
+        sendHeartbeat(0);
+    }
+
+    /** The timer of the next heartbeat waits for {@code extraDelayMs} more than the interval. */
+    private void sendHeartbeat(long extraDelayMs) {
+        heartbeatNs = loop.getNanoTime();
         if (heartbeatTimer != null) {
             heartbeatTimer.cancel();
         }
         boolean idle = attemptsByJobId.isEmpty();
         long intervalMs =
                 idle ? CoordinatorSession.IDLE_HEARTBEAT_INTERVAL_MS : CoordinatorSession.HEARTBEAT_INTERVAL_MS;
-        heartbeatTimer = loop.scheduleTask(TimeUnit.MILLISECONDS.toNanos(intervalMs), this::sendHeartbeat);
+        heartbeatTimer = loop.scheduleTask(TimeUnit.MILLISECONDS.toNanos(intervalMs + extraDelayMs), this::sendHeartbeat);
         List<NodeMessage.MemberProgress> progress = new ArrayList<>();
         if (!idle) {
             boolean withMetrics =

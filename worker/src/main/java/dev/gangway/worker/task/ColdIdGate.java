@@ -22,7 +22,12 @@ final class ColdIdGate {
     }
 
     boolean mayStartPass() {
-        return keyGroups.isEmpty() || keyGroups.stream().allMatch(keyGroup -> keyGroup.replica.acceptsEntries());
+        for (KeyGroup keyGroup : keyGroups) {
+            if (!keyGroup.replica.acceptsEntries()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     void startPass(long watermark, CanonicalPosition target) {

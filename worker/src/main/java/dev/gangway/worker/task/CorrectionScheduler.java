@@ -125,9 +125,13 @@ final class CorrectionScheduler {
         return grantedNs > 0;
     }
 
+    boolean hasTasks() {
+        return !runningTasks.isEmpty() || !waitingTasks.isEmpty();
+    }
+
     /** Returns false if there was nothing to do. */
     boolean runSlice() {
-        if (runningTasks.isEmpty() && waitingTasks.isEmpty()) {
+        if (!hasTasks()) {
             grantedNs = 0;
             return false;
         }
@@ -179,7 +183,7 @@ final class CorrectionScheduler {
 
     /** Returns the key groups whose durable corrections are behind {@code watermark}. */
     List<EmitPosition> listEmitPositions(long watermark) {
-        if (waitingTasks.isEmpty() && runningTasks.isEmpty() && writingTasks.isEmpty()) {
+        if (!hasTasks() && writingTasks.isEmpty()) {
             return List.of();
         }
         Set<CorrectionTask> tasks = new LinkedHashSet<>(waitingTasks);

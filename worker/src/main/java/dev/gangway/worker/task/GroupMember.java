@@ -433,7 +433,11 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
 
     private void handleAppended() {
         timeDurableRows();
-        schedulePoll();
+        if (stages.awaitsAppends()) {
+            schedulePoll();
+        } else {
+            lastProgressNs = services.loop().getNanoTime();
+        }
     }
 
     private void timeDurableRows() {

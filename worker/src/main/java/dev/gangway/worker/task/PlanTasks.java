@@ -52,6 +52,9 @@ final class PlanTasks {
     /** The replicas whose stored entries are indexed before the next barrier. */
     private final ArrayDeque<VersionedKeyGroup> unindexedReplicas = new ArrayDeque<>();
 
+    /** Whether the last slice found the appender full. */
+    private boolean wasAppenderFull;
+
     private int restoringCount;
     private int backgroundIndex;
     private long longestPassNs;
@@ -195,6 +198,11 @@ final class PlanTasks {
         return restoringCount > 0;
     }
 
+    /** Whether an answer of the log may give {@link #runSlice} work. */
+    boolean awaitsAppends() {
+        return wasAppenderFull || corrections.hasTasks();
+    }
+
     boolean awaitsColdIds() {
         return rounds.stream().anyMatch(round -> round.pass.awaitsColdIds());
     }
@@ -220,6 +228,7 @@ final class PlanTasks {
 
     /** The oldest barrier comes first, with its rows. Lagging key groups and then corrections get the time that remains. */
     Progress runSlice() {
+        wasAppenderFull = !context.getAppender().isWritable();
         if (!unindexedReplicas.isEmpty()) {
             unindexedReplicas.remove().getState().completeIndex();
             return Progress.PARTIAL;

@@ -211,8 +211,10 @@ final class SourceTask {
 
     /** Sends the barrier and the requests that credits or a pacer had stopped. */
     void resumeInput() {
-        sendBarrier();
-        fetchers.forEach(ShardFetcher::sendFetch);
+        if (!barriers.isAtEnd()) {
+            sendBarrier();
+            fetchers.forEach(ShardFetcher::sendFetch);
+        }
     }
 
     /** Decodes one slice of the fetched input. Returns false if there is none, or no shuffle credit for it. */
