@@ -284,7 +284,8 @@ public final class Worker implements CoordinatorSession.Listener {
         boolean idle = attemptsByJobId.isEmpty();
         long intervalMs =
                 idle ? CoordinatorSession.IDLE_HEARTBEAT_INTERVAL_MS : CoordinatorSession.HEARTBEAT_INTERVAL_MS;
-        heartbeatTimer = loop.scheduleTask(TimeUnit.MILLISECONDS.toNanos(intervalMs + extraDelayMs), this::sendHeartbeat);
+        heartbeatTimer =
+                loop.scheduleTask(TimeUnit.MILLISECONDS.toNanos(intervalMs + extraDelayMs), this::sendHeartbeat);
         List<NodeMessage.MemberProgress> progress = new ArrayList<>();
         if (!idle) {
             boolean withMetrics =
