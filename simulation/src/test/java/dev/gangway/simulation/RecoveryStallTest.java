@@ -169,12 +169,46 @@ class RecoveryStallTest {
 
     @Test
     void zoneThatIsKilledWithTheActiveCoordinatorCausesOneShortRestart() {
+listZone().forEach(SimulatedHost::killProcess);
+        assertOneRestart("a killed zone", 1_200);
+    }
+
+    @Test
+    void zoneThatIsPausedWithTheActiveCoordinatorCausesOneShortRestart() {
+        listZone().forEach(SimulatedHost::pauseProcess);
+        assertOneRestart("a paused zone", 2_000);
+    }
+
+    @Test
+    void zoneThatIsCutOffWithTheActiveCoordinatorCausesOneShortRestart() {
+        simulator.getNetwork().partitionHosts(listZone());
+        assertOneRestart("a partitioned zone", 2_000);
+    }
+
+    @Test
+    void groupGrowsBackSoonAfterItsWorkersReturn() {
+        List<SimulatedHost> killed = new ArrayList<>(listWorkers(0));
+        killed.addAll(listWorkers(1));
+        killed.forEach(SimulatedHost::killProcess);
+        assertThat(assertOneRestart("two killed hosts", 500).parallelism()).isLessThan(PARALLELISM);
+        killed.forEach(SimulatedHost::restartProcess);
+        long startMs = simulator.getCurrentTimeMs();
+        simulator.runUntil(
+                () -> monitor.takeStatus()
+                        .filter(status -> status.jobs().get(0).parallelism() == PARALLELISM)
+                        .isPresent(),
+                Duration.ofSeconds(60));
+        LOG.warn("GROW {}", simulator.getCurrentTimeMs() - startMs);
+        assertOneRestart("a planned move", 200);
+    }
+
+    /** A third of each role. */
+    private List<SimulatedHost> listZone() {
         List<SimulatedHost> zone = new ArrayList<>(listWorkers(0));
         zone.addAll(listWorkers(3));
         zone.add(cluster.getLogNodes().get(0));
         zone.addAll(cluster.getConsensus().listLeadingHosts());
-        zone.forEach(SimulatedHost::killProcess);
-        assertOneRestart("a killed zone", 1_200);
+        return zone;
     }
 
     @Test
