@@ -199,6 +199,11 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
     }
 
     @Override
+    public void onSuspectWorkers(List<String> workerIds) {
+        executor.handleSuspectWorkers(workerIds);
+    }
+
+    @Override
     public void onLoss(List<String> nodeIds, String cause) {
         LOG.info("Lost {}: {}", nodeIds, cause);
         executor.handleLoss(nodeIds, cause);

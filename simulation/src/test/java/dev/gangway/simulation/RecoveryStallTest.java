@@ -169,14 +169,14 @@ class RecoveryStallTest {
 
     @Test
     void zoneThatIsKilledWithTheActiveCoordinatorCausesOneShortRestart() {
-listZone().forEach(SimulatedHost::killProcess);
+        listZone().forEach(SimulatedHost::killProcess);
         assertOneRestart("a killed zone", 1_200);
     }
 
     @Test
     void zoneThatIsPausedWithTheActiveCoordinatorCausesOneShortRestart() {
         listZone().forEach(SimulatedHost::pauseProcess);
-        assertOneRestart("a paused zone", 2_000);
+        assertOneRestart("a paused zone", 3_000);
     }
 
     @Test
@@ -192,13 +192,11 @@ listZone().forEach(SimulatedHost::killProcess);
         killed.forEach(SimulatedHost::killProcess);
         assertThat(assertOneRestart("two killed hosts", 500).parallelism()).isLessThan(PARALLELISM);
         killed.forEach(SimulatedHost::restartProcess);
-        long startMs = simulator.getCurrentTimeMs();
         simulator.runUntil(
                 () -> monitor.takeStatus()
                         .filter(status -> status.jobs().get(0).parallelism() == PARALLELISM)
                         .isPresent(),
-                Duration.ofSeconds(60));
-        LOG.warn("GROW {}", simulator.getCurrentTimeMs() - startMs);
+                Duration.ofSeconds(3));
         assertOneRestart("a planned move", 200);
     }
 

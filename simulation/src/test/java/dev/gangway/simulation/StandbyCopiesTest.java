@@ -53,8 +53,20 @@ class StandbyCopiesTest {
                 .isBetween(0.9, 1.1);
     }
 
-    /** Requires that the job never restarts. */
+    /** The pause ends before the timeout. */
+    @Test
+    void copiesOfASuspectWorkerBuildTheirIndexes() {
+        assertThat((double) measureStateBytes(ClusterShape.AMPLE_MEMORY_BYTES, true, 1_050)
+                        / measureStateBytes(ClusterShape.AMPLE_MEMORY_BYTES, true))
+                .isGreaterThan(1.1);
+    }
+
     private static long measureStateBytes(long loopMemoryBytes, boolean standbyCopies) {
+        return measureStateBytes(loopMemoryBytes, standbyCopies, 0);
+    }
+
+    /** Requires that the job never restarts. One worker pauses for {@code pauseMs}. */
+    private static long measureStateBytes(long loopMemoryBytes, boolean standbyCopies, long pauseMs) {
         Simulator simulator = new Simulator(1);
         ClusterShape shape = new ClusterShape(
                 1,
@@ -82,6 +94,12 @@ class StandbyCopiesTest {
         new ModelProducer(
                 cluster, new History(), settings, new EventSource(simulator.getRandom(), JobSpec.Format.JSON, true));
         simulator.runFor(Duration.ofSeconds(8));
+        if (pauseMs > 0) {
+            cluster.getWorkers().get(0).pauseProcess();
+            simulator.runFor(Duration.ofMillis(pauseMs));
+            cluster.getWorkers().get(0).resumeProcess();
+            simulator.runFor(Duration.ofSeconds(3));
+        }
 
         JobStatus job = monitor.takeStatus().orElseThrow().jobs().get(0);
         assertThat(job.state()).isEqualTo(JobState.RUNNING);

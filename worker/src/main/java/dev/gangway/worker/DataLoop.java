@@ -112,6 +112,10 @@ final class DataLoop {
                 .startPreload(preload.deployment(), ids, hasMembers, caughtUpListener);
     }
 
+    void prepareTakeover(CoordinatorMessage.PrepareTakeover message) {
+        hostsByJobId.values().forEach(host -> host.prepareTakeover(message.attempt(), message.workerIds()));
+    }
+
     void advancePreload(CoordinatorMessage.AdvancePreload message) {
         JobHost host = hostsByJobId.get(message.jobId());
         if (host != null) {

@@ -144,6 +144,14 @@ final class JobHost {
         }
     }
 
+    void prepareTakeover(long attempt, List<String> workerIds) {
+        runOnMember(current -> {
+            if (standbys != null && current.getDeployment().attempt() == attempt) {
+                standbys.indexCopies(workerIds);
+            }
+        });
+    }
+
     void advancePreload(long watermark) {
         if (preload != null) {
             preload.advanceWatermark(watermark);

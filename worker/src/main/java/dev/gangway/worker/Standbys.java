@@ -122,6 +122,19 @@ final class Standbys implements ChangelogFollower.Policy {
         passStartNs = services.loop().getNanoTime();
     }
 
+    /** Indexes the copies whose owners are on {@code workerIds}. It blocks the loop, but the group waits for those owners anyway. */
+    void indexCopies(List<String> workerIds) {
+        Deployment deployment = member.getDeployment();
+        for (KeyGroupId id : ids) {
+            int owner = deployment.findStage(id.stageId()).keyGroupOwners()[id.keyGroup()];
+            VersionedKeyGroup copy = store.findKeyGroup(id);
+            if (copy != null
+                    && workerIds.contains(deployment.members().get(owner).workerId())) {
+                copy.indexStoredEntries();
+            }
+        }
+    }
+
     void close() {
         follower.close();
     }

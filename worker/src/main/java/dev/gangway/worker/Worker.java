@@ -177,6 +177,8 @@ public final class Worker implements CoordinatorSession.Listener {
             findAttempt(abort.attempt()).ifPresent(assigned -> abortAttempt(assigned, abort.keepState()));
         } else if (message instanceof CoordinatorMessage.Preload preload) {
             startPreload(preload);
+        } else if (message instanceof CoordinatorMessage.PrepareTakeover takeover) {
+            dataLoops.forEach(dataLoop -> dataLoop.executeTask(self -> self.prepareTakeover(takeover)));
         } else if (message instanceof CoordinatorMessage.DiscardHistory) {
             discardHistory();
         } else if (message instanceof CoordinatorMessage.LookupRoutes routes) {

@@ -225,6 +225,15 @@ public final class AttemptDriver {
         }
     }
 
+    /** If most workers are suspect, the cause is probably this coordinator's network, and the indexes would only take memory. */
+    void prepareTakeover(List<String> suspectIds) {
+        List<String> workerIds =
+                suspectIds.stream().filter(incarnations::containsKey).toList();
+        if (isStarted() && !stopped && !workerIds.isEmpty() && 2 * workerIds.size() <= incarnations.size()) {
+            Session.broadcastMessage(listSessions(), new CoordinatorMessage.PrepareTakeover(getAttempt(), workerIds));
+        }
+    }
+
     void handlePrepared(Session session) {
         if (unpreparedWorkers.remove(session.getNodeId()) && isStarted() && !stopped) {
             restartTimer.recordPrepared();

@@ -91,6 +91,10 @@ public final class JobExecutor {
         executionsByJobId.values().forEach(execution -> execution.handleLoss(nodeIds, cause));
     }
 
+    public void handleSuspectWorkers(List<String> workerIds) {
+        executionsByJobId.values().forEach(execution -> execution.getDriver().prepareTakeover(workerIds));
+    }
+
     public void handleSlowWorkers(List<String> workerIds) {
         executionsByJobId.values().forEach(execution -> execution.handleSlowWorkers(workerIds));
     }

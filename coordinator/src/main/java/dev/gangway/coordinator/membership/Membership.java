@@ -47,6 +47,9 @@ public final class Membership {
         /** The workers have just been excluded, because they are far slower than their peers. */
         void onSlowWorkers(List<String> workerIds);
 
+        /** The workers have been silent for two thirds of their timeout. It runs again when more become so. */
+        void onSuspectWorkers(List<String> workerIds);
+
         /** A restart that waited for {@link #isAwaitingWorkers} may proceed. */
         void onHostVerified();
 
@@ -74,6 +77,7 @@ public final class Membership {
 
     private final WorkerJoins joins;
     private long lastMessageMs;
+    private List<String> suspectWorkerIds = List.of();
 
     public Membership(LeaderClock clock, Environment environment, MetadataStore store, Listener listener) {
         this.clock = clock;
@@ -397,6 +401,7 @@ public final class Membership {
                         .distinct()
                         .toList(),
                 this::listLiveWorkers);
+        reportSuspects(suspects);
         List<Session> silent = suspects.listSilent();
         List<String> overdue = awaited.findOverdueNodes(sessions.values());
         isolation.checkIsolation(
@@ -409,6 +414,17 @@ public final class Membership {
         }
         hostVerifier.checkTimeouts();
         workerProbes.checkTimeouts();
+    }
+
+    private void reportSuspects(FailureDetector.Suspects suspects) {
+        List<String> workerIds = suspects.sessions().stream()
+                .filter(WorkerSession.class::isInstance)
+                .map(Session::getNodeId)
+                .toList();
+        if (!suspectWorkerIds.containsAll(workerIds)) {
+            listener.onSuspectWorkers(workerIds);
+        }
+        suspectWorkerIds = workerIds;
     }
 
     private void declareFailures(List<Session> silent, List<String> overdue) {

@@ -38,7 +38,8 @@ public sealed interface CoordinatorMessage {
                     Relocated.class,
                     DiscardHistory.class,
                     LookupRoutes.class,
-                    Versions.class));
+                    Versions.class,
+                    PrepareTakeover.class));
 
     /** Answers {@link NodeMessage.FetchVersions}. */
     record Versions(VersionRange range) implements CoordinatorMessage {}
@@ -155,6 +156,9 @@ public sealed interface CoordinatorMessage {
 
     /** Lets the job's preload continue up to a committed watermark. */
     record AdvancePreload(long jobId, long watermark) implements CoordinatorMessage {}
+
+    /** The workers have been silent for most of their timeout, so the standbys of their key groups build their indexes now. */
+    record PrepareTakeover(long attempt, List<String> workerIds) implements CoordinatorMessage {}
 
     record PreloadedKeyGroup(int loopIndex, int stageId, int keyGroup) {}
 

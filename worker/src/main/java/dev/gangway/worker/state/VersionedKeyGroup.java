@@ -41,6 +41,9 @@ public final class VersionedKeyGroup {
 
     private boolean storesOnly = true;
 
+    /** Whether {@link #followBatches} has run since the last undo. */
+    private boolean hasFollowed;
+
     /** Whether the state may also have a part of the step at {@link #appliedThrough}, which an undo removes. */
     private boolean hasIncompleteStep;
 
@@ -118,6 +121,7 @@ public final class VersionedKeyGroup {
      */
     void followBatches(List<byte[]> batches, long maxStoredBytes) {
 
+        hasFollowed = true;
         storesOnly &= state.getMemory().getUsedBytes() < maxStoredBytes;
         long byteCount = 0;
         for (byte[] batch : batches) {
@@ -129,6 +133,15 @@ public final class VersionedKeyGroup {
                 appliedThrough,
                 storesOnly ? 0 : (int) Math.min(Integer.MAX_VALUE, MIN_COPY_WORK + COPY_WORK_PER_BYTE * byteCount));
         markCommitted(appliedThrough, appliedThrough);
+    }
+
+    /** Does now what the promotion of this copy would, unless it has indexed its entries all along. */
+    public void indexStoredEntries() {
+        if (storesOnly && hasFollowed && acceptsEntries()) {
+            storesOnly = false;
+            state.completeIndex();
+            state.followAsCopy(appliedThrough, Integer.MAX_VALUE);
+        }
     }
 
     private void addBatch(byte[] batch, boolean storeOnly) {
@@ -210,6 +223,7 @@ public final class VersionedKeyGroup {
     private void resetVersion(long watermark, long position) {
         state.undoToWatermark(watermark, position);
         hasIncompleteStep = false;
+        hasFollowed = false;
         appliedThrough = watermark;
         committedThrough = watermark;
     }

@@ -39,6 +39,7 @@ final class BarrierPacer {
     private long committedWatermark = Watermarks.MIN;
     private long committedBytes;
     private boolean jobIdle;
+    private boolean defersBacklog;
     /** No row may depend on where a job starts to read before that is committed. */
     private boolean startCommitted;
 
@@ -77,7 +78,7 @@ final class BarrierPacer {
     boolean takeBarrier(CanonicalPosition pushed) {
         if (!startCommitted
                 || !pushed.isAfter(sentBarrier)
-                || (histogram.getReleasedBytes() - committedBytes > maxLeadBytes && !sentBarrier.isWithinStep())) {
+                || (histogram.getReleasedBytes() - committedBytes > getMaxLeadBytes() && !sentBarrier.isWithinStep())) {
             return false;
         }
         long maxBytes = Math.min(barrierBytes, computeStartWindowBytes(histogram, barrierBytes));
@@ -94,6 +95,18 @@ final class BarrierPacer {
         }
         sentBarrier = barrier;
         return true;
+    }
+
+    /**
+     * Releases only the first input until the watermark is committed beyond the base. Decoding has priority, so a backlog
+     * would otherwise delay the member's own restore, for which all rows wait.
+     */
+    void deferBacklog() {
+        defersBacklog = true;
+    }
+
+    private long getMaxLeadBytes() {
+        return defersBacklog && committedWatermark <= baseWatermark ? 0 : maxLeadBytes;
     }
 
     CanonicalPosition getSentBarrier() {

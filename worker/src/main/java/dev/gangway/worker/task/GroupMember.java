@@ -138,6 +138,9 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
 
     /** Reads state and input while the other workers prepare. No record or row leaves before {@link #start}. */
     public void startReading() {
+        if (stages.lacksIds()) {
+            source.deferBacklog();
+        }
         source.openPartitions();
         stages.startRestore();
         schedulePoll();

@@ -9,6 +9,7 @@ import dev.gangway.operators.stage.OperatorContext;
 import dev.gangway.operators.stage.Stage;
 import dev.gangway.operators.stage.StageOperator;
 import dev.gangway.operators.state.PendingRecords;
+import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.EmitPosition;
 import dev.gangway.protocol.cluster.EpochStep;
 import dev.gangway.protocol.job.CanonicalPosition;
@@ -192,6 +193,14 @@ final class PlanTasks {
             }
             unindexedReplicas.add(replica);
         }
+    }
+
+    /** Whether a key group must read all its ids from the changelog. Call it before {@link #startRestore}. */
+    boolean lacksIds() {
+        Deployment.CommittedEpoch base = context.getDeployment().base();
+        return directReplicas.stream()
+                .anyMatch(replica -> replica.getAppliedThrough() < base.watermark()
+                        && replica.getState().getIdCount() == 0);
     }
 
     boolean isRestoring() {

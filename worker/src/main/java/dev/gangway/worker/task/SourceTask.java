@@ -105,6 +105,11 @@ final class SourceTask {
         startCommitted = deployment.base().epoch() > 0;
     }
 
+    /** See {@link BarrierPacer#deferBacklog}. */
+    void deferBacklog() {
+        barriers.deferBacklog();
+    }
+
     /** Sends the first requests. Their responses wait for {@link #start}. */
     void openPartitions() {
         TopicInfo topic = log.getTopic(deployment.inputTopicId());
