@@ -1,13 +1,14 @@
 package dev.gangway.log.service;
 
 import dev.gangway.protocol.cluster.TopicKind;
+import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
  * Chooses the flush deadlines of a job's shard. Each member appends once for each barrier or commit, so a round is
- * complete, and is flushed at once, when it has as many appends as the shard has recent writers.
+ * complete, and is flushed at once, when every recent writer has reached its row time. That holds after an earlier
+ * flush too, so the slowest member waits for nobody.
  */
 final class AppendRounds {
     /** Above the longest interval between commits. */
@@ -21,29 +22,31 @@ final class AppendRounds {
 
     private final long delayPerWriterNs;
 
-    /** In the order of their last appends. */
-    private final Map<Object, Long> appendTimesByWriterNs = new LinkedHashMap<>(16, 0.75f, true);
+    private final Map<Object, Writer> writers = new HashMap<>();
 
-    private int unflushedAppendCount;
+    private static final class Writer {
+        long appendNs;
+        long rowTimeMs;
+    }
 
     AppendRounds(TopicKind kind) {
         delayPerWriterNs = DELAY_PER_WRITER_NS * (kind == TopicKind.CHANGELOG ? CHANGELOG_DELAY_FACTOR : 1);
     }
 
-    /** Returns for how long the append may wait for the other writers. {@code writer} identifies its connection. */
-    long recordAppend(Object writer, long nowNs) {
-        appendTimesByWriterNs.put(writer, nowNs);
-        Iterator<Long> oldestFirst = appendTimesByWriterNs.values().iterator();
-        while (nowNs - oldestFirst.next() > WRITER_TIMEOUT_NS) {
-            oldestFirst.remove();
+    /** Returns for how long an append of the rows up to {@code rowTimeMs} may wait for the other writers. */
+    long recordAppend(Object connection, long rowTimeMs, long nowNs) {
+        Writer sender = writers.computeIfAbsent(connection, unused -> new Writer());
+        sender.appendNs = nowNs;
+        sender.rowTimeMs = rowTimeMs;
+        int missingCount = 0;
+        for (Iterator<Writer> iterator = writers.values().iterator(); iterator.hasNext(); ) {
+            Writer writer = iterator.next();
+            if (nowNs - writer.appendNs > WRITER_TIMEOUT_NS) {
+                iterator.remove();
+            } else if (writer.rowTimeMs < rowTimeMs) {
+                missingCount++;
+            }
         }
-        int writerCount = appendTimesByWriterNs.size();
-        return ++unflushedAppendCount >= writerCount
-                ? 0
-                : Math.min(writerCount, MAX_AWAITED_WRITER_COUNT) * delayPerWriterNs;
-    }
-
-    void recordFlush() {
-        unflushedAppendCount = 0;
+        return missingCount == 0 ? 0 : Math.min(missingCount + 1, MAX_AWAITED_WRITER_COUNT) * delayPerWriterNs;
     }
 }

@@ -39,7 +39,6 @@ final class JobWriter {
         this.clock = clock;
         this.nanoClock = nanoClock;
         rounds = new AppendRounds(kind);
-        leader.setFlushListener(rounds::recordFlush);
         state = leader.getStore().getState();
     }
 
@@ -65,6 +64,7 @@ final class JobWriter {
         List<LogResponse.Refusal> refusals = new ArrayList<>(0);
         List<AcceptedRange> accepted = new ArrayList<>(ranges.size());
         PartitionTable partitions = state.getPartitions();
+        long rowTimeMs = Long.MIN_VALUE;
         for (int rangeIndex = 0; rangeIndex < ranges.size(); rangeIndex++) {
             LogRequest.Range range = ranges.get(rangeIndex);
             ByteBuf batches = payload.readSlice(range.byteCount());
@@ -73,6 +73,7 @@ final class JobWriter {
             if (range.continuesAt(position)) {
                 long firstOffset = Math.max(partitions.getNextOffset(ordinal), leader.getOffsetFloor());
                 accepted.add(new AcceptedRange(range, batches, firstOffset));
+                rowTimeMs = Math.max(rowTimeMs, range.end().time());
             } else {
                 refusals.add(new LogResponse.Refusal(rangeIndex, position));
             }
@@ -86,7 +87,7 @@ final class JobWriter {
             // Several streams of a partition may share the entry.
             LongObjectHashMap<Long> endOffsets = new LongObjectHashMap<>(2 * accepted.size());
             accepted.forEach(range -> range.writeBatches(entry, endOffsets));
-            appendEntry(entry, rounds.recordAppend(writer, nanoClock.getAsLong()));
+            appendEntry(entry, rounds.recordAppend(writer, rowTimeMs, nanoClock.getAsLong()));
         }
         return refusals;
     }
