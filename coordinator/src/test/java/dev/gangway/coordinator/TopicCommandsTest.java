@@ -466,7 +466,7 @@ class TopicCommandsTest {
         cluster.submitJob("job", 1);
         cluster.logNodes
                 .get("log-0")
-                .sendMessage(new NodeMessage.LogHeartbeat(0, 0, 0, null, null, null, null, 0, null));
+                .sendMessage(new NodeMessage.LogHeartbeat(0, 0, 0, null, null, null, null, 0, null, false));
         cluster.logNodes.get("log-1").sendMessage(new NodeMessage.CommitOffsets(1, 0, ORIGIN, null, "", List.of()));
         cluster.runForMs(500);
         cluster.waitUntilRunning("job", job -> job.attempt() == 1, 1);

@@ -17,8 +17,8 @@ public final class LogSession extends Session {
 
     private final NodeMessage.RegisterLogNode registration;
     private final Map<Integer, ShardReport> reports = new HashMap<>();
-    private NodeMessage.LogHeartbeat heartbeat =
-            new NodeMessage.LogHeartbeat(0, 0, 0, List.of(), List.of(), List.of(), DiskForecast.NONE, 0, Traffic.NONE);
+    private NodeMessage.LogHeartbeat heartbeat = new NodeMessage.LogHeartbeat(
+            0, 0, 0, List.of(), List.of(), List.of(), DiskForecast.NONE, 0, Traffic.NONE, false);
     private long lastHeartbeatMs;
     private long lastSlowMs;
     private final ThroughputHistory storedBytes = new ThroughputHistory();
@@ -59,10 +59,12 @@ public final class LogSession extends Session {
             lastSlowMs = nowMs;
         }
         lastHeartbeatMs = nowMs;
-        heartbeat = newHeartbeat;
+        heartbeat = newHeartbeat.addUnchangedShards(heartbeat.shards());
         storedBytes.addSample(nowMs, newHeartbeat.traffic().stored());
         readBytes.addSample(nowMs, newHeartbeat.traffic().read());
-        reports.clear();
+        if (!newHeartbeat.omitsUnchangedShards()) {
+            reports.clear();
+        }
         newHeartbeat.shards().forEach(report -> reports.put(report.shardId(), report));
     }
 

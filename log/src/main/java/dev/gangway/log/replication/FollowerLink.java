@@ -137,6 +137,15 @@ final class FollowerLink {
         sessionId = NO_SESSION;
         promise = null;
         stream = null;
+        leader.wakeReplica();
+    }
+
+    /** Whether the follower answers, has synced every entry, and has been told that they are committed. */
+    boolean isSettled() {
+        long endPosition = store.getLog().getEndPosition();
+        return stream != null
+                && Math.min(stream.syncedPosition, stream.sentCommitPosition) >= endPosition
+                && getSilenceMs() <= ReplicationChannel.SUSPECT_SILENCE_MS;
     }
 
     private void closeSession() {
@@ -234,7 +243,7 @@ final class FollowerLink {
                 && voter != null
                 && voter.healthy()
                 && getSilenceMs() < LagTracker.MAX_LAG_MS
-                && lag.isInSync(node.getNanoTime());
+                && (stream.syncedPosition >= leader.getCommitPosition() || lag.isInSync(node.getNanoTime()));
     }
 
     @Nullable

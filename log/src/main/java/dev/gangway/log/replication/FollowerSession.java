@@ -31,6 +31,7 @@ final class FollowerSession {
     }
 
     void handleMessage(PeerMessage message, ByteBuf payload) {
+        replica.wakeUp();
         ShardStore store = replica.getStore();
         if (message instanceof PeerMessage.RequestAck) {
             sendMessage(

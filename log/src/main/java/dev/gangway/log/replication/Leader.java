@@ -308,6 +308,8 @@ public final class Leader {
             }
             waiter.sinceNs += Math.max(0, earliestStartNs - waiter.sinceNs);
         }
+        wakeReplica();
+        ownLag.recordPositions(store.getLog().getSyncedPosition(), commitPosition, node.getNanoTime());
         flushListener.run();
         store.getLog().flushEntries();
         // The oldest waiter measures how long replication has stalled.
@@ -372,7 +374,7 @@ public final class Leader {
     /** The voters and learners that have recently synced everything committed, this replica included. */
     List<String> listInSyncReplicas() {
         List<String> nodeIds = new ArrayList<>();
-        if (replica.isHealthy() && ownLag.isInSync(node.getNanoTime())) {
+        if (replica.isHealthy() && (store.getLog().getUnsyncedBytes() == 0 || ownLag.isInSync(node.getNanoTime()))) {
             nodeIds.add(node.getId());
         }
         links.stream().filter(FollowerLink::isInSync).forEach(link -> nodeIds.add(link.getPeerId()));
@@ -487,6 +489,14 @@ public final class Leader {
     /** The least offset of a new record. A reader may still be at any offset below it. */
     public long getOffsetFloor() {
         return replica.getRecordedPosition().offsetFloor();
+    }
+
+    boolean isSettled() {
+        return isElected() && waiters.isEmpty() && links.stream().allMatch(FollowerLink::isSettled);
+    }
+
+    void wakeReplica() {
+        replica.wakeUp();
     }
 
     ShardInfo getShard() {

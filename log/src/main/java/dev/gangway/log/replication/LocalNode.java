@@ -104,6 +104,10 @@ public final class LocalNode {
         channels.values().removeIf(channel -> !channel.handleTick());
     }
 
+    public int getLeaderCount() {
+        return leaders.size();
+    }
+
     LoadPermits getLoadPermits() {
         return loadPermits;
     }

@@ -79,6 +79,10 @@ final class RepairScheduler implements SegmentRepair.Listener {
         maintainGapRepair();
     }
 
+    boolean isIdle() {
+        return repair == null && gapRepair == null && requestedBases.isEmpty() && getMissingBytes() == 0;
+    }
+
     private boolean isRetryDue(FailedRepair failed) {
         return node.getElapsedMs(failed.timeNs)
                 >= (failed.failure.silentVoters().isEmpty() ? LOST_RETRY_DELAY_MS : RETRY_DELAY_MS);

@@ -55,6 +55,7 @@ public final class Replica implements ShardLog.Listener {
     private @Nullable FollowerSession session;
     private @Nullable String diskError;
     private LogPosition unloadedCommittedPosition = LogPosition.NONE;
+    private Runnable wakeUpListener = () -> {};
     private long unloadedNs;
     private long unloadedMissingBytes;
 
@@ -265,6 +266,7 @@ public final class Replica implements ShardLog.Listener {
         if (loadedStore == null || term < promisedTerm) {
             return null;
         }
+        wakeUp();
         promiseTerm(term);
         closeSession();
         session = new FollowerSession(node, this, handler, sessionId);
@@ -281,6 +283,7 @@ public final class Replica implements ShardLog.Listener {
 
     /** Rebuilds the store from the files, without the entries from {@code limit} on. */
     void reloadStore(long limit) {
+        wakeUp();
         long acknowledgedPosition =
                 store == null ? 0 : Math.min(limit, store.getLog().getSyncedPosition());
         unloadStore();
@@ -379,6 +382,7 @@ public final class Replica implements ShardLog.Listener {
 
     @Override
     public void onDamagedSegment(long base) {
+        wakeUp();
         if (repairs != null) {
             repairs.requestRepair(base);
         }
@@ -391,7 +395,26 @@ public final class Replica implements ShardLog.Listener {
         }
     }
 
+    /** Something has happened that the next ticks must follow up. */
+    public void wakeUp() {
+        wakeUpListener.run();
+    }
+
+    public void setWakeUpListener(Runnable listener) {
+        wakeUpListener = listener;
+    }
+
+    /** Whether a tick has nothing to do but to check retention and to scrub. */
+    public boolean isSettled() {
+        if (store == null || repairs == null || !healthy || hasHungRead || isHandingOver() || !repairs.isIdle()) {
+            return false;
+        }
+        return store.getLog().getUnsyncedBytes() == 0
+                && (leader == null ? !shard.leader().equals(node.getId()) : leader.isSettled());
+    }
+
     void notifyChange() {
+        wakeUp();
         changeListener.run();
     }
 

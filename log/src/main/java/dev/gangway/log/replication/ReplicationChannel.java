@@ -16,7 +16,7 @@ final class ReplicationChannel implements PeerConnection.Listener {
     private static final long KEEP_ALIVE_INTERVAL_MS = 250;
 
     /** After this silence a new leader does not wait for TCP's retransmission. */
-    private static final long SUSPECT_SILENCE_MS = 2 * KEEP_ALIVE_INTERVAL_MS;
+    static final long SUSPECT_SILENCE_MS = 2 * KEEP_ALIVE_INTERVAL_MS;
 
     private final LocalNode node;
     private final PeerConnection connection;

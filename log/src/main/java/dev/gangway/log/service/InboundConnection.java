@@ -81,8 +81,7 @@ final class InboundConnection implements Connection.Listener {
         if (shard == null) {
             responder.sendNotLeader(request.shardId());
         } else {
-            shard.getWaitingRequests()
-                    .submitRequest(new AppendRequest(shard, request, payload.retainedSlice(), responder));
+            shard.submitRequest(new AppendRequest(shard, request, payload.retainedSlice(), responder));
         }
     }
 
@@ -93,7 +92,7 @@ final class InboundConnection implements Connection.Listener {
                 || !shard.hasPartition(request.topicId(), request.partition())) {
             responder.sendNotLeader(request.shardId());
         } else {
-            shard.getWaitingRequests().submitRequest(new ChangelogRequest(shard, request, responder));
+            shard.submitRequest(new ChangelogRequest(shard, request, responder));
         }
     }
 
@@ -105,7 +104,7 @@ final class InboundConnection implements Connection.Listener {
                         .allMatch(position -> shard.hasPartition(request.topicId(), position.partition()))) {
             responder.sendNotLeader(request.shardId());
         } else if (shard.getInfo().kind() == TopicKind.INPUT) {
-            shard.getWaitingRequests().submitRequest(new InputFetch(shard, request, responder));
+            shard.submitRequest(new InputFetch(shard, request, responder));
         } else if (leader != null) {
             InputRequests.fetchRows(leader, request, responder);
         } else {

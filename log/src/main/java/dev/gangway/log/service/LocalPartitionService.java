@@ -148,12 +148,11 @@ final class LocalPartitionService implements PartitionService {
         if (shard != null && shard.isBecomingLeader()) {
             // The producer's other batches wait behind these, as they would after a refusal.
             services.reportRefusal(topicId, batches, Status.NOT_LEADER);
-            shard.getWaitingRequests()
-                    .submitRequest(new QueuedProduce(
-                            node,
-                            shard,
-                            batches,
-                            () -> appendOrRefuse(connectionId, client, topicId, shard, batches, requestsRefresh)));
+            shard.submitRequest(new QueuedProduce(
+                    node,
+                    shard,
+                    batches,
+                    () -> appendOrRefuse(connectionId, client, topicId, shard, batches, requestsRefresh)));
         } else {
             appendOrRefuse(connectionId, client, topicId, shard, batches, requestsRefresh);
         }

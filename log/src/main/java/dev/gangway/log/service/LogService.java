@@ -8,7 +8,6 @@ import dev.gangway.log.replication.Replica;
 import dev.gangway.log.storage.NodeMetadata;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.MetadataExcerpt;
-import dev.gangway.protocol.cluster.RecoveryReport;
 import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.protocol.control.CoordinatorClient;
 import dev.gangway.protocol.control.CoordinatorMessage;
@@ -19,16 +18,13 @@ import dev.gangway.protocol.wire.VersionRange;
 import dev.gangway.runtime.Disk;
 import dev.gangway.runtime.Environment;
 import java.io.IOException;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the node's shards to the coordinator, the network and the tick that drives all timeouts. */
 public final class LogService implements CoordinatorSession.Listener {
-    /** A heartbeat reports every shard, so one for a change of state waits 1 ms for this many shards. */
+    /** Many shards change at once, so a heartbeat for a change of state waits 1 ms for this many shards. */
     private static final int REPORTED_SHARDS_PER_MS = 32;
 
     private final LogNodeConfig config;
@@ -40,7 +36,7 @@ public final class LogService implements CoordinatorSession.Listener {
     private final CoordinatorClient coordinator;
     private final CoordinatorRequests coordinatorRequests;
     private final LocalPartitionService partitionService;
-    private final Map<Integer, ShardReport> lastReports = new HashMap<>();
+    private final ShardReports sentReports = new ShardReports();
     private final NodeMetadataStore metadataStore;
 
     /** Waits for the upgrade of the data directory, before which no entry may be written. */
@@ -188,7 +184,7 @@ public final class LogService implements CoordinatorSession.Listener {
         }
         if (!heartbeatScheduled
                 && shard.getReplica()
-                        .hasChangedSince(lastReports.get(shard.getInfo().id()))) {
+                        .hasChangedSince(sentReports.findReport(shard.getInfo().id()))) {
             heartbeatScheduled = true;
             node.getLoop()
                     .scheduleTask(
@@ -202,36 +198,32 @@ public final class LogService implements CoordinatorSession.Listener {
 
     /** Whether the operator may be about to accept a loss in the shard. */
     private boolean mayNeedApproval(ShardReport report) {
-        Replica replica = Objects.requireNonNull(shards.findReplica(report.shardId()));
-        return report.state() == ShardReport.State.RECOVERING
-                || report.recovery().waitsFor() != RecoveryReport.Wait.NONE
-                || (node.getTopology().nodes().stream().anyMatch(peer -> !peer.alive()) && !replica.hasServingLeader());
+        return ShardReports.isWaiting(report)
+                || !Objects.requireNonNull(shards.findReplica(report.shardId())).hasServingLeader();
     }
 
     private void sendHeartbeat() {
         heartbeatScheduled = false;
-        List<ShardReport> reports =
-                shards.getReplicas().stream().map(Replica::createReport).toList();
-        lastReports.clear();
-        reports.forEach(report -> lastReports.put(report.shardId(), report));
+        ShardReports.Update update = sentReports.createUpdate(shards, coordinator.isRegistered());
+        boolean hasDeadNode = node.getTopology().nodes().stream().anyMatch(peer -> !peer.alive());
         coordinator.sendMessage(new NodeMessage.LogHeartbeat(
                 node.getLoop().getCurrentTimeMs(),
-                services.budget()
-                        .getFreeBytes(reports.stream()
-                                .mapToLong(ShardReport::sizeBytes)
-                                .sum()),
+                services.budget().getFreeBytes(sentReports.getSizeBytes()),
                 services.budget().getCapacityBytes(),
-                reports,
+                update.reports(),
                 services.peers().findUnreachablePeers(),
-                reports.stream()
-                        .filter(this::mayNeedApproval)
-                        .map(report -> shards.findInputEnd(report.shardId()))
-                        .filter(Objects::nonNull)
-                        .toList(),
+                (hasDeadNode ? sentReports.getReports() : sentReports.getWaitingReports())
+                        .stream()
+                                .filter(this::mayNeedApproval)
+                                .map(report -> shards.findInputEnd(report.shardId()))
+                                .filter(Objects::nonNull)
+                                .toList(),
                 services.budget().getForecast(),
                 services.clock().isReady()
                         ? services.clock().getWallClockErrorMs()
                         : NodeMessage.LogHeartbeat.CLOCK_NOT_READY,
-                traffic.createReport(TimeUnit.NANOSECONDS.toMillis(node.getNanoTime()), reports)));
+                traffic.createReport(
+                        TimeUnit.NANOSECONDS.toMillis(node.getNanoTime()), update.reports(), update.partial()),
+                update.partial()));
     }
 }

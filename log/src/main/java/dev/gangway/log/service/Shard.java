@@ -45,6 +45,7 @@ final class Shard implements BudgetedShard {
     private boolean leaderResponsive;
 
     private boolean hasSpace = true;
+    private long spaceCheckNs;
     private boolean usedByJob;
     private long notifiedBatchCount = -1;
 
@@ -64,8 +65,13 @@ final class Shard implements BudgetedShard {
     }
 
     void applyAssignment(ShardInfo info, List<TopicInfo> shardTopics, List<RetentionPin> pins) {
+        boolean isChanged = usedByJob || !info.equals(getInfo()) || !shardTopics.equals(topics);
         topics = shardTopics;
         usedByJob = info.kind() != TopicKind.INPUT || pins.stream().anyMatch(pin -> hasTopic(pin.topicId()));
+        if (!isChanged && !usedByJob) {
+            return;
+        }
+        replica.wakeUp();
         retention.setPolicy(new RetentionPolicy(info, shardTopics, pins));
         updateSpace();
         replica.setReadOffsets(listReadOffsets(pins));
@@ -154,7 +160,16 @@ final class Shard implements BudgetedShard {
         updateSpace();
     }
 
+    /** Whether a tick has nothing to do but to check retention and to scrub. */
+    boolean isIdle() {
+        return !usedByJob
+                && waitingRequests.isEmpty()
+                && replica.isSettled()
+                && (replica.getLeader() == null || leaderResponsive);
+    }
+
     private void updateSpace() {
+        spaceCheckNs = services.node().getNanoTime();
         hasSpace = topics.isEmpty()
                 || services.hasSpace(
                         getInfo(),
@@ -231,6 +246,9 @@ final class Shard implements BudgetedShard {
 
     /** Whether a majority of the replicas has space for this shard's input topic or job. */
     boolean hasSpace() {
+        if (services.node().getElapsedMs(spaceCheckNs) > NodeServices.TICK_MS) {
+            updateSpace();
+        }
         return hasSpace;
     }
 
@@ -263,8 +281,9 @@ final class Shard implements BudgetedShard {
         return recentAppends;
     }
 
-    WaitingRequests getWaitingRequests() {
-        return waitingRequests;
+    void submitRequest(WaitingRequests.Request request) {
+        replica.wakeUp();
+        waitingRequests.submitRequest(request);
     }
 
     @Override

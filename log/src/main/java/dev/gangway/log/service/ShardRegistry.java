@@ -61,8 +61,6 @@ final class ShardRegistry implements PeerHandler.Node {
 
     private final IntObjectHashMap<TopicInfo> topicsById = new IntObjectHashMap<>();
 
-    private long appendBytesPerSecond;
-
     ShardRegistry(NodeServices services, Disk disk, LogNodeConfig config, Consumer<Shard> changeListener) {
         this.services = services;
         this.disk = disk;
@@ -122,7 +120,6 @@ final class ShardRegistry implements PeerHandler.Node {
         }
         closedShardIds.retainAll(topology.shards().stream().map(ShardInfo::id).collect(Collectors.toSet()));
         assignment.fences().forEach(this::applyFence);
-        divideCache();
     }
 
     private void assignShard(
@@ -136,8 +133,9 @@ final class ShardRegistry implements PeerHandler.Node {
         boolean healthy =
                 info.foundingIncarnations().contains(node.getIncarnation()) && !closedShardIds.contains(info.id());
         ShardFiles files = filesByShardId.computeIfAbsent(info.id(), id -> new ShardFiles(disk, id));
-        Shard shard = new Shard(services, info, files, config.segmentBytes(), healthy, changeListener);
+        Shard shard = new Shard(services, info, files, config.segmentBytes(), healthy, this::handleShardChange);
         shards.put(info.id(), shard);
+        tickSchedule.addShard(shard);
         shard.getReplica().setRecordedPosition(position);
         shard.applyAssignment(info, topics, pins);
         shard.getReplica().start();
@@ -147,6 +145,7 @@ final class ShardRegistry implements PeerHandler.Node {
         closedShardIds.add(shardId);
         Shard shard = shards.remove(shardId);
         if (shard != null) {
+            tickSchedule.removeShard(shardId);
             shard.close();
             Objects.requireNonNull(filesByShardId.get(shardId))
                     .setErrorHandler(
@@ -180,37 +179,26 @@ final class ShardRegistry implements PeerHandler.Node {
 
     void handleTick() {
         node.maintainChannels();
-        services.budget().updateUsage(shards.values(), services.listSpaceReports(), node.getNanoTime());
+        if (services.budget().handleTick(tickSchedule.hasAwakeShard())) {
+            services.budget().updateUsage(shards.values(), services.listSpaceReports(), node.getNanoTime());
+        }
         node.setCopiesSuspended(services.budget().getReport().availableBytes() <= 0);
-        services.faults().handleTick(findAvailableShardIds());
-        tickSchedule.tickShards(shards);
-        divideCache();
-        appendBytesPerSecond = 0;
-        for (Shard shard : shards.values()) {
-            RecentAppends appends = shard.getRecentAppends();
-            appendBytesPerSecond += appends == null ? 0 : appends.getBytesPerSecond();
-        }
+        services.faults().handleTick(tickSchedule.findAvailableShardIds());
+        tickSchedule.tickShards();
     }
 
-    /** Of the shards that this node leads and that consumers read, as of the last tick. */
+    /** A leader has a change with each of its ticks. */
+    private void handleShardChange(Shard shard) {
+        shard.setCacheLimitBytes(config.cacheBytes() / Math.max(1, node.getLeaderCount()));
+        changeListener.accept(shard);
+    }
+
     long getAppendBytesPerSecond() {
-        return appendBytesPerSecond;
+        return tickSchedule.getAppendBytesPerSecond();
     }
 
-    private void divideCache() {
-        long leaderCount = shards.values().stream()
-                .filter(shard -> shard.getReplica().getLeader() != null)
-                .count();
-        for (Shard shard : shards.values()) {
-            shard.setCacheLimitBytes(config.cacheBytes() / Math.max(1, leaderCount));
-        }
-    }
-
-    private List<Integer> findAvailableShardIds() {
-        return shards.values().stream()
-                .filter(Shard::isAvailableToProducers)
-                .map(shard -> shard.getInfo().id())
-                .toList();
+    Collection<Shard> pollChangedShards() {
+        return tickSchedule.pollChangedShards();
     }
 
     @Override
@@ -221,7 +209,7 @@ final class ShardRegistry implements PeerHandler.Node {
         return new PeerMessage.Pong(
                 ping.sentNs(),
                 services.clock().createReport(),
-                services.faults().createReport(findAvailableShardIds(), ping.requestsProducers()),
+                services.faults().createReport(tickSchedule.findAvailableShardIds(), ping.requestsProducers()),
                 services.budget().getReport(),
                 services.node().getTopology().version(),
                 services.node().getTopology().nodes().stream()

@@ -63,6 +63,10 @@ final class WaitingRequests {
         }
     }
 
+    boolean isEmpty() {
+        return waiters.isEmpty();
+    }
+
     void rejectRequests() {
         while (!waiters.isEmpty()) {
             rejectOldest();

@@ -25,7 +25,11 @@ public final class AppendLimiter {
 
     private record Refusal(SpaceReport.RefusedAppend append, long expiryTickCount) {}
 
-    void handleTick(long newMaxTickBytes) {
+    void setMaxTickBytes(long byteCount) {
+        maxTickBytes = byteCount;
+    }
+
+    void handleTick() {
         tickCount++;
         outstandingBytesByJobId.replaceAll((jobId, byteCount) -> byteCount - maxTickBytes);
         outstandingBytesByJobId.values().removeIf(byteCount -> byteCount <= 0);
@@ -33,7 +37,6 @@ public final class AppendLimiter {
                 .mapToLong(Long::longValue)
                 .sum();
         refusalsByJobId.values().removeIf(refusal -> refusal.expiryTickCount <= tickCount);
-        maxTickBytes = newMaxTickBytes;
     }
 
     /** Counts the append if it is admitted. {@code isAvailable} says whether the shard's replicas have that many bytes. */

@@ -38,6 +38,11 @@ public final class DiskBudget {
     private static final double RESERVE_SHARE = 0.05;
     private static final long MAX_RESERVE_BYTES = 4L << 30;
 
+    /** An update visits every shard. It is this rare while nothing grows, or no disk could fill the remaining space meanwhile. */
+    private static final int MAX_TICKS_PER_UPDATE = 20;
+
+    private static final long AMPLE_BYTES = 4L << 30;
+
     private final Disk disk;
     private final long limitBytes;
     private final GrowthRate growth = new GrowthRate(OUTPUT_BYTES_PER_INPUT_BYTE);
@@ -50,6 +55,8 @@ public final class DiskBudget {
     private Map<Long, Integer> inputTopicIdByJobId = Map.of();
     private SpaceReport report = new SpaceReport(List.of(), List.of(), List.of(), Long.MAX_VALUE, List.of());
     private DiskForecast forecast = DiskForecast.NONE;
+    private int remainingTickCount;
+    private boolean hasAmpleSpace;
 
     public DiskBudget(Disk disk, long limitBytes) {
         this.disk = disk;
@@ -61,6 +68,14 @@ public final class DiskBudget {
                 .filter(topic -> topic.kind() == TopicKind.INPUT)
                 .toList();
         inputTopicIdByJobId = JobInputs.findInputTopicIds(topology, pins);
+    }
+
+    /** Returns whether {@link #updateUsage} is due. {@code mayGrow} is whether any shard has had activity lately. */
+    public boolean handleTick(boolean mayGrow) {
+        appendLimiter.handleTick();
+        boolean due = --remainingTickCount <= 0 || (mayGrow && !hasAmpleSpace);
+        remainingTickCount = due ? MAX_TICKS_PER_UPDATE : remainingTickCount;
+        return due;
     }
 
     public void updateUsage(Collection<? extends BudgetedShard> shards, List<SpaceReport> nodeReports, long nowNs) {
@@ -92,7 +107,7 @@ public final class DiskBudget {
         diskBytes = Math.max(diskBytes, usedBytes + disk.getFreeBytes());
         long reserveBytes = Math.min(MAX_RESERVE_BYTES, (long) (RESERVE_SHARE * getCapacityBytes()));
         long availableBytes = getFreeBytes(usedBytes) - reserveBytes;
-        appendLimiter.handleTick(Math.max(availableBytes, reserveBytes) / MIN_TICKS_TO_FILL);
+        appendLimiter.setMaxTickBytes(Math.max(availableBytes, reserveBytes) / MIN_TICKS_TO_FILL);
 
         Map<Integer, Long> storedBytesByTopicId = new HashMap<>(bytesByTopicId);
         bytesByJobId.forEach((jobId, jobBytes) -> {
@@ -134,6 +149,7 @@ public final class DiskBudget {
                 .flatMap(nodeReport -> nodeReport.refusedAppends().stream())
                 .filter(append -> append.requiredBytes() > availableBytes)
                 .forEach(append -> waitingJobIds.add(append.jobId()));
+        hasAmpleSpace = minRemainingBytes > AMPLE_BYTES && refusedShardIds.isEmpty();
         growth.addSizes(nowNs, replicaSizes);
         forecast = new DiskForecast(
                 refusedTopicIds.isEmpty() ? growth.estimateDurationMs(minRemainingBytes) : Long.valueOf(0),

@@ -42,6 +42,7 @@ final class ScratchCluster {
     private final Environment environment;
     private final Runnable readyListener;
     private final Map<String, Session> sessionsByNodeId = new TreeMap<>();
+    private final Map<Integer, Long> fencesByLedShardId = new TreeMap<>();
     private boolean ready;
 
     private record Session(Connection connection, long incarnation) {}
@@ -91,15 +92,15 @@ final class ScratchCluster {
             if (sessionsByNodeId.size() == NODES.size()) {
                 publishAssignment();
             }
-        } else if (message instanceof NodeMessage.LogHeartbeat heartbeat && !ready && leadsAllShards(heartbeat)) {
-            ready = true;
-            readyListener.run();
+        } else if (message instanceof NodeMessage.LogHeartbeat heartbeat && !ready) {
+            heartbeat.shards().stream()
+                    .filter(report -> report.state() == ShardReport.State.LEADING)
+                    .forEach(report -> fencesByLedShardId.put(report.shardId(), report.fence()));
+            ready = fencesByLedShardId.size() == TOPICS.size() && fencesByLedShardId.containsValue(FENCE);
+            if (ready) {
+                readyListener.run();
+            }
         }
-    }
-
-    private static boolean leadsAllShards(NodeMessage.LogHeartbeat heartbeat) {
-        return heartbeat.shards().stream().anyMatch(report -> report.fence() == FENCE)
-                && heartbeat.shards().stream().allMatch(report -> report.state() == ShardReport.State.LEADING);
     }
 
     private void publishAssignment() {

@@ -42,6 +42,7 @@ class AppendRoundsTest {
         appendRound(rounds, 49, 20);
         appendRound(rounds, 10, 40);
 
-        assertThat(rounds.recordAppend(49, 20, TimeUnit.MILLISECONDS.toNanos(41))).isZero();
+        assertThat(rounds.recordAppend(49, 20, TimeUnit.MILLISECONDS.toNanos(41)))
+                .isZero();
     }
 }

@@ -15,7 +15,9 @@ import dev.gangway.protocol.wire.MessageCodec;
 import dev.gangway.protocol.wire.VersionRange;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.ProcessUsage;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Messages from a worker or log node to the active coordinator. A session begins with a registration. */
@@ -170,6 +172,7 @@ public sealed interface NodeMessage {
      * @param inputEnds of the replicas that recover or wait, and of all without a serving leader while a log node is down
      * @param clockErrorMs the wall clock minus the log's clock; 0 if they agree; {@link #CLOCK_NOT_READY} while
      *     the node does not know the log's clock
+     * @param omitsUnchangedShards whether {@code shards} has only the reports that differ from the connection's last ones
      */
     record LogHeartbeat(
             long wallClockMs,
@@ -180,9 +183,35 @@ public sealed interface NodeMessage {
             List<InputEnd> inputEnds,
             DiskForecast disk,
             long clockErrorMs,
-            Traffic traffic)
+            Traffic traffic,
+            boolean omitsUnchangedShards)
             implements NodeMessage {
         public static final long CLOCK_NOT_READY = Long.MIN_VALUE;
+
+        /** Adds the reports that this heartbeat omits. {@code previous} are all reports as of the connection's last one. */
+        public LogHeartbeat addUnchangedShards(List<ShardReport> previous) {
+            if (!omitsUnchangedShards) {
+                return this;
+            }
+            Map<Integer, ShardReport> changed = new HashMap<>();
+            shards.forEach(report -> changed.put(report.shardId(), report));
+            List<ShardReport> all = shards.isEmpty()
+                    ? previous
+                    : previous.stream()
+                            .map(report -> changed.getOrDefault(report.shardId(), report))
+                            .toList();
+            return new LogHeartbeat(
+                    wallClockMs,
+                    freeDiskBytes,
+                    totalDiskBytes,
+                    all,
+                    unreachablePeers,
+                    inputEnds,
+                    disk,
+                    clockErrorMs,
+                    traffic,
+                    false);
+        }
 
         public boolean hasLogTime() {
             return wallClockMs != 0 && clockErrorMs != CLOCK_NOT_READY;

@@ -16,7 +16,7 @@ public final class TrafficMeter {
     private final ByteCounter stored;
     private final ByteCounter read;
     /** Of the replicas that were not recovering at the last report, since such a replica may skip to the tail. */
-    private Map<Integer, Long> syncedPositionsByShardId = Map.of();
+    private Map<Integer, Long> syncedPositionsByShardId = new HashMap<>();
 
     private static final class ByteCounter {
         /** In bytes per second, of the last periods. */
@@ -60,14 +60,16 @@ public final class TrafficMeter {
     }
 
     /** {@code shards} are the reports of the same heartbeat. */
-    public Traffic createReport(long nowMs, List<ShardReport> shards) {
-        Map<Integer, Long> positions = new HashMap<>();
+    public Traffic createReport(long nowMs, List<ShardReport> shards, boolean omitsUnchangedShards) {
+        Map<Integer, Long> positions = omitsUnchangedShards ? syncedPositionsByShardId : new HashMap<>();
         for (ShardReport shard : shards) {
             long position = shard.progress().syncedPosition();
             stored.totalBytes +=
                     Math.max(0, position - syncedPositionsByShardId.getOrDefault(shard.shardId(), position));
             if (shard.state() != ShardReport.State.RECOVERING) {
                 positions.put(shard.shardId(), position);
+            } else {
+                positions.remove(shard.shardId());
             }
         }
         syncedPositionsByShardId = positions;
