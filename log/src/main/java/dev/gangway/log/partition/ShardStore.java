@@ -52,18 +52,20 @@ public final class ShardStore {
     }
 
     /**
-     * Takes ownership of a sealed entry that continues the log, or that starts a committed segment beyond its end. {@link
-     * ShardLog#flushEntries} starts its write.
+     * Takes ownership of consecutive sealed entries, from index 0, that continue the log or start a committed segment beyond
+     * its end. {@link ShardLog#flushEntries} starts their write.
      */
-    public void appendEntry(ByteBuf entry) {
+    public void appendEntries(ByteBuf entries) {
         if (invalidSuffix) {
             throw new IllegalStateException("cannot append to " + files + " before its invalid suffix is truncated");
         }
-        if (Entries.getPosition(entry) > log.getEndPosition() && Entries.getType(entry) == EntryType.SEGMENT_START) {
-            skipTo(Entries.getPosition(entry));
+        if (Entries.getPosition(entries) > log.getEndPosition() && Entries.getType(entries) == EntryType.SEGMENT_START) {
+            skipTo(Entries.getPosition(entries));
         }
-        uncommittedEffects.add(state.applyEntry(entry));
-        log.appendEntry(entry);
+        for (ByteBuf remaining = entries.slice(); remaining.isReadable(); ) {
+            uncommittedEffects.add(state.applyEntry(Entries.readEntry(remaining)));
+        }
+        log.appendEntries(entries);
     }
 
     /** Keeps the segments that have an index file. The rest of the log before {@code position} becomes a gap. */
@@ -81,8 +83,8 @@ public final class ShardStore {
 
     /** Appends entries that were validated and continue the log. The caller keeps its reference. */
     public void appendAll(ByteBuf entries) {
-        while (entries.isReadable()) {
-            appendEntry(Entries.readEntry(entries).retain());
+        if (entries.isReadable()) {
+            appendEntries(entries.readRetainedSlice(entries.readableBytes()));
         }
         log.flushEntries();
     }

@@ -277,7 +277,7 @@ public final class Leader {
                     "cannot append to shardId=" + getShard().id() + " in phase=" + phase);
         }
         Entries.sealEntry(entry, store.getLog().getEndPosition(), term, clockMs);
-        store.appendEntry(entry);
+        store.appendEntries(entry);
         long unflushedBytes = store.getLog().getEndPosition() - store.getLog().getFlushedPosition();
         // A full chunk gains nothing from waiting, and a backlog's writers wait for its commit.
         flushes.scheduleFlush(unflushedBytes >= FollowerLink.CHUNK_BYTES ? 0 : maxFlushDelayNs);

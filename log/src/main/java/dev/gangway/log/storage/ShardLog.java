@@ -116,17 +116,20 @@ public final class ShardLog {
         unrecordedTailPosition = position;
     }
 
-    /** Takes ownership of a sealed entry that continues the log. */
-    public void appendEntry(ByteBuf entry) {
-        long position = Entries.getPosition(entry);
+    /** Takes ownership of consecutive sealed entries, from index 0, that continue the log. */
+    public void appendEntries(ByteBuf entries) {
+        long position = Entries.getPosition(entries);
         if (position != endPosition) {
             throw new IllegalStateException("entry position=" + position + " must equal endPosition=" + endPosition);
         }
-        if (Entries.getType(entry) == EntryType.SEGMENT_START) {
-            segmentBases.add(position);
+        for (ByteBuf remaining = entries.slice(); remaining.isReadable(); ) {
+            ByteBuf entry = Entries.readEntry(remaining);
+            if (Entries.getType(entry) == EntryType.SEGMENT_START) {
+                segmentBases.add(endPosition);
+            }
+            endPosition += entry.readableBytes();
         }
-        endPosition = position + entry.readableBytes();
-        cache.addEntry(entry, position);
+        cache.addEntries(entries, position);
     }
 
     /** Starts to write the entries that were appended so far. The flushes of one loop task share a write. */

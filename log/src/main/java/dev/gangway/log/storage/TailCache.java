@@ -17,8 +17,8 @@ final class TailCache {
     private static final int MAX_CHUNK_BYTES = 256 << 10;
     private static final int MIN_CHUNK_COUNT = 16;
 
-    /** An entry of this size becomes a chunk without a copy. */
-    private static final int LARGE_ENTRY_BYTES = 32 << 10;
+    /** Entries of this total size become a chunk without a copy. */
+    private static final int MIN_UNCOPIED_BYTES = 8 << 10;
 
     private final ByteBufAllocator allocator;
 
@@ -40,24 +40,24 @@ final class TailCache {
         this.allocator = allocator;
     }
 
-    /** Takes ownership of {@code entry}. */
-    void addEntry(ByteBuf entry, long position) {
-        int entryBytes = entry.readableBytes();
+    /** Takes ownership of {@code entries}. */
+    void addEntries(ByteBuf entries, long position) {
+        int byteCount = entries.readableBytes();
         ByteBuf chunk = openChunk;
-        if (chunk == null || chunk.writableBytes() < entryBytes) {
-            if (entryBytes >= LARGE_ENTRY_BYTES) {
+        if (chunk == null || chunk.writableBytes() < byteCount) {
+            if (byteCount >= MIN_UNCOPIED_BYTES) {
                 openChunk = null;
-                addChunk(entry, position);
+                addChunk(entries, position);
                 return;
             }
             // Chunks grow with the cache, so a lightly loaded shard or a follower holds little.
             long capacity = Math.max(MIN_CHUNK_BYTES, Math.min(MAX_CHUNK_BYTES, sizeBytes));
-            chunk = allocator.buffer((int) Math.max(capacity, entryBytes));
+            chunk = allocator.buffer((int) Math.max(capacity, byteCount));
             openChunk = chunk;
             addChunk(chunk, position);
         }
-        chunk.writeBytes(entry);
-        entry.release();
+        chunk.writeBytes(entries);
+        entries.release();
     }
 
     private void addChunk(ByteBuf chunk, long position) {

@@ -116,7 +116,7 @@ class LargePositionTest implements ShardLog.Listener {
                 storedEvents.add(new LogEvent(LogEvent.Kind.PRODUCER_CLOSED, timeMs, timeMs, 7));
             }
             Entries.sealEntry(entry, store.getLog().getEndPosition(), 1, timeMs);
-            store.appendEntry(entry);
+            store.appendEntries(entry);
         }
         store.getLog().flushEntries();
         writeIndexFiles(store);
@@ -186,7 +186,7 @@ class LargePositionTest implements ShardLog.Listener {
 
     private static void appendEntry(ShardStore store, ByteBuf entry, long position, long term) {
         Entries.sealEntry(entry, position, term, 0);
-        store.appendEntry(entry);
+        store.appendEntries(entry);
         store.getLog().flushEntries();
     }
 
