@@ -56,7 +56,9 @@ public final class DiskBudget {
     private SpaceReport report = new SpaceReport(List.of(), List.of(), List.of(), Long.MAX_VALUE, List.of());
     private DiskForecast forecast = DiskForecast.NONE;
     private int remainingTickCount;
-    private boolean hasAmpleSpace;
+    private long lastFreeBytes;
+    /** By how much the replicas could grow without a refusal, at the last update. */
+    private long headroomBytes;
 
     public DiskBudget(Disk disk, long limitBytes) {
         this.disk = disk;
@@ -73,7 +75,8 @@ public final class DiskBudget {
     /** Returns whether {@link #updateUsage} is due. {@code mayGrow} is whether any shard has had activity lately. */
     public boolean handleTick(boolean mayGrow) {
         appendLimiter.handleTick();
-        boolean due = --remainingTickCount <= 0 || (mayGrow && !hasAmpleSpace);
+        boolean hasDiskChanged = Math.abs(disk.getFreeBytes() - lastFreeBytes) > headroomBytes / 8;
+        boolean due = --remainingTickCount <= 0 || hasDiskChanged || (mayGrow && headroomBytes < AMPLE_BYTES);
         remainingTickCount = due ? MAX_TICKS_PER_UPDATE : remainingTickCount;
         return due;
     }
@@ -149,7 +152,8 @@ public final class DiskBudget {
                 .flatMap(nodeReport -> nodeReport.refusedAppends().stream())
                 .filter(append -> append.requiredBytes() > availableBytes)
                 .forEach(append -> waitingJobIds.add(append.jobId()));
-        hasAmpleSpace = minRemainingBytes > AMPLE_BYTES && refusedShardIds.isEmpty();
+        headroomBytes = refusedShardIds.isEmpty() ? (long) Math.max(0, minRemainingBytes) : 0;
+        lastFreeBytes = disk.getFreeBytes();
         growth.addSizes(nowNs, replicaSizes);
         forecast = new DiskForecast(
                 refusedTopicIds.isEmpty() ? growth.estimateDurationMs(minRemainingBytes) : Long.valueOf(0),
