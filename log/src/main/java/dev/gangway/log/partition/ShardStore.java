@@ -59,7 +59,8 @@ public final class ShardStore {
         if (invalidSuffix) {
             throw new IllegalStateException("cannot append to " + files + " before its invalid suffix is truncated");
         }
-        if (Entries.getPosition(entries) > log.getEndPosition() && Entries.getType(entries) == EntryType.SEGMENT_START) {
+        if (Entries.getPosition(entries) > log.getEndPosition()
+                && Entries.getType(entries) == EntryType.SEGMENT_START) {
             skipTo(Entries.getPosition(entries));
         }
         for (ByteBuf remaining = entries.slice(); remaining.isReadable(); ) {

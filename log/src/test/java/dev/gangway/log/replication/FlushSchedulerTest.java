@@ -20,7 +20,8 @@ class FlushSchedulerTest {
         EventLoop loop = simulator.addHost("log").start().createEnvironment().loop();
         long startMs = simulator.getCurrentTimeMs();
         List<Long> flushTimesMs = new ArrayList<>();
-        FlushScheduler scheduler = new FlushScheduler(loop, () -> flushTimesMs.add(simulator.getCurrentTimeMs() - startMs));
+        FlushScheduler scheduler =
+                new FlushScheduler(loop, () -> flushTimesMs.add(simulator.getCurrentTimeMs() - startMs));
 
         loop.executeTask(() -> scheduler.scheduleFlush(TimeUnit.MILLISECONDS.toNanos(firstDelayMs)));
         simulator.runFor(Duration.ofMillis(2));

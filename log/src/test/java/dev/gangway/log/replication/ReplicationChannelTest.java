@@ -112,7 +112,15 @@ class ReplicationChannelTest {
     private Replica startLeader(int shardId, TopicKind kind) {
         long incarnation = node.getIncarnation();
         ShardInfo shard = new ShardInfo(
-                shardId, kind, 0, List.of("leader", "follower"), "leader", incarnation, 1, List.of(incarnation, 1L), List.of());
+                shardId,
+                kind,
+                0,
+                List.of("leader", "follower"),
+                "leader",
+                incarnation,
+                1,
+                List.of(incarnation, 1L),
+                List.of());
         Replica replica = new Replica(node, shard, new ShardFiles(process.getDisk(), shardId), 1 << 20, true, () -> {});
         replicas.add(replica);
         runOnLeader(replica::start);
@@ -210,7 +218,8 @@ class ReplicationChannelTest {
         AcceptedConnection accepted = connections.get(0);
 
         closeLeader(first);
-        assertThat(accepted.messages).contains(new PeerMessage.EndSession(accepted.listSessionIds(1).get(0)));
+        assertThat(accepted.messages)
+                .contains(new PeerMessage.EndSession(accepted.listSessionIds(1).get(0)));
         assertThat(accepted.closed).isFalse();
         closeLeader(second);
 
