@@ -62,7 +62,8 @@ final class InputGenerator {
     private void generateBatch(long appendTimeMs, int recordCount) {
         int partition = (int) (batchCount % nextOffsets.length);
         long producerId = batchCount++ / nextOffsets.length % PRODUCER_COUNT;
-        long delayMs = workload.hasOption(Option.LATE) ? 3000 : 0;
+        long delayMs = workload.hasOption(Option.LATE) ? 3000
+                : workload.hasOption(Option.LATE_PRODUCER) && random.nextInt(40) == 0 ? 10_000 : 0;
         MemoryRecordsBuilder builder =
                 MemoryRecords.builder(batch.clear(), compression, TimestampType.CREATE_TIME, nextOffsets[partition]);
         for (int index = 0; index < recordCount; index++) {

@@ -51,6 +51,8 @@ public record Workload(int eventsPerMs, int keyGroupCount, Set<Option> options) 
         NO_WINDOWS,
         /** Every event is late, as when a producer is overloaded. */
         LATE,
+        /** One batch in 40 is 10 s late, and the member writes its corrections. */
+        LATE_PRODUCER,
         /** Backfill mode, with a barrier after 4 MiB. */
         BACKFILL,
         /** The member also stores as many key groups as a standby. */

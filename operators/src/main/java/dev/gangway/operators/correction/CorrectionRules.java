@@ -1,5 +1,7 @@
 package dev.gangway.operators.correction;
 
+import dev.gangway.operators.window.EntryCombiner;
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.gangway.operators.format.bytes.ByteWriter;
@@ -131,7 +133,7 @@ public final class CorrectionRules {
         return windowEnd - largestSizeMs;
     }
 
-    private long findSlideEnd(long time) {
+    long findSlideEnd(long time) {
         return time - Math.floorMod(time, window.slideMs()) + window.slideMs();
     }
 
@@ -139,6 +141,44 @@ public final class CorrectionRules {
     static ByteBuffer wrapKey(byte[] array, int offset) {
         int keyOffset = TupleLayout.findKeyOffset(array, offset);
         return ByteBuffer.wrap(array, keyOffset, Key.getEncodedLength(array, keyOffset));
+    }
+
+    /** The hash of the key of the key or tuple at {@code offset}. All of its bits vary within a key group. */
+    static int hashKey(byte[] array, int offset) {
+        int keyOffset = TupleLayout.findKeyOffset(array, offset);
+        return (int) Key.computeHash(array, keyOffset, Key.getEncodedLength(array, keyOffset));
+    }
+
+    /** What the windows of {@code lateKeys} count, and any later entry of their rounds, which may be a late event of those windows. */
+    TimeRange findFullRange(List<LateKey> lateKeys) {
+        return new TimeRange(
+                findWindowStart(findFirstWindowEnd(lateKeys)),
+                lateKeys.get(lateKeys.size() - 1).roundEnd());
+    }
+
+    /**
+     * The entries that are in some, but not all windows of one size, from the first of {@code lateKeys} up to {@code windowEnd}.
+     * The totals at that window end can replace the others.
+     *
+     * @param maxLatenessMs bounds how far a late event's entry is after its event time
+     */
+    List<TimeRange> listEdgeRanges(List<LateKey> lateKeys, long windowEnd, long maxLatenessMs) {
+        long firstWindowEnd = findFirstWindowEnd(lateKeys);
+        long firstRoundStart = findSlideEnd(lateKeys.get(0).roundEnd() - intervalMs) - window.slideMs();
+        long endTime = Math.max(windowEnd, findFullRange(lateKeys).toTime());
+        List<TimeRange> ranges = new ArrayList<>();
+        ranges.add(new TimeRange(
+                Math.max(findWindowStart(firstWindowEnd), Math.min(firstWindowEnd - window.slideMs(), firstRoundStart)),
+                endTime));
+        for (long sizeMs : window.sizesMs()) {
+            ranges.add(new TimeRange(
+                    firstWindowEnd - sizeMs, Math.min(endTime, findSlideEnd(windowEnd - sizeMs + maxLatenessMs - 1))));
+        }
+        return TimeRange.mergeRanges(ranges);
+    }
+
+    private static long findFirstWindowEnd(List<LateKey> lateKeys) {
+        return lateKeys.stream().mapToLong(LateKey::firstWindowEnd).min().orElseThrow();
     }
 
     /** Replaces the content of {@code target} with what {@link #createWindow} expects as the key of {@code entry}. */
@@ -151,13 +191,18 @@ public final class CorrectionRules {
         }
     }
 
+    /** Sums entries as the changelog has them. */
+    EntryCombiner createStoredCombiner() {
+        return new EntryCombiner(storedTuples, true);
+    }
+
     /** The layout of the results of {@link #copyTuple}. */
     TupleLayout createTupleLayout() {
         return new TupleLayout(window.rules());
     }
 
     /** An empty window state, which writes JSON rows from {@code firstWindowEnd} on. */
-    DeferredState createWindow(long firstWindowEnd, MemoryAccount memory) {
+    WindowKeyGroup createWindow(long firstWindowEnd, MemoryAccount memory) {
         return new WindowKeyGroup(formerWindows, window, encoder, 0, findWindowStart(firstWindowEnd), memory);
     }
 

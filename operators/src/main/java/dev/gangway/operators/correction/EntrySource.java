@@ -5,9 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Window entries in the order of their effective times. */
 interface EntrySource {
-    /** Returns the next entry without removing it, or null if it has not arrived or the source is finished. */
+    /** Returns the next entry without removing it, or null if it has not arrived, {@code work} is used up or the source is finished. */
     @Nullable
-    StateEntry peekEntry();
+    StateEntry peekEntry(WorkBudget work);
 
     /** The array that holds the entry which {@link #peekEntry} has returned. */
     byte[] getArray();

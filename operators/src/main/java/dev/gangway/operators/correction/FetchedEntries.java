@@ -10,19 +10,21 @@ final class FetchedEntries implements EntrySource {
     private final ChangelogReader entry = new ChangelogReader();
     private final ChangelogRange range;
     private final long fromTime;
+    private final long toTime;
     private byte[] array = new byte[0];
     private boolean hasEntry;
 
     FetchedEntries(ChangelogRange.Source changelog, long fromTime, long toTime) {
         this.fromTime = fromTime;
+        this.toTime = toTime;
         range = changelog.openRange(fromTime, toTime);
     }
 
     @Override
-    public @Nullable StateEntry peekEntry() {
+    public @Nullable StateEntry peekEntry(WorkBudget work) {
         while (!hasEntry) {
             if (entry.readNextEntry()) {
-                hasEntry = entry.getTime() >= fromTime;
+                hasEntry = entry.getTime() >= fromTime && entry.getTime() < toTime;
                 continue;
             }
             byte[] batch = range.pollBatch();

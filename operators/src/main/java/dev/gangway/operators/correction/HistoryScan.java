@@ -1,5 +1,9 @@
 package dev.gangway.operators.correction;
 
+import dev.gangway.operators.window.WindowKeyGroup;
+import dev.gangway.operators.window.BaseTotals;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.state.ChangelogRange;
@@ -21,24 +25,26 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Reads the changelog once for several {@link LateKey}s, from their first window's start to their last round's end, and
+ * Reads the history of several {@link LateKey}s once, and
  * keeps the entries of those keys. Beyond its memory budget it leaves the last late keys to another scan.
  */
 final class HistoryScan {
-    private static final int FILTER_BITS_PER_KEY = 64;
+    private static final int SLOTS_PER_KEY = 8;
     private static final int MAX_COMBINED_BYTES = 32 << 10;
 
     private final CorrectionRules rules;
+    private final HistoryCache cache;
+    private final List<TimeRange> ranges;
+    private final @Nullable BaseTotals base;
     private final EntrySource entries;
     private final MemoryAccount memory;
     private final long maxBytes;
     private final long firstRoundEnd;
     private final Map<ByteBuffer, KeyHistory> histories = new HashMap<>();
 
-    /** Has the bit of each key's hash, so that most other entries need no lookup. */
-    private final BitSet keyFilter;
+    /** The histories by their keys' hashes, with linear probing. It finds them faster than {@link #histories}. */
+    private final @Nullable KeyHistory[] slots;
 
-    private final int filterMask;
     private final EntryCombiner combiner;
     private final ByteWriter tuple = new ByteWriter(64);
     private List<LateKey> lateKeys;
@@ -47,65 +53,80 @@ final class HistoryScan {
     /** The round of the entries in {@link #combiner}. All rounds before the first count as one. */
     private long combinedRoundEnd;
 
-    /** {@code lateKeys} is in {@link LateKey#ORDER}, and not empty. */
+    /** {@code lateKeys} is in {@link LateKey#ORDER}, and not empty. {@code base} has their totals, unless {@code ranges} is their full range. */
     HistoryScan(
             CorrectionRules rules,
-            ChangelogRange.Source changelog,
+            HistoryCache cache,
             List<LateKey> lateKeys,
+            List<TimeRange> ranges,
+            @Nullable BaseTotals base,
             MemoryAccount memory,
             long maxBytes) {
         this.rules = rules;
+        this.cache = cache;
         this.lateKeys = lateKeys;
+        this.ranges = ranges;
+        this.base = base;
         this.memory = memory;
         this.maxBytes = maxBytes;
         firstRoundEnd = lateKeys.get(0).roundEnd();
         combinedRoundEnd = firstRoundEnd - rules.getIntervalMs();
         combiner = new EntryCombiner(rules.createTupleLayout(), true);
-        filterMask = Integer.highestOneBit(2 * FILTER_BITS_PER_KEY * lateKeys.size()) - 1;
-        keyFilter = new BitSet(filterMask + 1);
-
-        long startTime = Long.MAX_VALUE;
+        slots = new KeyHistory[SLOTS_PER_KEY * Integer.highestOneBit(lateKeys.size())];
+        IntStream.Builder keyHashes = IntStream.builder();
         for (LateKey merged : lateKeys.stream()
                 .collect(Collectors.toMap(LateKey::key, lateKey -> lateKey, LateKey::includeWindowEnds))
                 .values()) {
             long windowStart = rules.findWindowStart(merged.firstWindowEnd());
-            histories.put(merged.key(), new KeyHistory(windowStart, merged.lastWindowEnd(), memory));
-            keyFilter.set(findFilterBit(merged.copyEncoding(), 0));
-            startTime = Math.min(startTime, windowStart);
+            KeyHistory history = new KeyHistory(merged, windowStart, memory);
+            histories.put(merged.key(), history);
+            slots[findSlot(merged.copyEncoding(), 0)] = history;
+            keyHashes.add(CorrectionRules.hashKey(merged.copyEncoding(), 0));
         }
-        // Any later entry may be a late event of those windows.
         endTime = lateKeys.get(lateKeys.size() - 1).roundEnd();
-        entries = new FetchedEntries(changelog, startTime, endTime);
+        entries = cache.openEntries(ranges, keyHashes.build().toArray());
     }
 
     /** Returns whether the scan is complete. */
     boolean scanEntries(WorkBudget work) {
         while (work.isAvailable()) {
-            StateEntry entry = entries.peekEntry();
+            StateEntry entry = entries.peekEntry(work);
             if (entry == null && !entries.isFinished()) {
                 return false;
-            } else if (entry == null || entry.getTime() >= endTime) {
+            } else if (entry == null || (entry.getTime() >= endTime && base == null)) {
                 addMovedEntries();
                 return true;
             }
-            work.chargeScan();
+            work.chargeScans(1);
             byte[] array = entries.getArray();
-            if (keyFilter.get(findFilterBit(array, TupleLayout.findKeyOffset(array, entry.getKeyOffset())))) {
+            KeyHistory history = slots[findSlot(array, entry.getKeyOffset())];
+            if (history != null && !history.isReleased()) {
                 work.chargeEntries(1);
-                addEntry(entry, array);
+                addEntry(history, entry, array);
             }
             entries.removeEntry();
         }
         return false;
     }
 
-    private int findFilterBit(byte[] array, int keyOffset) {
-        return (int) Key.computeHash(array, keyOffset, Key.getEncodedLength(array, keyOffset)) & filterMask;
+    /** Returns the slot that has the key of the key or tuple at {@code offset}, or else an empty one. */
+    private int findSlot(byte[] array, int offset) {
+        for (int hash = CorrectionRules.hashKey(array, offset); ; hash++) {
+            KeyHistory history = slots[hash & (slots.length - 1)];
+            if (history == null || history.hasKey(array, offset)) {
+                return hash & (slots.length - 1);
+            }
+        }
     }
 
-    private void addEntry(StateEntry entry, byte[] array) {
-        KeyHistory history = histories.get(CorrectionRules.wrapKey(array, entry.getKeyOffset()));
-        if (history == null) {
+    private void addEntry(KeyHistory history, StateEntry entry, byte[] array) {
+        if (isInBase(history, entry)) {
+            return;
+        } else if (base != null) {
+            rules.copyTuple(entry, array, tuple);
+            base.removeEntry(entry.getTime(), entry.getValue(), tuple.getArray());
+        }
+        if (entry.getTime() >= endTime) {
             return;
         }
         boolean isCorrectable = rules.isCorrectable(entry);
@@ -176,5 +197,26 @@ final class HistoryScan {
 
     KeyHistory getHistory(LateKey lateKey) {
         return Objects.requireNonNull(histories.get(lateKey.key()));
+    }
+
+    /** Whether the totals stand for an entry of the key of {@code history}, so that a replay must skip it. */
+    boolean isInBase(KeyHistory history, StateEntry entry) {
+        return base != null && base.isInner(entry.getTime(), entry.getValue(), history.lateKey.firstWindowEnd());
+    }
+
+    /** The entries that the scan has read for {@code lateKey}, and perhaps others. */
+    EntrySource openEntries(LateKey lateKey) {
+        return Objects.requireNonNullElseGet(
+                getHistory(lateKey).openEntries(),
+                () -> cache.openEntries(ranges, new int[] {CorrectionRules.hashKey(lateKey.copyEncoding(), 0)}));
+    }
+
+    /** A state for the replay of {@code lateKey}, which already counts the entries that the scan has skipped. */
+    ReplayedWindow createWindow(LateKey lateKey, MemoryAccount windowMemory) {
+        WindowKeyGroup state = rules.createWindow(lateKey.firstWindowEnd(), windowMemory);
+        if (base != null) {
+            state.addBaseTotals(base, lateKey.copyEncoding());
+        }
+        return new ReplayedWindow(state);
     }
 }

@@ -1,5 +1,9 @@
 package dev.gangway.operators.correction;
 
+import java.util.stream.Stream;
+import java.nio.ByteBuffer;
+import dev.gangway.operators.window.WindowKeyGroup;
+import dev.gangway.operators.window.BaseTotals;
 import dev.gangway.operators.BatchSink;
 import dev.gangway.operators.state.ChangelogRange;
 import dev.gangway.operators.state.ChangelogReader;
@@ -18,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>{@link LateKeyScan} finds the keys with late entries.
- *   <li>{@link HistoryScan} reads those keys' entries.
+ *   <li>{@link HistoryScan} reads those keys' entries. Where it can, it takes the inner part of long windows from the key group's totals.
  *   <li>{@link KeyReplay} recounts one key after another.
  * </ol>
  */
@@ -26,6 +30,8 @@ public final class KeyGroupCorrector {
     private final CorrectionRules rules;
     private final int keyGroup;
     private final ChangelogRange.Source changelog;
+    private final HistoryCache cache;
+    private final @Nullable WindowKeyGroup liveState;
     private final BatchSink sink;
     private final MemoryAccount parentMemory;
     private final long maxBytes;
@@ -48,6 +54,8 @@ public final class KeyGroupCorrector {
      * @param correctedThrough the corrections below this row time exist, or must not be written
      * @param observedFrom {@link #observeBatch} gets the entries from this time on
      * @param maxBytes the memory budget of the entries that a run keeps
+     * @param liveState the key group's state, which is only read; null in a retired stage
+     * @param cacheMemory the account that the member's {@link HistoryCache}s share
      */
     public KeyGroupCorrector(
             CorrectionRules rules,
@@ -57,10 +65,14 @@ public final class KeyGroupCorrector {
             ChangelogRange.Source changelog,
             BatchSink sink,
             MemoryAccount parentMemory,
-            long maxBytes) {
+            long maxBytes,
+            @Nullable WindowKeyGroup liveState,
+            MemoryAccount cacheMemory) {
         this.rules = rules;
         this.keyGroup = keyGroup;
         this.changelog = changelog;
+        cache = new HistoryCache(rules, changelog, cacheMemory);
+        this.liveState = liveState;
         this.sink = sink;
         this.parentMemory = parentMemory;
         this.maxBytes = maxBytes;
@@ -102,6 +114,11 @@ public final class KeyGroupCorrector {
         return writtenPosition;
     }
 
+    /** Frees the history that recent runs have not read. Returns false once none is left. */
+    public boolean releaseHistory(long durableTime) {
+        return cache.releaseSegments(durableTime);
+    }
+
     /** Whether it holds memory for a run. */
     public boolean isRunning() {
         return run != null;
@@ -115,14 +132,15 @@ public final class KeyGroupCorrector {
     /**
      * Does about {@code maxWork} of work. Requires {@link #isDue}.
      *
-     * @return false if it could only wait for the changelog
+     * @return false if it could only wait for the changelog or the key group's state
      */
     public boolean writeCorrections(long durableTime, int maxWork) {
         if (run == null) {
+            cache.releaseSegments(durableTime);
             run = new Run(Math.min(rules.findRoundStart(durableTime), rules.findRoundEnd(lastLateTime)));
         }
         WorkBudget work = new WorkBudget(maxWork);
-        boolean isFinished = run.advanceRun(work);
+        boolean isFinished = run.advanceRun(durableTime, work);
         writtenPosition = run.corrections.finishBatch();
         position = writtenPosition.time() == run.nextRoundEnd - 1
                 ? writtenPosition
@@ -144,6 +162,7 @@ public final class KeyGroupCorrector {
         private final LateKeyScan keyScan;
         private @Nullable List<LateKey> foundKeys;
         private @Nullable HistoryScan historyScan;
+        private long scanEndTime;
         private boolean hasHistories;
         private @Nullable KeyReplay replay;
         private int keyIndex;
@@ -160,14 +179,14 @@ public final class KeyGroupCorrector {
         }
 
         /** Returns whether the run is finished. */
-        boolean advanceRun(WorkBudget work) {
+        boolean advanceRun(long durableTime, WorkBudget work) {
             if (foundKeys == null) {
                 if (!keyScan.scanEntries(work)) {
                     return false;
                 }
                 foundKeys = keyScan.listKeys();
             }
-            if (!foundKeys.isEmpty() && !replayKeys(foundKeys, work)) {
+            if (!foundKeys.isEmpty() && !replayKeys(foundKeys, durableTime, work)) {
                 return false;
             }
             if (keyIndex == foundKeys.size()) {
@@ -176,16 +195,41 @@ public final class KeyGroupCorrector {
             return true;
         }
 
-        private boolean replayKeys(List<LateKey> lateKeys, WorkBudget work) {
-            if (historyScan == null) {
-                historyScan = new HistoryScan(rules, changelog, lateKeys, memory.createChild(), maxBytes / 2);
+        /** Returns null while the key group's state is behind the windows of {@code lateKeys}. */
+        private @Nullable HistoryScan startHistoryScan(List<LateKey> lateKeys) {
+            List<TimeRange> ranges = List.of(rules.findFullRange(lateKeys));
+            BaseTotals base = null;
+            if (liveState != null) {
+                long windowEnd = lateKeys.stream()
+                        .mapToLong(LateKey::lastWindowEnd)
+                        .reduce(liveState.getExactWindowEnd(), Math::max);
+                List<TimeRange> edges =
+                        rules.listEdgeRanges(lateKeys, windowEnd, liveState.findMaxLatenessMs(windowEnd));
+                if (liveState.canCopyTotals(windowEnd)
+                        && TimeRange.sumDurationsMs(edges) < TimeRange.sumDurationsMs(ranges)) {
+                    if (liveState.getExactWindowEnd() != windowEnd) {
+                        return null;
+                    }
+                    ranges = edges;
+                    Stream<ByteBuffer> keys = lateKeys.stream().map(LateKey::key).distinct();
+                    base = liveState.copyTotals(keys.map(LateKey::copyBytes).toList(), memory);
+                }
+            }
+            scanEndTime = ranges.get(ranges.size() - 1).toTime();
+            return new HistoryScan(rules, cache, lateKeys, ranges, base, memory.createChild(), maxBytes / 2);
+        }
+
+        private boolean replayKeys(List<LateKey> lateKeys, long durableTime, WorkBudget work) {
+            historyScan = historyScan == null ? startHistoryScan(lateKeys) : historyScan;
+            if (historyScan == null || durableTime < scanEndTime) {
+                return false;
             }
             hasHistories = hasHistories || historyScan.scanEntries(work);
             for (; hasHistories && keyIndex < historyScan.listKeys().size(); keyIndex++) {
                 LateKey lateKey = lateKeys.get(keyIndex);
                 nextRoundEnd = lateKey.roundEnd();
                 if (replay == null) {
-                    replay = new KeyReplay(rules, lateKey, historyScan.getHistory(lateKey), changelog, memory, work);
+                    replay = new KeyReplay(rules, lateKey, historyScan, memory, work);
                 }
                 if (!replay.writeCorrections(work, corrections)) {
                     return false;

@@ -1,5 +1,8 @@
 package dev.gangway.operators.correction;
 
+import dev.gangway.operators.window.TupleLayout;
+import dev.gangway.operators.format.value.Key;
+import java.util.Arrays;
 import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.StateEntry;
@@ -17,6 +20,10 @@ final class KeyHistory {
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     record MovedEntry(long time, long increment, byte[] tuple, long roundEnd) {}
 
+    /** Has the window ends of all rounds of the scan. */
+    final LateKey lateKey;
+
+    private final byte[] key;
     private final long startTime;
     private final long endTime;
     private final MemoryAccount memory;
@@ -25,10 +32,20 @@ final class KeyHistory {
     /** As in the changelog, with {@code startTime} as their base time. Null once they are dropped. */
     private @Nullable ByteWriter entries = new ByteWriter(0);
 
-    KeyHistory(long startTime, long endTime, MemoryAccount parentMemory) {
+    private boolean isReleased;
+
+    KeyHistory(LateKey lateKey, long startTime, MemoryAccount parentMemory) {
+        this.lateKey = lateKey;
+        key = lateKey.copyEncoding();
         this.startTime = startTime;
-        this.endTime = endTime;
+        endTime = lateKey.lastWindowEnd();
         memory = parentMemory.createChild();
+    }
+
+    /** Whether the key or tuple at {@code offset} has this key. */
+    boolean hasKey(byte[] array, int offset) {
+        int start = TupleLayout.findKeyOffset(array, offset);
+        return Arrays.equals(key, 0, key.length, array, start, start + Key.getEncodedLength(array, start));
     }
 
     boolean containsTime(long time) {
@@ -76,6 +93,13 @@ final class KeyHistory {
 
     void releaseMemory() {
         memory.close();
+        entries = null;
+        movedEntries.clear();
+        isReleased = true;
+    }
+
+    boolean isReleased() {
+        return isReleased;
     }
 
     /** Returns null if the entries were dropped. */
@@ -95,7 +119,7 @@ final class KeyHistory {
         }
 
         @Override
-        public @Nullable StateEntry peekEntry() {
+        public @Nullable StateEntry peekEntry(WorkBudget work) {
             if (isFinished()) {
                 return null;
             }

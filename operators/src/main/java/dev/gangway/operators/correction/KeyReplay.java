@@ -29,6 +29,8 @@ final class KeyReplay {
 
     private final CorrectionRules rules;
     private final LateKey lateKey;
+    private final HistoryScan scan;
+    private final KeyHistory history;
     private final long startTime;
     private final EntrySource entries;
     private final List<KeyHistory.MovedEntry> movedEntries;
@@ -46,18 +48,18 @@ final class KeyReplay {
     KeyReplay(
             CorrectionRules rules,
             LateKey lateKey,
-            KeyHistory history,
-            ChangelogRange.Source changelog,
+            HistoryScan scan,
             MemoryAccount memory,
             WorkBudget work) {
         this.rules = rules;
         this.lateKey = lateKey;
         startTime = rules.findWindowStart(lateKey.firstWindowEnd());
-        entries = Objects.requireNonNullElseGet(
-                history.openEntries(), () -> new FetchedEntries(changelog, startTime, lateKey.lastWindowEnd()));
+        entries = scan.openEntries(lateKey);
+        this.scan = scan;
+        history = scan.getHistory(lateKey);
         movedEntries = history.sortMovedEntries();
-        current = new ReplayedWindow(rules.createWindow(lateKey.firstWindowEnd(), memory));
-        recounted = new ReplayedWindow(rules.createWindow(lateKey.firstWindowEnd(), memory));
+        current = scan.createWindow(lateKey, memory);
+        recounted = scan.createWindow(lateKey, memory);
         work.chargeEntries(SETUP_WORK);
     }
 
@@ -82,7 +84,7 @@ final class KeyReplay {
     /** Merges the next entries into the windows. Returns false unless it has raised {@link #inputWatermark}. */
     private boolean addEntries(WorkBudget work) {
         while (work.isAvailable()) {
-            StateEntry entry = entries.peekEntry();
+            StateEntry entry = entries.peekEntry(work);
             if (entry == null && !entries.isFinished()) {
                 return false;
             }
@@ -98,7 +100,7 @@ final class KeyReplay {
             }
             chunkEntryCount++;
             lastEntryTime = time;
-            work.chargeScan();
+            work.chargeScans(1);
             if (entry != null && entryTime == time) {
                 addEntry(entry, work);
                 entries.removeEntry();
@@ -114,7 +116,7 @@ final class KeyReplay {
         boolean isCorrectable = rules.isCorrectable(entry);
         if (entry.getTime() < startTime
                 || (isCorrectable && rules.findRoundEnd(entry.getTime()) < lateKey.roundEnd())
-                || !CorrectionRules.wrapKey(array, entry.getKeyOffset()).equals(lateKey.key())) {
+                || !history.hasKey(array, entry.getKeyOffset()) || scan.isInBase(history, entry)) {
             return;
         }
         work.chargeEntries(1);

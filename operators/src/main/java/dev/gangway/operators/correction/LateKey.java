@@ -31,6 +31,10 @@ record LateKey(long roundEnd, ByteBuffer key, long firstWindowEnd, long lastWind
     }
 
     byte[] copyEncoding() {
+        return copyBytes(key);
+    }
+
+    static byte[] copyBytes(ByteBuffer key) {
         byte[] encoding = new byte[key.remaining()];
         key.get(key.position(), encoding);
         return encoding;

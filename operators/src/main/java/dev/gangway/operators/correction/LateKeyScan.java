@@ -45,13 +45,13 @@ final class LateKeyScan {
     /** Returns whether the scan is complete. */
     boolean scanEntries(WorkBudget work) {
         while (work.isAvailable()) {
-            StateEntry entry = entries.peekEntry();
+            StateEntry entry = entries.peekEntry(work);
             if (entry == null) {
                 return entries.isFinished();
             } else if (entry.getTime() >= endTime) {
                 return true;
             }
-            work.chargeScan();
+            work.chargeScans(1);
             if (rules.isCorrectable(entry) && rules.findFirstWindowEnd(entry) <= rules.findLastWindowEnd(entry)) {
                 work.chargeEntries(1);
                 addKey(new LateKey(

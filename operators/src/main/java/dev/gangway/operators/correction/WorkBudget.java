@@ -25,8 +25,8 @@ final class WorkBudget {
         return (int) Math.max(1, (maxScans - usedScans) / SCANS_PER_UNIT);
     }
 
-    void chargeScan() {
-        usedScans++;
+    void chargeScans(int scanCount) {
+        usedScans += scanCount;
     }
 
     void chargeEntries(long entryCount) {

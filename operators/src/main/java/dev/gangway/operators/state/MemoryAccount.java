@@ -41,6 +41,11 @@ public final class MemoryAccount {
         return limitBytes;
     }
 
+    /** What remains of the root's limit. */
+    public long countFreeBytes() {
+        return parent == null ? limitBytes - usedBytes : parent.countFreeBytes();
+    }
+
     public long getUsedBytes() {
         return usedBytes;
     }

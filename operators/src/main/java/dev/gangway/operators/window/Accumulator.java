@@ -57,6 +57,11 @@ interface Accumulator {
         return true;
     }
 
+    /** Whether the key's words are all of its state, and are the sum of what each of its entries contributes. */
+    default boolean isAdditive() {
+        return false;
+    }
+
     /** Drops the values of an aggregate without an inverse, and frees their memory. */
     default void clearWords(long[] words, int offset) {}
 

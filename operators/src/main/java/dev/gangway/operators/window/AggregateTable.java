@@ -85,6 +85,11 @@ final class AggregateTable {
         return isInvertible;
     }
 
+    /** See {@link Accumulator#isAdditive}. */
+    boolean isAdditive() {
+        return Arrays.stream(accumulators).allMatch(Accumulator::isAdditive);
+    }
+
     /** Applies {@link #change} to the values of the tuple at {@code tupleOffset}. */
     void applyEntry(byte[] array, int tupleOffset) {
         int address = KeyWords.getAddress(change.slotWord);

@@ -128,6 +128,9 @@ final class ColdWindow implements ColdTier {
         loadingSnapshot = snapshot;
         snapshots.loadSnapshot(getStore(), snapshot, () -> {
             loadingSnapshot = null;
+            if (snapshot.maxLatenessMs() > 0) {
+                entries.lateness.addEntry(snapshot.windowEnd(), snapshot.maxLatenessMs());
+            }
             slidingWindow.resumeAt(snapshot.windowEnd(), snapshot.horizon());
             evictBefore(snapshot.windowEnd());
             callback.accept(snapshot.windowEnd());
@@ -173,7 +176,8 @@ final class ColdWindow implements ColdTier {
                 && hasColdState()
                 && horizon >= slide.findStart(rowTime)
                 && snapshots.isDue(windowEnd, horizon, maxHotBytes)) {
-            snapshots.startSnapshot(getStore(), windowEnd, horizon, getStore()::reportProgress);
+            long maxLatenessMs = entries.lateness.findMaxLatenessMs(horizon - window.findLargestSizeMs());
+            snapshots.startSnapshot(getStore(), windowEnd, horizon, maxLatenessMs, getStore()::reportProgress);
         }
     }
 

@@ -11,6 +11,11 @@ record SumAccumulator(int sizeCount) implements Accumulator {
     }
 
     @Override
+    public boolean isAdditive() {
+        return true;
+    }
+
+    @Override
     public void applyValue(long[] words, int offset, byte[] array, int valueOffset, Change change) {
         long value = Bytes.getLong(array, valueOffset);
         long low = value * change.factor;

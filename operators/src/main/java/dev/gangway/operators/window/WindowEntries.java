@@ -16,6 +16,9 @@ final class WindowEntries {
     /** If the stage includes fields, all entries whose rows are not committed. */
     final @Nullable WindowLog eventLog;
 
+    /** Of the entries that a window has counted. */
+    final LatenessBound lateness = new LatenessBound();
+
     private final WindowScratch scratch = WindowScratch.getCurrent();
     private final TupleLayout tuples;
     private final Slide slide;
@@ -75,6 +78,9 @@ final class WindowEntries {
         while (reader.readNextEntry()) {
             long increment = reader.getValue();
             if (!isTooLate(reader.getTime(), increment)) {
+                if (Increments.isLate(increment)) {
+                    lateness.addEntry(reader.getTime(), Increments.getLatenessMs(increment));
+                }
                 tuple.clear();
                 tuples.copyWithoutIncludedFields(batch, reader.getKeyOffset(), tuple);
                 ByteWriter target = Increments.isLate(increment) ? lateEntries : onTimeEntries;

@@ -1,5 +1,6 @@
 package dev.gangway.operators.window;
 
+import java.util.List;
 import dev.gangway.operators.BatchSink;
 import dev.gangway.operators.cold.ColdTier;
 import dev.gangway.operators.format.encoder.RowEncoder;
@@ -351,6 +352,28 @@ public final class WindowKeyGroup implements DeferredState {
     @Override
     public boolean readResults(Key key, RowResults results) {
         return totals.readResults(key, slidingWindow.getWindowEnd(), results);
+    }
+
+    /** Whether {@link #copyTotals} is possible, once the state has reached {@code windowEnd}. */
+    public boolean canCopyTotals(long windowEnd) {
+        return totals.isAdditive() && windowEnd >= firstRestorableWindowEnd && windowEnd > incompleteThrough;
+    }
+
+    /** An upper bound of the lateness of the counted entries with an effective time in the largest window at {@code windowEnd}. */
+    public long findMaxLatenessMs(long windowEnd) {
+        return entries.lateness.findMaxLatenessMs(windowEnd - window.findLargestSizeMs());
+    }
+
+    /** Returns the totals of the distinct encodings {@code keys} at {@link #getExactWindowEnd}. */
+    public BaseTotals copyTotals(List<byte[]> keys, MemoryAccount copyMemory) {
+        BaseTotals copy = new BaseTotals(window, slidingWindow.getWindowEnd(), copyMemory);
+        keys.forEach(key -> copy.totals.copyKey(totals, key));
+        return copy;
+    }
+
+    /** Makes every window of an empty state count what {@code base} has for the encoding {@code key}. */
+    public void addBaseTotals(BaseTotals base, byte[] key) {
+        totals.copyKey(base.totals, key);
     }
 
     @Override

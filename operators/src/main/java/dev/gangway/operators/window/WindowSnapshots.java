@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * changelog is its delta. The next is due when a restore would read a few times more changelog than snapshot. So snapshots
  * cost in proportion to change, and a restore in proportion to keys.
  *
- * <p>A manifest's time is the window end. Its value is the horizon, the number of tables and the size of each (zigzag
+ * <p>A manifest's time is the window end. Its value is the horizon, the {@link LatenessBound}, the number of tables and the size of each (zigzag
  * varints), and a {@link ChunkList}.
  */
 final class WindowSnapshots {
@@ -36,15 +36,16 @@ final class WindowSnapshots {
 
     /** A stored snapshot, with the chunks that are not loaded yet. */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-    record Snapshot(long windowEnd, long horizon, long[] tableSizes, Set<Long> missingAddresses) {
+    record Snapshot(long windowEnd, long horizon, long maxLatenessMs, long[] tableSizes, Set<Long> missingAddresses) {
         static Snapshot decodeManifest(ColdStore.Manifest manifest) {
             ByteReader input = new ByteReader().wrapArray(manifest.value(), 0, manifest.value().length);
             long horizon = input.readZigzag();
+            long maxLatenessMs = input.readZigzag();
             long[] tableSizes = new long[(int) input.readZigzag()];
             Arrays.setAll(tableSizes, index -> input.readZigzag());
             List<Long> addresses =
                     LongStream.of(ChunkList.readAddresses(input)).boxed().toList();
-            return new Snapshot(manifest.time(), horizon, tableSizes, new LinkedHashSet<>(addresses));
+            return new Snapshot(manifest.time(), horizon, maxLatenessMs, tableSizes, new LinkedHashSet<>(addresses));
         }
     }
 
@@ -124,7 +125,7 @@ final class WindowSnapshots {
     }
 
     /** Encodes the state in slices. {@code resumeTask} runs when it may change again. */
-    void startSnapshot(ColdStore store, long newWindowEnd, long newHorizon, Runnable resumeTask) {
+    void startSnapshot(ColdStore store, long newWindowEnd, long newHorizon, long maxLatenessMs, Runnable resumeTask) {
         state = State.ENCODING;
         windowEnd = newWindowEnd;
         horizon = newHorizon;
@@ -134,6 +135,7 @@ final class WindowSnapshots {
         long[] tableSizes = codec.listTableSizes();
         manifest.clear();
         manifest.writeZigzag(horizon);
+        manifest.writeZigzag(maxLatenessMs);
         manifest.writeZigzag(tableSizes.length);
         LongStream.of(tableSizes).forEach(manifest::writeZigzag);
         SnapshotCodec.Encoder encoder = codec.new Encoder(horizon - window.findLargestSizeMs());

@@ -1,5 +1,7 @@
 package dev.gangway.operators.window;
 
+import dev.gangway.operators.format.bytes.ByteReader;
+import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.format.encoder.RowResults;
 import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.state.MemoryAccount;
@@ -202,6 +204,32 @@ final class WindowTotals {
         } else {
             int address = KeyWords.getAddress(slotWord);
             rows.writeRow(records.getWords(address), records.getKeyOffset(address), windowEnd);
+        }
+    }
+
+    boolean isAdditive() {
+        return aggregates == null || aggregates.isAdditive();
+    }
+
+    /** Gives {@code key}, which has no totals here, those that it has in {@code source}. Requires {@link #isAdditive}. */
+    void copyKey(WindowTotals source, byte[] key) {
+        long word = KeyWords.computeWord(key, 0, inlinesKeys());
+        long[] sourceSegment = source.table.getSegment(word);
+        int sourceIndex =
+                source.table.findSlot(sourceSegment, source.table.getHomeIndex(sourceSegment, word), word, key, 0);
+        if (sourceSegment[sourceIndex] == 0) {
+            return;
+        }
+        long[] segment = table.reserveSegment(word);
+        int index = table.findSlot(segment, table.getHomeIndex(segment, word), word, key, 0);
+        table.insertKey(segment, index, word, key, 0);
+        System.arraycopy(sourceSegment, sourceIndex + 1, segment, index + 1, sizeCount);
+        if (aggregates != null && source.aggregates != null) {
+            ByteWriter words = new ByteWriter(64);
+            source.aggregates.writeWords(KeyWords.getAddress(sourceSegment[sourceIndex]), words);
+            aggregates.readWords(
+                    KeyWords.getAddress(segment[index]),
+                    new ByteReader().wrapArray(words.getArray(), 0, words.getLength()));
         }
     }
 

@@ -110,6 +110,40 @@ class CorrectionLimitsTest {
                 .isEqualTo(2);
     }
 
+    /** Each round's windows have 1,500 entries, of which 100 are new. The search for late keys reads those too. */
+    @Test
+    void steadilyLateProducerFetchesOnlyTheNewEntries() {
+        for (long time = 0; time < 40_000; time += 10) {
+            addEntry("key" + time % 700, time, time >= 20_000 && time % 100 == 0 ? 4_000 : 0);
+        }
+        CorrectorDriver driver = createDriver(createJob(1), 16 << 20);
+        driver.correctThrough(21_000);
+        long firstCount = driver.readEntryCount;
+        for (long time = 22_000; time <= 40_000; time += 1_000) {
+            driver.correctThrough(time);
+        }
+        assertThat(driver.readEntryCount - firstCount).isBetween(19 * 200L, 20 * 200L);
+    }
+
+    @Test
+    void lateEventOfALongWindowReadsOnlyItsEdges() {
+        long dayMs = 86_400_000;
+        for (long time = 0; time <= 2 * dayMs; time += 10_000) {
+            addEntry("key", time, time == 2 * dayMs ? 25_000 : 0);
+        }
+        JobSpec.Window window = Jobs.createWindow(1, JobSpec.Emit.ON_EVENT, 1, dayMs);
+        CorrectorDriver driver = createDriver(Jobs.createJob(1, Jobs.NO_DEDUPLICATION, window), 0);
+        driver.correctThrough(2 * dayMs + 1_000);
+        assertThat(driver.readEntryCount).isLessThan(12);
+        assertThat(driver.corrections)
+                .extracting(CorrectorDriver.Correction::value)
+                .containsExactly(
+                        formatValue(false, 2 * dayMs - 24_999, 8_641),
+                        formatValue(false, 2 * dayMs - 19_999, 8_641),
+                        formatValue(false, 2 * dayMs - 9_999, 8_641),
+                        formatValue(true, 2 * dayMs + 1, 8_640));
+    }
+
     @Test
     void writesJsonForAvroAndRenamesAKeyFieldThatACorrectionHasToo() {
         JobSpec avroJob = SourceJobs.createAvroJob("""
@@ -138,10 +172,14 @@ class CorrectionLimitsTest {
     }
 
     private CorrectorDriver correctEntries(JobSpec job) {
-        entries.finishBatch();
-        CorrectionRules rules = new CorrectionRules(job, job.windows().get(0), Watermarks.MIN);
-        CorrectorDriver driver = new CorrectorDriver(rules, 0, changelog, MAX_BYTES, new Random(1));
+        CorrectorDriver driver = createDriver(job, 0);
         driver.finishInput();
         return driver;
+    }
+
+    private CorrectorDriver createDriver(JobSpec job, long cacheLimitBytes) {
+        entries.finishBatch();
+        return new CorrectorDriver(
+                job, job.windows().get(0), Watermarks.MIN, 0, changelog, MAX_BYTES, cacheLimitBytes, new Random(1));
     }
 }

@@ -41,12 +41,33 @@ class CorrectionPropertiesTest {
         verifyCorrections(new Workload(Jobs.createJob(1, 2_000, window), events).addRules(random), random);
     }
 
+    /** The windows are long next to the lateness, so runs take their inner parts from the key group's totals. */
+    @Property(tries = 120, seed = "4", shrinking = ShrinkingMode.OFF)
+    void longWindowsMatchModel(@ForAll Random random) {
+        boolean everyWindow = random.nextInt(4) == 0;
+        long slideMs = everyWindow ? 2_000 : new long[] {1, 100, 2_000}[random.nextInt(3)];
+        JobSpec.Window window = Jobs.createWindow(
+                1, everyWindow ? JobSpec.Emit.EVERY_WINDOW : JobSpec.Emit.ON_EVENT, slideMs, 90_000L, 30_000L);
+        List<Event> events = new ArrayList<>();
+        for (int index = 0, time = 0; index < 200; index++, time += random.nextInt(2_000)) {
+            long latenessMs = random.nextInt(3) == 0 ? random.nextInt(random.nextInt(40) == 0 ? 20_000 : 3_000) : 0;
+            events.add(new Event("id" + index, "" + random.nextInt(3), time - latenessMs, time, 0, index, false));
+        }
+        Workload workload = new Workload(Jobs.createJob(1, 100_000, window), events);
+        verifyCorrections(random.nextBoolean() ? workload : workload.addRules(random), random, 1 + random.nextInt(4));
+    }
+
     private static Workload generateWorkload(Random random, int eventCount, int maxKeyCount) {
         return Workload.generateWorkload(random, eventCount, maxKeyCount, 40)
                 .stretchTimes(TIME_FACTORS[random.nextInt(TIME_FACTORS.length)], random);
     }
 
     private static void verifyCorrections(Workload generated, Random random) {
+        verifyCorrections(generated, random, 1 + random.nextInt(generated.events().size() / 4 + 1));
+    }
+
+    /** A barrier follows about every {@code barrierPeriod}th event. */
+    private static void verifyCorrections(Workload generated, Random random, int barrierPeriod) {
         List<Event> events = generated.events();
         long maxLatenessMs =
                 1 + random.nextLong(4 * generated.job().windows().get(0).findLargestSizeMs());
@@ -70,20 +91,18 @@ class CorrectionPropertiesTest {
                         .filter(isCorrectable.negate())
                         .count());
 
-        int barrierPeriod = 1 + random.nextInt(events.size() / 4 + 1);
         List<Long> barriers = events.stream()
                 .filter(event -> random.nextInt(barrierPeriod) == 0)
                 .map(event -> Watermarks.roundUpToStep(event.effectiveTime()))
                 .distinct()
                 .toList();
         for (WindowKeyGroups stage : pipeline.windowStages) {
-            CorrectionRules rules = new CorrectionRules(job, stage.window, historyStart);
             List<String> texts = new ArrayList<>();
             for (int keyGroup = 0; keyGroup < job.maxParallelism(); keyGroup++) {
                 CorrectorDriver driver =
-                        new CorrectorDriver(rules, keyGroup, stage.changelog, 64L << random.nextInt(12), random);
+                        new CorrectorDriver(job, stage.window, historyStart, keyGroup, stage.changelog, 64L << random.nextInt(12), 1024L << random.nextInt(12), random);
                 driver.runWithFaults(barriers);
-                CorrectorDriver undisturbed = new CorrectorDriver(rules, keyGroup, stage.changelog, 1 << 30, random);
+                CorrectorDriver undisturbed = new CorrectorDriver(job, stage.window, historyStart, keyGroup, stage.changelog, 1 << 30, 0, random);
                 undisturbed.finishInput();
                 assertThat(driver.corrections).isEqualTo(undisturbed.corrections);
                 driver.corrections.forEach(correction -> texts.add(formatCorrection(correction, stage.window)));

@@ -1,5 +1,9 @@
 package dev.gangway.operators.pipeline;
 
+import dev.gangway.operators.state.ChangelogReader;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.operators.window.WindowKeyGroup;
+import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -30,8 +34,13 @@ final class CorrectorDriver {
     long peakBytes;
     long minReadTime = Long.MAX_VALUE;
     int readCount;
+    long readEntryCount;
+
+    /** The memory limit of which the history cache takes a part. */
+    private final long cacheLimitBytes;
 
     private final CorrectionRules rules;
+    private final Supplier<WindowKeyGroup> stateFactory;
     private final int keyGroup;
     private final List<byte[]> changelog;
     private final long maxBytes;
@@ -39,13 +48,17 @@ final class CorrectorDriver {
     private final List<byte[]> openBatches = new ArrayList<>();
     private OutputPosition logPosition = OutputPosition.MIN;
     private MemoryAccount memory;
+    private MemoryAccount cacheMemory;
+    private WindowKeyGroup state;
     private KeyGroupCorrector corrector;
     private long watermark = Watermarks.MIN;
     private long committedWatermark = Watermarks.MIN;
     private long committedPosition = Watermarks.MIN;
 
-    CorrectorDriver(CorrectionRules rules, int keyGroup, RecordedTopic topic, long maxBytes, Random random) {
-        this.rules = rules;
+    CorrectorDriver(JobSpec job, JobSpec.Window window, long historyStart, int keyGroup, RecordedTopic topic, long maxBytes, long cacheLimitBytes, Random random) {
+        rules = new CorrectionRules(job, window, historyStart);
+        stateFactory = () -> new WindowKeyGroup(job, window, keyGroup, historyStart, MemoryAccount.createUnlimited());
+        this.cacheLimitBytes = cacheLimitBytes;
         this.keyGroup = keyGroup;
         changelog = topic.listBatchesAfter(keyGroup, Long.MIN_VALUE).stream()
                 .map(RecordedTopic.Batch::bytes)
@@ -73,17 +86,27 @@ final class CorrectorDriver {
         finishInput();
     }
 
-    void finishInput() {
-        advanceWatermark(Watermarks.MAX);
+    /** Passes a barrier, and writes the corrections that are due. */
+    void correctThrough(long barrier) {
+        advanceWatermark(barrier);
         while (corrector.isDue(watermark)) {
             runSlice(1 + random.nextInt(2000));
         }
+    }
+
+    void finishInput() {
+        correctThrough(Watermarks.MAX);
+        assertThat(corrector.releaseHistory(Long.MAX_VALUE / 2)).isFalse();
+        assertThat(cacheMemory.getUsedBytes()).isZero();
         assertThat(corrector.hasPendingRounds()).isFalse();
         assertThat(memory.getUsedBytes()).isLessThanOrEqualTo(maxBytes);
     }
 
     private void advanceWatermark(long barrier) {
-        sliceChangelog(watermark, barrier).forEach(corrector::observeBatch);
+        sliceChangelog(watermark, barrier).forEach(batch -> {
+            corrector.observeBatch(batch);
+            state.applyChangelog(batch, 0, batch.length);
+        });
         watermark = barrier;
     }
 
@@ -94,6 +117,7 @@ final class CorrectorDriver {
     }
 
     private void runSlice(int maxWork) {
+        state.followAsCopy(watermark, random.nextBoolean() ? 1 : Integer.MAX_VALUE);
         OutputPosition start = corrector.getPosition();
         corrector.writeCorrections(watermark, maxWork);
         peakBytes = Math.max(peakBytes, memory.getUsedBytes());
@@ -131,6 +155,11 @@ final class CorrectorDriver {
     private void restartAttempt() {
         watermark = committedWatermark;
         memory = MemoryAccount.createRoot(maxBytes);
+        cacheMemory = MemoryAccount.createRoot(cacheLimitBytes).createChild();
+        state = stateFactory.get();
+        state.undoToWatermark(Watermarks.MIN, watermark);
+        sliceChangelog(state.findHistoryStart(watermark), watermark)
+                .forEach(batch -> state.applyChangelog(batch, 0, batch.length));
         corrector = new KeyGroupCorrector(
                 rules,
                 keyGroup,
@@ -139,7 +168,9 @@ final class CorrectorDriver {
                 this::openRange,
                 BatchSink.collectInto(openBatches),
                 memory,
-                maxBytes);
+                maxBytes,
+                state,
+                cacheMemory);
     }
 
     private ChangelogRange openRange(long fromTime, long toTime) {
@@ -148,6 +179,12 @@ final class CorrectorDriver {
         readCount++;
         ArrayDeque<byte[]> batches = new ArrayDeque<>(sliceChangelog(Long.MIN_VALUE, toTime));
         batches.removeIf(batch -> ChangelogBatches.getTimestamp(batch) <= fromTime);
+        ChangelogReader entry = new ChangelogReader();
+        for (byte[] batch : sliceChangelog(fromTime, toTime)) {
+            for (entry.wrapBatch(batch, 0, batch.length, Long.MIN_VALUE); entry.readNextEntry(); ) {
+                readEntryCount++;
+            }
+        }
         return new ChangelogRange() {
             @Override
             public byte[] pollBatch() {

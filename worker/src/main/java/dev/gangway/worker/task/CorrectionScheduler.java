@@ -1,5 +1,9 @@
 package dev.gangway.worker.task;
 
+import org.jspecify.annotations.Nullable;
+import dev.gangway.operators.stage.DeferredState;
+import dev.gangway.operators.window.WindowKeyGroup;
+import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.correction.CorrectionRules;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.EmitPosition;
@@ -45,6 +49,10 @@ final class CorrectionScheduler {
     /** The tasks whose corrections may not be durable yet. */
     private final Set<CorrectionTask> writingTasks = new LinkedHashSet<>();
 
+    /** The tasks that may keep history from their runs, in {@link #cacheMemory}. */
+    private final Set<CorrectionTask> cachingTasks = new LinkedHashSet<>();
+
+    private final MemoryAccount cacheMemory;
     private long busyNs;
     private long grantedNs;
 
@@ -52,6 +60,7 @@ final class CorrectionScheduler {
         this.context = context;
         this.changelog = changelog;
         this.budget = budget;
+        cacheMemory = context.getMemory().createChild();
         committedPositions =
                 KeyGroupId.indexPositions(context.getDeployment().base().emitPositions(), true);
     }
@@ -59,9 +68,10 @@ final class CorrectionScheduler {
     /**
      * Returns the observer of the batches that the key group writes to its changelog.
      *
+     * @param state null in a retired stage
      * @param durableTime the changelog has every entry below it
      */
-    Consumer<byte[]> addKeyGroup(KeyGroupId id, LongSupplier durableTime) {
+    Consumer<byte[]> addKeyGroup(KeyGroupId id, @Nullable DeferredState state, LongSupplier durableTime) {
         Deployment deployment = context.getDeployment();
         if (deployment.correctionsTopicId() == Deployment.NO_TOPIC
                 || deployment.spec().source().mode() == JobSpec.Mode.BACKFILL) {
@@ -75,7 +85,7 @@ final class CorrectionScheduler {
                 committedPositions.getOrDefault(id, deployment.base().watermark()),
                 findStartMs(id.stageId()),
                 durableTime,
-                budget.computeCorrectionBytes() / MAX_RUNNING_COUNT);
+                budget.computeCorrectionBytes() / MAX_RUNNING_COUNT, (WindowKeyGroup) state, cacheMemory);
         queueTask(task);
         return batch -> {
             task.getCorrector().observeBatch(batch);
@@ -118,6 +128,9 @@ final class CorrectionScheduler {
     void grantTime() {
         grantedNs = 1 + busyNs / BUSY_TIME_DIVISOR;
         busyNs = 0;
+        if (!cachingTasks.isEmpty()) {
+            cachingTasks.removeIf(task -> !task.releaseHistory());
+        }
     }
 
     /** Whether {@link #runSlice} precedes the next barrier. */
@@ -154,6 +167,7 @@ final class CorrectionScheduler {
             CorrectionTask task = tasks.next();
             if (task.runSlice()) {
                 writingTasks.add(task);
+                cachingTasks.add(task);
                 if (!task.getCorrector().isRunning()) {
                     tasks.remove();
                     queueTask(task);

@@ -1,5 +1,8 @@
 package dev.gangway.worker.task;
 
+import org.jspecify.annotations.Nullable;
+import dev.gangway.operators.window.WindowKeyGroup;
+import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.correction.CorrectionRules;
 import dev.gangway.operators.correction.KeyGroupCorrector;
 import dev.gangway.operators.output.RowCutter;
@@ -35,7 +38,9 @@ final class CorrectionTask {
             long committedPosition,
             long startMs,
             LongSupplier durableTime,
-            long maxBytes) {
+            long maxBytes,
+            @Nullable WindowKeyGroup state,
+            MemoryAccount cacheMemory) {
         this.id = id;
         this.durableTime = durableTime;
         Deployment deployment = context.getDeployment();
@@ -60,11 +65,18 @@ final class CorrectionTask {
                 }),
                 writer,
                 context.getMemory(),
-                maxBytes);
+                maxBytes,
+                state,
+                cacheMemory);
     }
 
     KeyGroupCorrector getCorrector() {
         return corrector;
+    }
+
+    /** See {@link KeyGroupCorrector#releaseHistory}. */
+    boolean releaseHistory() {
+        return corrector.releaseHistory(durableTime.getAsLong());
     }
 
     boolean isDue() {

@@ -127,7 +127,7 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
                 placement.changelogTopicId(), keyGroup, ChangelogBatches::cutRange, base.watermark(), Watermarks.MIN);
         rows = appender.createWriter(
                 placement.outputTopicId(), keyGroup, stage.getRowCutter(), committedPosition, Watermarks.MIN);
-        batchObserver = corrections.addKeyGroup(replica.getId(), changelogWriter::getDurableTime);
+        batchObserver = corrections.addKeyGroup(replica.getId(), state, changelogWriter::getDurableTime);
         queueStart = base.watermark();
         inputWatermark = base.watermark();
     }

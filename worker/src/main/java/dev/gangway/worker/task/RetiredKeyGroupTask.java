@@ -27,7 +27,7 @@ final class RetiredKeyGroupTask implements KeyGroupTask {
                         ChangelogBatches::cutRange,
                         deployment.base().watermark(),
                         Watermarks.MIN);
-        batchObserver = corrections.addKeyGroup(id, changelog::getDurableTime);
+        batchObserver = corrections.addKeyGroup(id, null, changelog::getDurableTime);
     }
 
     @Override
