@@ -44,9 +44,7 @@ public final class DeduplicateKeyGroup implements KeyGroupState {
     public void applyChangelog(byte[] batch, int offset, int length) {
         ChangelogReader entry = READER.get();
         entry.wrapBatch(batch, offset, length, ids.getLastTime() + 1);
-        while (entry.readNextEntry()) {
-            ids.restoreId(entry.getTime(), batch, entry.getKeyOffset(), entry.getKeyLength());
-        }
+        ids.restoreIds(batch, entry.getNextOffset(), entry.getLimit(), entry.getBaseTime());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.gangway.operators.deduplicate;
 
+import java.util.function.BiConsumer;
 import dev.gangway.operators.state.EntryCursor;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.job.UpdateHistory;
@@ -67,38 +68,38 @@ final class IdSet {
         return log.getLastTime();
     }
 
-    /** Appends an id from the changelog, which is known to be new. */
-    void restoreId(long time, byte[] array, int offset, int length) {
+    /** Appends the entries of a changelog batch, whose ids are known to be new. */
+    void restoreIds(byte[] batch, int offset, int limit, long baseTime) {
         if (unindexedPosition == ALL_INDEXED) {
             unindexedPosition = log.getTailPosition();
         }
-        log.appendEntry(time, 0, array, offset, length);
-        lastRestoredTime = time;
+        log.appendBatch(batch, offset, limit, baseTime);
+        lastRestoredTime = log.getLastTime();
     }
 
     /** Indexes about {@code maxIdCount} more of the restored ids. */
     void extendIndex(long maxIdCount) {
-        if (unindexedPosition == ALL_INDEXED || maxIdCount == 0) {
-            return;
+        if (unindexedPosition != ALL_INDEXED && maxIdCount > 0) {
+            indexIds(maxIdCount, (batch, positions) -> {
+                index.prepareForIds(batch.idCount);
+                index.prefetchBuckets(batch.hashes, batch.idCount);
+                for (int idIndex = 0; idIndex < batch.idCount; idIndex++) {
+                    index.selectTable(batch.hashes[idIndex]).addPosition(batch.hashes[idIndex], positions[idIndex]);
+                }
+            });
         }
+    }
+
+    /** Passes the hashes and positions of about {@code maxIdCount} unindexed ids to {@code indexer}. */
+    private void indexIds(long maxIdCount, BiConsumer<IdBatch, long[]> indexer) {
         IdBatch batch = new IdBatch();
         long[] positions = new long[IdBatch.CAPACITY];
-        IdLog.Cursor entry = seekUnindexedEntry();
-        for (long idCount = 0;
-                idCount < maxIdCount && entry.getTime() != EntryCursor.END_TIME;
-                idCount += batch.idCount) {
-            batch.resetBatch(entry.getArray());
-            for (; batch.idCount < IdBatch.CAPACITY && entry.getArray() == batch.array; entry.moveToNext()) {
-                positions[batch.idCount] = entry.getPosition();
-                batch.addId(entry.getTime(), entry.getKeyOffset());
-            }
-            index.prepareForIds(batch.idCount);
-            index.prefetchBuckets(batch.hashes, batch.idCount);
-            for (int idIndex = 0; idIndex < batch.idCount; idIndex++) {
-                index.selectTable(batch.hashes[idIndex]).addPosition(batch.hashes[idIndex], positions[idIndex]);
-            }
+        long position = seekUnindexedEntry().getPosition();
+        for (long idCount = 0; idCount < maxIdCount && position < log.getTailPosition(); idCount += batch.idCount) {
+            position = log.readHashes(position, batch, positions);
+            indexer.accept(batch, positions);
         }
-        unindexedPosition = entry.getTime() == EntryCursor.END_TIME ? ALL_INDEXED : entry.getPosition();
+        unindexedPosition = position < log.getTailPosition() ? position : ALL_INDEXED;
     }
 
     /** Skips the entries that no later copy can duplicate. */
@@ -119,11 +120,8 @@ final class IdSet {
             return;
         }
         IdTable.Loader loader = index.startLoad();
-        for (IdLog.Cursor entry = seekUnindexedEntry(); entry.getTime() != EntryCursor.END_TIME; entry.moveToNext()) {
-            loader.addPosition(entry.computeHash(), entry.getPosition());
-        }
+        indexIds(Long.MAX_VALUE, loader::addPositions);
         loader.finishLoad();
-        unindexedPosition = ALL_INDEXED;
     }
 
     /**

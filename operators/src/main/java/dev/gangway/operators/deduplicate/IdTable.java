@@ -279,14 +279,21 @@ final class IdTable {
     final class Loader {
         private final int[] slotCounts = new int[pages.length];
 
-        void addPosition(int hash, long position) {
-            int pageIndex = (int) (scaleHash(hash) >>> Integer.SIZE);
-            long[] page = pages[pageIndex];
-            int index = slotCounts[pageIndex]++;
-            if (index == page.length) {
-                page = replacePage(pageIndex, Arrays.copyOf(page, 2 * index));
+        /** The loop is short, so that the CPU overlaps the cache misses of its stores. */
+        void addPositions(IdBatch batch, long[] positions) {
+            int[] hashes = batch.hashes;
+            long[][] targets = pages;
+            int[] counts = slotCounts;
+            for (int idIndex = 0; idIndex < batch.idCount; idIndex++) {
+                long hash = hashes[idIndex] & 0xFFFFFFFFL;
+                int pageIndex = (int) ((hash * targets.length) >>> Integer.SIZE);
+                long[] page = targets[pageIndex];
+                int index = counts[pageIndex]++;
+                if (index == page.length) {
+                    page = replacePage(pageIndex, Arrays.copyOf(page, 2 * index));
+                }
+                page[index] = hash << Integer.SIZE | (positions[idIndex] - basePosition);
             }
-            page[index] = (long) hash << Integer.SIZE | (position - basePosition);
         }
 
         void finishLoad() {
@@ -295,8 +302,28 @@ final class IdTable {
                 System.arraycopy(pages[pageIndex], 0, slots, 0, slotCounts[pageIndex]);
                 // Clearing the unused part too loads it sequentially.
                 Arrays.fill(pages[pageIndex], 0);
-                addSlots(slots, slotCounts[pageIndex], basePosition);
+                addSlots(slots, fillBuckets(pages[pageIndex], slots, slotCounts[pageIndex]), basePosition);
             }
+        }
+
+        /** Moves the slots that find their bucket full to the start of {@code slots}, and returns their number. */
+        private int fillBuckets(long[] page, long[] slots, int slotCount) {
+            int remainingCount = 0;
+            for (int index = 0; index < slotCount; index++) {
+                long slot = slots[index];
+                int bucket = findBucket(scaleHash(truncateHash(slot >>> Integer.SIZE)));
+                // Until the loop ends, a control word is the number of its bucket's slots.
+                int count = (int) page[bucket + SLOT_COUNT];
+                int fullFlag = (count + 1) >>> 3;
+                page[bucket + count] = slot;
+                page[bucket + SLOT_COUNT] = count + 1 - fullFlag;
+                slots[remainingCount] = slot;
+                remainingCount += fullFlag;
+            }
+            for (int control = SLOT_COUNT; control < page.length; control += BUCKET_WORDS) {
+                page[control] = (page[control] & (page[control] - SLOT_COUNT) >> 63) << CURSOR_SHIFT;
+            }
+            return remainingCount;
         }
     }
 }

@@ -15,7 +15,7 @@ public abstract class EntryLog {
     private static final int PAGE_OVERHEAD_BYTES = 72;
 
     /** Unused bytes at the end of each page, which let a key be read and written in whole longs. */
-    private static final int PADDING_BYTES = Long.BYTES;
+    protected static final int PADDING_BYTES = Long.BYTES;
 
     /** Stands for the last page of an empty log, and fills the unused elements of the ring. Never written. */
     private static final Page NO_PAGE = new Page(StateEntry.NO_BYTES, Long.MIN_VALUE, 0);
@@ -116,6 +116,14 @@ public abstract class EntryLog {
         return position;
     }
 
+    /** Like {@link #commitEntry}, for {@code count} entries of which the last has {@code lastTime}. */
+    protected final void commitEntries(int count, long lastTime, int endOffset) {
+        lastPage.length = endOffset;
+        lastPage.lastTime = lastTime;
+        lastPage.entryCount += count;
+        entryCount += count;
+    }
+
     /** Whether {@link #releaseBefore} would free a page. */
     public boolean canReleaseBefore(long time) {
         return entryCount > 0 && getPage(firstPageNumber).lastTime < time;
@@ -151,9 +159,14 @@ public abstract class EntryLog {
         lastPage.length = getPageOffset(cursor.getPosition());
     }
 
-    /** The array in which a retained entry starts at {@link #getPageOffset}. */
-    protected final byte[] getPageArray(long position) {
-        return getPage(position >>> PAGE_BITS).array;
+    /** The page of a retained entry. */
+    protected final Page findPage(long position) {
+        return getPage(position >>> PAGE_BITS);
+    }
+
+    /** The position after the page of {@code position}. */
+    protected static long findPageEnd(long position) {
+        return (position | (MAX_PAGE_BYTES - 1)) + 1;
     }
 
     protected static int getPageOffset(long position) {

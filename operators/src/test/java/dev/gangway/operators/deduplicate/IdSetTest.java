@@ -1,5 +1,7 @@
 package dev.gangway.operators.deduplicate;
 
+import dev.gangway.operators.state.StateEntry;
+import dev.gangway.operators.format.bytes.ByteWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.operators.format.bytes.Bytes;
@@ -79,7 +81,7 @@ class IdSetTest {
         int idCount = 100_000;
         IdSet ids = new IdSet(idCount, memory);
         for (int time = 0; time < idCount; time++) {
-            ids.restoreId(time, id.setLong(time).getBytes(), 0, id.getLength());
+            restoreId(ids, time, id.setLong(time));
         }
         int duplicateCount = 0;
         for (int value = 0; value < 2 * idCount; value++) {
@@ -93,8 +95,8 @@ class IdSetTest {
         UpdateHistory updates = new UpdateHistory(List.of(), List.of(), 110L, 100).suspendExpiry(10, 100, 0);
         IdSet ids = new IdSet(10, memory);
         ids.setRetention(new UpdatedDuration(10, updates.retentions()), updates);
-        ids.restoreId(95, id.setLong(7).getBytes(), 0, id.getLength());
-        ids.restoreId(106, id.getBytes(), 0, id.getLength());
+        restoreId(ids, 95, id.setLong(7));
+        restoreId(ids, 106, id);
 
         assertThat(addId(ids, id, 115)).isFalse();
     }
@@ -102,8 +104,8 @@ class IdSetTest {
     @Test
     void undoBelowRestoredIdsFindsTheirEarlierCopies() {
         IdSet ids = new IdSet(10, memory);
-        ids.restoreId(0, id.setLong(7).getBytes(), 0, id.getLength());
-        ids.restoreId(20, id.getBytes(), 0, id.getLength());
+        restoreId(ids, 0, id.setLong(7));
+        restoreId(ids, 20, id);
         assertThat(addId(ids, id, 30)).isFalse();
 
         ids.undoFrom(5);
@@ -116,7 +118,7 @@ class IdSetTest {
     void partialIndexIsCompletedWithTheNewestEntryOfEachId() {
         IdSet ids = new IdSet(1000, memory);
         for (int time = 0; time < 5000; time++) {
-            ids.restoreId(time, id.setLong(time % 1500).getBytes(), 0, id.getLength());
+            restoreId(ids, time, id.setLong(time % 1500));
             if (time % 700 == 0) {
                 ids.extendIndex(1);
             }
@@ -130,7 +132,7 @@ class IdSetTest {
     @Test
     void undoOfAllRestoredIdsLeavesAnEmptySet() {
         IdSet ids = new IdSet(10, memory);
-        ids.restoreId(5, id.setLong(7).getBytes(), 0, id.getLength());
+        restoreId(ids, 5, id.setLong(7));
 
         ids.undoFrom(5);
 
@@ -183,7 +185,7 @@ class IdSetTest {
                 .filter(value -> IdBatch.computeHash(id.setLong(value).getBytes(), 0, id.getLength()) >>> 29 == 0)
                 .toArray();
         for (long value : values) {
-            ids.restoreId(0, id.setLong(value).getBytes(), 0, id.getLength());
+            restoreId(ids, 0, id.setLong(value));
         }
 
         assertThat(LongStream.of(values).noneMatch(value -> addId(ids, id.setLong(value), 1)))
@@ -197,5 +199,11 @@ class IdSetTest {
         batch.addId(time, 0);
         ids.addIds(batch);
         return batch.canonicalTimes[0] == IdBatch.NEW;
+    }
+
+    private static void restoreId(IdSet ids, long time, Key id) {
+        ByteWriter entry = new ByteWriter(0);
+        StateEntry.writeEntry(entry, 3, 0, id.getBytes(), 0, id.getLength());
+        ids.restoreIds(entry.getArray(), 0, entry.getLength(), time - 3);
     }
 }
