@@ -44,7 +44,9 @@ public final class DeduplicateKeyGroup implements KeyGroupState {
     public void applyChangelog(byte[] batch, int offset, int length) {
         ChangelogReader entry = READER.get();
         entry.wrapBatch(batch, offset, length, ids.getLastTime() + 1);
-        ids.restoreIds(batch, entry.getNextOffset(), entry.getLimit(), entry.getBaseTime());
+        do {
+            ids.restoreIds(batch, entry.getNextOffset(), entry.getLimit(), entry.getBaseTime());
+        } while (entry.moveToNextRun());
     }
 
     @Override

@@ -6,15 +6,18 @@ import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.RecordBatches;
 import java.util.zip.CRC32C;
 
-/** A reusable cursor over the entries of a batch that {@link ChangelogWriter} wrote. */
+/** A reusable cursor over the entries of a batch that {@link ChangelogWriter} wrote, or over its runs. */
 public final class ChangelogReader extends StateEntry {
-    private final RecordCursor records = new RecordCursor();
+    private static final byte KAFKA_RECORD_VERSION = 1;
+
     private final CRC32C crc = new CRC32C();
     private byte[] array = NO_BYTES;
+    private long firstTime;
     private long baseTime;
     private long timestamp;
     private int nextOffset;
     private int limit;
+    private int batchEnd;
     private boolean hasOnlyEvenValues;
 
     /**
@@ -29,39 +32,79 @@ public final class ChangelogReader extends StateEntry {
         if ((int) crc.getValue() != Integer.reverseBytes(Bytes.getInt(batch, offset + RecordBatches.CRC_OFFSET))) {
             throw new IllegalStateException("a changelog batch of length=" + length + " has a wrong checksum");
         }
-        records.wrapBatch(batch, offset, length).readNextRecord();
-        int valueOffset = records.getValueOffset();
-        if ((batch[valueOffset] & ~ChangelogWriter.FLAG_MASK) != ChangelogWriter.FORMAT_VERSION) {
-            throw new IllegalStateException("a changelog batch has formatVersion=" + batch[valueOffset]
-                    + "; this release reads only version " + ChangelogWriter.FORMAT_VERSION);
+        int flags = readFlags(batch, offset);
+        int start = offset + RecordBatches.HEADER_BYTES;
+        boolean hasRuns = hasRuns(batch, offset);
+        if ((flags & ~ChangelogWriter.FLAG_MASK) != (hasRuns ? ChangelogWriter.FORMAT_VERSION : KAFKA_RECORD_VERSION)) {
+            throw new IllegalStateException("a changelog batch has formatVersion=" + flags
+                    + "; this release reads versions " + KAFKA_RECORD_VERSION + " and " + ChangelogWriter.FORMAT_VERSION);
         }
-        baseTime = Bytes.getLong(batch, valueOffset + 1);
-        boolean isContinuation = (batch[valueOffset] & ChangelogWriter.CONTINUATION_FLAG) != 0;
-        if ((isContinuation ? Watermarks.roundUpToStep(baseTime + 1) : baseTime) < minTime) {
-            throw new IllegalStateException("a changelog batch is repeated or out of order: baseTime=" + baseTime
+        firstTime = readFirstTime(batch, offset);
+        boolean isContinuation = (flags & ChangelogWriter.CONTINUATION_FLAG) != 0;
+        if ((isContinuation ? Watermarks.roundUpToStep(firstTime + 1) : firstTime) < minTime) {
+            throw new IllegalStateException("a changelog batch is repeated or out of order: baseTime=" + firstTime
                     + " is below minTime=" + minTime);
         }
-        timestamp = Long.reverseBytes(Bytes.getLong(batch, offset + RecordBatches.MAX_TIMESTAMP_OFFSET));
-        hasOnlyEvenValues = (batch[valueOffset] & ChangelogWriter.EVEN_VALUES_FLAG) != 0;
+        timestamp = Bytes.getLongBigEndian(batch, offset + RecordBatches.MAX_TIMESTAMP_OFFSET);
+        hasOnlyEvenValues = (flags & ChangelogWriter.EVEN_VALUES_FLAG) != 0;
         array = batch;
-        nextOffset = valueOffset + ChangelogWriter.HEADER_BYTES;
-        limit = valueOffset + records.getValueLength();
+        if (hasRuns) {
+            batchEnd = offset + length;
+            limit = start + 1;
+            moveToNextRun();
+        } else {
+            RecordCursor record = readRecord(batch, offset);
+            baseTime = firstTime;
+            nextOffset = record.getValueOffset() + 1 + Long.BYTES;
+            limit = record.getValueOffset() + record.getValueLength();
+            batchEnd = limit;
+        }
     }
 
-    /** The time of the first entry of {@code batch}, which is not validated. */
-    static long readBaseTime(byte[] batch) {
-        return Bytes.getLong(batch, findValueOffset(batch) + 1);
+    private static boolean hasRuns(byte[] batch, int offset) {
+        return (batch[offset + RecordBatches.HEADER_BYTES] & 1) != 0;
     }
 
-    static int findValueOffset(byte[] batch) {
-        RecordCursor record = new RecordCursor().wrapBatch(batch, 0, batch.length);
+    /** The version byte of a batch, which is not validated. */
+    static int readFlags(byte[] batch, int offset) {
+        return batch[hasRuns(batch, offset) ? offset + RecordBatches.HEADER_BYTES : readRecord(batch, offset).getValueOffset()];
+    }
+
+    /** The time of the first entry of a batch, which is not validated. */
+    static long readFirstTime(byte[] batch, int offset) {
+        return hasRuns(batch, offset)
+                ? Bytes.getLongBigEndian(batch, offset + RecordBatches.BASE_TIMESTAMP_OFFSET)
+                : Bytes.getLong(batch, readRecord(batch, offset).getValueOffset() + 1);
+    }
+
+    private static RecordCursor readRecord(byte[] batch, int offset) {
+        RecordCursor record = new RecordCursor().wrapBatch(batch, offset, batch.length - offset);
         record.readNextRecord();
-        return record.getValueOffset();
+        return record;
     }
 
-    /** The time of the batch's first entry. */
+    /** Skips the rest of the current run. Returns false if it is the last. */
+    public boolean moveToNextRun() {
+        if (limit == batchEnd) {
+            return false;
+        }
+        long timeDelta = Bytes.getVarint(array, limit);
+        int lengthOffset = limit + Bytes.getVarintSize(timeDelta);
+        long length = Bytes.getVarint(array, lengthOffset);
+        baseTime = firstTime + timeDelta;
+        nextOffset = lengthOffset + Bytes.getVarintSize(length);
+        limit = length == 0 ? batchEnd : nextOffset + (int) length;
+        return true;
+    }
+
+    /** The time of the current run's first entry. */
     public long getBaseTime() {
         return baseTime;
+    }
+
+    /** Above the time of every entry of the current run, and at most the batch's timestamp or the next entry's time. */
+    public long getRunEndTime() {
+        return limit == batchEnd ? timestamp : firstTime + Bytes.getVarint(array, limit);
     }
 
     /** Above the time of every entry, and at most the end of the last step. */
@@ -74,19 +117,19 @@ public final class ChangelogReader extends StateEntry {
         return hasOnlyEvenValues;
     }
 
-    /** Where the next entry starts. */
+    /** Where the next entry of the current run starts. */
     public int getNextOffset() {
         return nextOffset;
     }
 
-    /** The offset after the last entry. */
+    /** The offset after the last entry of the current run. */
     public int getLimit() {
         return limit;
     }
 
-    /** Returns false after the last entry. */
+    /** Returns false after the last entry of the last run. */
     public boolean readNextEntry() {
-        if (nextOffset >= limit) {
+        if (nextOffset >= limit && !moveToNextRun()) {
             return false;
         }
         nextOffset = decodeEntry(array, nextOffset, baseTime);

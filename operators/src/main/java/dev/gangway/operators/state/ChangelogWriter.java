@@ -1,5 +1,10 @@
 package dev.gangway.operators.state;
 
+import dev.gangway.operators.format.bytes.Bytes;
+import dev.gangway.protocol.log.RecordBatches;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.zip.CRC32C;
 import dev.gangway.operators.BatchSink;
 import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.format.encoder.RecordBatchWriter;
@@ -9,13 +14,17 @@ import dev.gangway.protocol.job.Watermarks;
  * Writes entries in time order as changelog batches. Reusable: call {@link #start}, append entries, then {@link
  * #finishBatch}.
  *
- * <p>A batch has one record, whose value is the format version (byte), the base time (long), and then each {@link
- * StateEntry}. Its timestamp is at least the time of its last entry plus 1, and at most the end of that step.
+ * <p>A batch has the header of a Kafka batch with one record, which the log indexes. In place of that record follow the
+ * format version (byte) and <b>runs</b>. A run is its base time minus the header's (varint), the length of its entries (varint; 0 in
+ * the last run), and each {@link StateEntry}. Further runs come from {@link ChangelogBatches#joinBatches}.
+ *
+ * <p>Its timestamp is at least the time of its last entry plus 1, and at most the end of that step.
  * The entries of a step share a batch, unless they exceed its size limit. The step is then split into <b>parts</b>,
  * which flags in the version byte mark. A state applies all parts of a step at once.
  */
 public final class ChangelogWriter {
-    static final byte FORMAT_VERSION = 1;
+    /** It is odd, unlike the first byte of a Kafka record. Version 1 is the value of one: the version, the base time (long), the entries. */
+    static final byte FORMAT_VERSION = 3;
     /** The next batch has more entries of this batch's last step. */
     static final int CONTINUED_FLAG = 0x10;
 
@@ -26,11 +35,18 @@ public final class ChangelogWriter {
     static final int EVEN_VALUES_FLAG = 0x40;
 
     static final int FLAG_MASK = CONTINUED_FLAG | CONTINUATION_FLAG | EVEN_VALUES_FLAG;
-    static final int HEADER_BYTES = 1 + Long.BYTES;
+    /** In a batch with one run. */
+    static final int ENTRIES_OFFSET = RecordBatches.HEADER_BYTES + 3;
 
-    private final RecordBatchWriter batches = new RecordBatchWriter(Long.MIN_VALUE);
-    private final ByteWriter entries = new ByteWriter(1024);
+    private final CRC32C crc = new CRC32C();
+
+    /** Empty, or the unfinished batch. */
+    private final ByteWriter batch = new ByteWriter(1024);
+
     private final int maxBatchBytes;
+    private final int splitLength;
+    private @Nullable BatchSink sink;
+    private int keyGroup;
     private long minTimestamp = Long.MIN_VALUE;
     private boolean isContinuation;
     private long baseTime;
@@ -45,6 +61,7 @@ public final class ChangelogWriter {
     /** A batch ends with a step from half of {@code maxBatchBytes} on. */
     ChangelogWriter(int maxBatchBytes) {
         this.maxBatchBytes = maxBatchBytes;
+        splitLength = RecordBatches.HEADER_BYTES + maxBatchBytes / 2;
     }
 
     /** Applies to the next entries, and {@code isContinuation} to their first batch. */
@@ -54,40 +71,50 @@ public final class ChangelogWriter {
     }
 
     public void start(BatchSink changelog, int keyGroup) {
-        batches.start(changelog, keyGroup, 0);
-        entries.clear();
+        sink = changelog;
+        this.keyGroup = keyGroup;
+        batch.clear();
     }
 
     public void appendEntry(long time, long value, byte[] key, int keyOffset, int keyLength) {
-        if (entries.getLength() > maxBatchBytes / 2 || isContinuation) {
-            if (Watermarks.roundDownToStep(time) > lastTime) {
-                finishBatch();
-            } else if (entries.getLength() > maxBatchBytes) {
-                entries.getArray()[0] |= CONTINUED_FLAG;
-                finishBatch();
-                isContinuation = true;
-            }
+        if (batch.getLength() == 0 || batch.getLength() > splitLength || isContinuation) {
+            prepareBatch(time);
         }
-        if (entries.getLength() == 0) {
-            baseTime = time;
-            valueBits = 0;
-            entries.writeByte(isContinuation ? FORMAT_VERSION | CONTINUATION_FLAG : FORMAT_VERSION);
-            entries.writeLong(baseTime);
-        }
-        StateEntry.writeEntry(entries, time - baseTime, value, key, keyOffset, keyLength);
+        StateEntry.writeEntry(batch, time - baseTime, value, key, keyOffset, keyLength);
         lastTime = time;
         valueBits |= value;
     }
 
+    /** Ends the batch if it is full for an entry at {@code time}, and starts one if there is none. */
+    private void prepareBatch(long time) {
+        if (Watermarks.roundDownToStep(time) > lastTime) {
+            finishBatch();
+        } else if (batch.getLength() - RecordBatches.HEADER_BYTES > maxBatchBytes) {
+            batch.getArray()[RecordBatches.HEADER_BYTES] |= CONTINUED_FLAG;
+            finishBatch();
+            isContinuation = true;
+        }
+        if (batch.getLength() == 0) {
+            baseTime = time;
+            valueBits = 0;
+            batch.reserveBytes(ENTRIES_OFFSET);
+            Bytes.putInt(
+                    batch.getArray(),
+                    RecordBatches.HEADER_BYTES,
+                    isContinuation ? FORMAT_VERSION | CONTINUATION_FLAG : FORMAT_VERSION);
+        }
+    }
+
     /** Writes the unfinished batch, if it has entries. */
     public void finishBatch() {
-        if (entries.getLength() > 0) {
+        if (batch.getLength() > 0) {
             isContinuation = false;
-            entries.getArray()[0] |= (byte) ((valueBits & 1) == 0 ? EVEN_VALUES_FLAG : 0);
-            batches.setTimestampMs(Math.max(minTimestamp, lastTime + 1));
-            batches.appendRow(null, entries);
-            batches.finishBatch();
-            entries.clear();
+            byte[] array = batch.getArray();
+            array[RecordBatches.HEADER_BYTES] |= (byte) ((valueBits & 1) == 0 ? EVEN_VALUES_FLAG : 0);
+            RecordBatchWriter.putHeader(
+                    array, batch.getLength(), 1, baseTime, Math.max(minTimestamp, lastTime + 1), crc);
+            Objects.requireNonNull(sink, "start was not called").writeBatch(keyGroup, array, 0, batch.getLength());
+            batch.clear();
         }
     }
 }

@@ -45,6 +45,7 @@ final class WindowEntries {
         reader.wrapBatch(batch, offset, length, Math.max(minTime, getEndTime()));
         if (eventLog != null) {
             copyEntries(batch, reader, eventLog);
+            reader.wrapBatch(batch, offset, length, Long.MIN_VALUE);
         }
         distributeEntries(batch, reader, onTimeLog, lateLog);
     }
@@ -64,8 +65,10 @@ final class WindowEntries {
     }
 
     private static void copyEntries(byte[] batch, ChangelogReader reader, WindowLog log) {
-        log.appendEntries(
-                batch, reader.getNextOffset(), reader.getLimit(), reader.getBaseTime(), reader.getTimestamp());
+        do {
+            log.appendEntries(
+                    batch, reader.getNextOffset(), reader.getLimit(), reader.getBaseTime(), reader.getRunEndTime());
+        } while (reader.moveToNextRun());
     }
 
     private void splitEntries(byte[] batch, ChangelogReader reader, WindowLog onTime, @Nullable WindowLog late) {

@@ -1,5 +1,6 @@
 package dev.gangway.worker.log;
 
+import dev.gangway.operators.state.ChangelogBatches;
 import dev.gangway.operators.BatchSink;
 import dev.gangway.operators.output.BatchRange;
 import dev.gangway.operators.output.RangeCutter;
@@ -208,6 +209,9 @@ public final class PartitionWriter implements BatchSink {
         } else {
             range = unsentRanges.remove();
             sentRanges.add(range);
+            if (shard.isChangelog) {
+                range = new BatchRange(range.start(), range.end(), ChangelogBatches.joinBatches(range.batches()));
+            }
         }
         unansweredCount++;
         batches.addAll(range.batches());

@@ -238,21 +238,30 @@ public final class RecordBatchWriter {
         }
         byte[] array = batch.getArray();
         int length = batch.getLength();
-        Arrays.fill(array, 0, RecordBatches.PRODUCER_ID_OFFSET, (byte) 0);
-        // -1 stands for no producer id, no producer epoch and no sequence.
-        Arrays.fill(array, RecordBatches.PRODUCER_ID_OFFSET, RecordBatches.RECORD_COUNT_OFFSET, (byte) -1);
-        Bytes.putIntBigEndian(array, RecordBatches.LENGTH_OFFSET, length - RecordBatches.LENGTH_PREFIX_BYTES);
-        array[RecordBatches.MAGIC_OFFSET] = RecordBatches.MAGIC;
-        Bytes.putIntBigEndian(array, RecordBatches.LAST_OFFSET_DELTA_OFFSET, recordCount - 1);
+        putHeader(array, length, recordCount, Math.max(minTimestampMs, baseTimestampMs), Math.max(minTimestampMs, maxTimestampMs), crc);
         Bytes.putLongBigEndian(array, RecordBatches.BASE_OFFSET_OFFSET, Math.min(0, baseTimestampMs));
-        Bytes.putLongBigEndian(array, RecordBatches.BASE_TIMESTAMP_OFFSET, Math.max(minTimestampMs, baseTimestampMs));
-        Bytes.putLongBigEndian(array, RecordBatches.MAX_TIMESTAMP_OFFSET, Math.max(minTimestampMs, maxTimestampMs));
+        Objects.requireNonNull(sink, "start was not called").writeBatch(partition, array, 0, length);
+        resetBatch();
+    }
+
+    /** Completes the batch of {@code length} bytes at the start of {@code array}. Its base offset is 0. */
+    public static void putHeader(
+            byte[] array, int length, int recordCount, long baseTimestampMs, long maxTimestampMs, CRC32C crc) {
+        Bytes.putLong(array, RecordBatches.BASE_OFFSET_OFFSET, 0);
+        Bytes.putIntBigEndian(array, RecordBatches.LENGTH_OFFSET, length - RecordBatches.LENGTH_PREFIX_BYTES);
+        Bytes.putInt(array, RecordBatches.LEADER_EPOCH_OFFSET, 0);
+        // This also clears the attributes.
+        Bytes.putLong(array, RecordBatches.MAGIC_OFFSET, RecordBatches.MAGIC);
+        Bytes.putIntBigEndian(array, RecordBatches.LAST_OFFSET_DELTA_OFFSET, recordCount - 1);
+        Bytes.putLongBigEndian(array, RecordBatches.BASE_TIMESTAMP_OFFSET, baseTimestampMs);
+        Bytes.putLongBigEndian(array, RecordBatches.MAX_TIMESTAMP_OFFSET, maxTimestampMs);
+        // -1 stands for no producer id, no producer epoch and no sequence.
+        Bytes.putLong(array, RecordBatches.PRODUCER_ID_OFFSET, -1);
+        Bytes.putLong(array, RecordBatches.PRODUCER_EPOCH_OFFSET, -1);
         Bytes.putIntBigEndian(array, RecordBatches.RECORD_COUNT_OFFSET, recordCount);
         crc.reset();
         crc.update(array, RecordBatches.ATTRIBUTES_OFFSET, length - RecordBatches.ATTRIBUTES_OFFSET);
         Bytes.putIntBigEndian(array, RecordBatches.CRC_OFFSET, (int) crc.getValue());
-        Objects.requireNonNull(sink, "start was not called").writeBatch(partition, array, 0, length);
-        resetBatch();
     }
 
     /**
