@@ -1,5 +1,6 @@
 package dev.gangway.operators.window;
 
+import dev.gangway.protocol.job.RowLayout;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.job.JobSpec;
 
@@ -14,9 +15,9 @@ public final class BaseTotals {
     private final long slideMs;
     private final long windowEnd;
 
-    BaseTotals(JobSpec.Window window, long windowEnd, MemoryAccount memory) {
+    BaseTotals(JobSpec.Window window, RowLayout layout, long windowEnd, MemoryAccount memory) {
         sizes = new WindowSizes(window);
-        totals = new WindowTotals(window, sizes, memory);
+        totals = new WindowTotals(window, layout, sizes, memory);
         slideMs = window.slideMs();
         this.windowEnd = windowEnd;
     }

@@ -23,6 +23,11 @@ final class MomentsAccumulator implements Accumulator {
     }
 
     @Override
+    public boolean isAdditive() {
+        return true;
+    }
+
+    @Override
     public void applyValue(long[] words, int offset, byte[] array, int valueOffset, Change change) {
         if (Key.isMissing(array, valueOffset)) {
             return;

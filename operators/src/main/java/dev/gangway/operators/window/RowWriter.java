@@ -51,6 +51,10 @@ final class RowWriter {
         havingEndMs = havingStartMs;
     }
 
+    RowLayout getLayout() {
+        return encoder.getLayout();
+    }
+
     long getRowCount() {
         return rowCount;
     }

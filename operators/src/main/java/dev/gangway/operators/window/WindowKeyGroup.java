@@ -366,7 +366,7 @@ public final class WindowKeyGroup implements DeferredState {
 
     /** Returns the totals of the distinct encodings {@code keys} at {@link #getExactWindowEnd}. */
     public BaseTotals copyTotals(List<byte[]> keys, MemoryAccount copyMemory) {
-        BaseTotals copy = new BaseTotals(window, slidingWindow.getWindowEnd(), copyMemory);
+        BaseTotals copy = new BaseTotals(window, rowWriter.getLayout(), slidingWindow.getWindowEnd(), copyMemory);
         keys.forEach(key -> copy.totals.copyKey(totals, key));
         return copy;
     }

@@ -1,5 +1,6 @@
 package dev.gangway.worker.log;
 
+import dev.gangway.operators.state.ChangelogWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.operators.state.ChangelogBatches;
@@ -41,7 +42,10 @@ class ChangelogPacingTest {
 
         List<Integer> sendingPasses = new ArrayList<>();
         for (int pass = 0; pass < 8; pass++) {
-            writer.addBatch(new byte[100]);
+            ChangelogWriter entries = new ChangelogWriter();
+            entries.start(writer, 0);
+            entries.appendEntry((long) pass * BARRIER_INTERVAL_MS, 0, new byte[1], 0, 1);
+            entries.finishBatch();
             writer.sealRange((pass + 1L) * BARRIER_INTERVAL_MS);
             appender.flushRanges((pass + 1L) * BARRIER_INTERVAL_MS);
             boolean pending = writer.canSendRange();
