@@ -14,6 +14,8 @@ import dev.gangway.operators.format.encoder.RowResults;
  * value repeatedly: after an undo it is cleared, and gets the values of the window again.
  */
 interface Accumulator {
+    int NO_ADDRESS = -1;
+
     /** How an entry changes the windows of its key. Reusable. */
     final class Change {
         /** The {@link KeyWords word} of the key's slot. */
@@ -29,6 +31,16 @@ interface Accumulator {
         long eventTime;
         /** The start of the largest window. */
         long minEventTime;
+
+        /** For each distinct count, the address of the record of the entry's value. Applying the value sets it. */
+        final int[] valueAddresses;
+
+        /** Whether {@link #valueAddresses} already has what the entry's addition has set. */
+        boolean hasAddresses;
+
+        Change(int valueAddressCount) {
+            valueAddresses = new int[valueAddressCount];
+        }
     }
 
     int getWordCount();
@@ -71,7 +83,7 @@ interface Accumulator {
     }
 
     /** Loads the memory that depends on the values of {@code block}. */
-    default void prefetchValues(EntryBlock block, byte[] array, TupleLayout tuples, int aggregateIndex) {}
+    default void prefetchValues(EntryBlock block, byte[] array, TupleLayout tuples, int aggregateIndex, boolean leavesLargestSize) {}
 
     /** Frees the memory that no key uses. */
     default void releaseMemory() {}

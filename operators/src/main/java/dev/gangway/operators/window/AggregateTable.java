@@ -20,7 +20,7 @@ final class AggregateTable {
     private static final int MAX_RETAINED_BYTES = 4 << 10;
 
     /** The caller of {@link #applyEntry} sets its fields. */
-    final Accumulator.Change change = new Accumulator.Change();
+    final Accumulator.Change change;
 
     private final TupleLayout tuples;
     private final int sizeCount;
@@ -54,13 +54,15 @@ final class AggregateTable {
         accumulators = new Accumulator[aggregates.size()];
         wordIndexes = new int[aggregates.size()];
         excludesCurrent = new boolean[aggregates.size()];
-        int wordCount = 0;
+        // The key's word and its counts come first.
+        int wordCount = 1 + sizeCount;
+        int distinctCount = 0;
         for (int index = 0; index < accumulators.length; index++) {
             accumulators[index] = switch (aggregates.get(index).function()) {
                 case COUNT, SUM -> new SumAccumulator(sizeCount);
                 case MIN -> new MaximumAccumulator(-1, sizes.sizesMs, memory);
                 case MAX -> new MaximumAccumulator(1, sizes.sizesMs, memory);
-                case COUNT_DISTINCT -> new DistinctAccumulator(sizeCount, sizes.largestIndex, memory);
+                case COUNT_DISTINCT -> new DistinctAccumulator(sizeCount, sizes.largestIndex, distinctCount++, memory);
                 case AVG -> new MomentsAccumulator(sizeCount, false);
                 case STDDEV -> new MomentsAccumulator(sizeCount, true);
                 case PREVIOUS, TIME_SINCE_PREVIOUS ->
@@ -70,6 +72,7 @@ final class AggregateTable {
             wordIndexes[index] = wordCount;
             wordCount += accumulators[index].getWordCount();
         }
+        change = new Accumulator.Change(distinctCount);
         isInvertible = Arrays.stream(accumulators).allMatch(Accumulator::isInvertible);
         positionIndex = aggregates.stream().anyMatch(WindowRules.Aggregate::excludesCurrent) ? wordCount++ : -1;
         earlierResults = new RowResults(positionIndex < 0 ? 0 : layout.results().size());
@@ -163,9 +166,9 @@ final class AggregateTable {
         }
     }
 
-    void prefetchValues(EntryBlock block, byte[] array) {
+    void prefetchValues(EntryBlock block, byte[] array, boolean leavesLargestSize) {
         for (int index = 0; index < accumulators.length; index++) {
-            accumulators[index].prefetchValues(block, array, tuples, index);
+            accumulators[index].prefetchValues(block, array, tuples, index, leavesLargestSize);
         }
     }
 

@@ -83,7 +83,7 @@ final class ColdWindow implements ColdTier {
                         memory));
         slidingWindow.setEvictedCursors(
                 Arrays.stream(evictedBySize).map(evicted -> evicted.cursor).toArray(WindowLog.Cursor[]::new));
-        SnapshotCodec codec = new SnapshotCodec(totals, slidingWindow.getLateEntries(), evictedBySize.length);
+        SnapshotCodec codec = new SnapshotCodec(totals, slidingWindow.getLateEntries());
         snapshots = new WindowSnapshots(codec, window, keyGroup, memory);
     }
 

@@ -20,12 +20,21 @@ final class EntryBlock {
     final long[] keyWords = new long[CAPACITY];
     /** Where the key or tuple starts. */
     final int[] offsets = new int[CAPACITY];
-    /** False if all key words are inline. */
-    boolean hasRecords;
+    /** The number of key words that are not inline. */
+    int recordCount;
+
+    /** Whether those words have the addresses of their records, or else the hashes of their keys. */
+    boolean hasAddresses;
+
+    /** With {@link #hasAddresses}, the {@link Accumulator.Change#valueAddresses} of one entry after another. */
+    int[] valueAddresses = new int[0];
+
+    int valueAddressCount;
 
     void clearEntries() {
         entryCount = 0;
-        hasRecords = false;
+        recordCount = 0;
+        hasAddresses = false;
     }
 
     /** Appends the key or tuple at {@code offset}, without a time. */
@@ -36,14 +45,16 @@ final class EntryBlock {
     }
 
     private long computeWord(byte[] array, int offset, boolean inlinesKeys) {
-        long word = KeyWords.computeWord(array, TupleLayout.findKeyOffset(array, offset), inlinesKeys);
-        hasRecords |= !KeyWords.isInline(word);
+        int keyOffset = TupleLayout.findKeyOffset(array, offset);
+        boolean needsWord = !hasAddresses || (inlinesKeys && Key.getEncodedLength(array, keyOffset) <= Long.BYTES);
+        long word = needsWord ? KeyWords.computeWord(array, keyOffset, inlinesKeys) : 0;
+        recordCount += KeyWords.isInline(word) ? 0 : 1;
         return word;
     }
 
     /**
      * Appends the {@link StateEntry entries} from {@code offset} on, until {@code limit},
-     * {@code toTime} or its capacity is reached. Returns the offset of the next one.
+     * {@code toTime} or its capacity is reached. Returns the offset of the next one. With {@link #hasAddresses}, the caller sets the words that are not inline.
      */
     int decodeEntries(byte[] array, int offset, int limit, long baseTime, long toTime, boolean inlinesKeys) {
         int count = entryCount;

@@ -1,5 +1,6 @@
 package dev.gangway.operators.window;
 
+import java.util.function.IntConsumer;
 import dev.gangway.operators.format.bytes.Bytes;
 import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.state.MemoryAccount;
@@ -7,20 +8,20 @@ import dev.gangway.operators.state.MemoryAccount;
 /**
  * What does not fit into the slots of a {@link KeyTable}. A record never moves.
  *
- * <p>Layout in longs: the words of the {@link AggregateTable}, if there is one; the key's words.
+ * <p>Layout in longs: a header, which is 0 in a new record; the key's words.
  */
 final class KeyRecords {
     static final int CACHE_LINE_WORDS = 8;
 
     private final RecordPages pages;
-    private final int aggregateWordCount;
+    private final int headerWordCount;
 
     /** Stored only so that the compiler keeps the prefetching loads. */
     @SuppressWarnings("UnusedVariable")
     private long prefetchSum;
 
-    KeyRecords(int aggregateWordCount, MemoryAccount memory) {
-        this.aggregateWordCount = aggregateWordCount;
+    KeyRecords(int headerWordCount, MemoryAccount memory) {
+        this.headerWordCount = headerWordCount;
         pages = new RecordPages(memory);
     }
 
@@ -31,19 +32,23 @@ final class KeyRecords {
 
     /** The index of the key's first word in {@link #getWords}. */
     int getKeyOffset(int address) {
-        return RecordPages.getOffset(address) + aggregateWordCount;
+        return RecordPages.getOffset(address) + headerWordCount;
     }
 
-    /** Returns the address of a new record, whose aggregate words are 0. */
+    /** Returns the address of a new record, whose header is 0. */
     int createRecord(byte[] array, int keyOffset) {
         int length = Key.getEncodedLength(array, keyOffset);
-        int address = pages.allocateRecord(aggregateWordCount + (length + Long.BYTES - 1) / Long.BYTES);
+        int address = pages.allocateRecord(headerWordCount + (length + Long.BYTES - 1) / Long.BYTES);
         long[] words = pages.getWords(address);
         for (int index = RecordPages.getOffset(address); index < getKeyOffset(address); index++) {
             words[index] = 0;
         }
         Key.copyToWords(array, keyOffset, length, words, getKeyOffset(address));
         return address;
+    }
+
+    void visitRecords(IntConsumer addressVisitor) {
+        pages.visitRecords(addressVisitor);
     }
 
     void freeRecord(int address) {
@@ -65,7 +70,7 @@ final class KeyRecords {
 
     /** Loads each record up to the start of its key. */
     void prefetchRecords(int[] addresses, int addressCount) {
-        int lastField = aggregateWordCount == 0 ? 2 : aggregateWordCount;
+        int lastField = headerWordCount + (headerWordCount < CACHE_LINE_WORDS / 2 ? 2 : 0);
         for (int field = 0; field < lastField; field += CACHE_LINE_WORDS) {
             prefetchFields(addresses, addressCount, field, lastField <= field + CACHE_LINE_WORDS ? lastField : field);
         }

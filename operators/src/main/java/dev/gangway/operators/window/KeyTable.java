@@ -20,19 +20,14 @@ final class KeyTable {
     private static final int DEPTH_INDEX = 1;
     private static final int KEY_COUNT_INDEX = 2;
     private static final int MAX_KEY_COUNT_INDEX = 3;
-    /** The number of slots with a record, less the number of their different hashes. */
-    private static final int COLLISION_COUNT_INDEX = 4;
-
-    /** Has the {@link #getCollisionBit} of each hash that several records have. */
-    private static final int COLLISION_FILTER_INDEX = 5;
-
-    private static final int FIRST_SLOT_INDEX = 6;
+    private static final int FIRST_SLOT_INDEX = 4;
     private static final int ARRAY_HEADER_BYTES = 24;
 
     /** Just under 256 KiB: few segment headers to cache, and no humongous object for the garbage collector. */
     private static final int MAX_SEGMENT_WORDS = 32_000;
 
     private static final int MIN_SLOT_COUNT = 8;
+    private static final int PREFETCHED_SLOT_COUNT = 5;
     private static final int MAX_DEPTH = 18;
     private static final int MIN_SLOTS_PER_KEY_TO_SHRINK = 5;
     private static final int RESIZED_SLOTS_PER_KEY = 2;
@@ -48,6 +43,9 @@ final class KeyTable {
     private final KeyRecords records;
     private final MemoryAccount memory;
     private final int slotWords;
+
+    /** How far after its home slot a probe usually ends. */
+    private final int prefetchedWords;
     /** The only segment of an empty table. It has no space for a key, and is not accounted. */
     private final long[] emptySegment;
 
@@ -63,6 +61,7 @@ final class KeyTable {
         this.records = records;
         this.memory = memory;
         slotWords = 1 + fieldCount;
+        prefetchedWords = Math.min(KeyRecords.CACHE_LINE_WORDS, PREFETCHED_SLOT_COUNT * slotWords);
         emptySegment = new long[FIRST_SLOT_INDEX + slotWords];
         emptySegment[SLOT_COUNT_INDEX] = 1;
         directory = new long[][] {emptySegment};
@@ -110,14 +109,6 @@ final class KeyTable {
         return index;
     }
 
-    /** Like {@link #findSlot}, for a key that exists. It reads no record unless two keys may have its hash. */
-    int findExistingSlot(long[] segment, long word, byte[] array, int keyOffset) {
-        int index = getHomeIndex(segment, word);
-        return KeyWords.isInline(word) || (segment[COLLISION_FILTER_INDEX] & getCollisionBit(word)) != 0
-                ? findSlot(segment, index, word, array, keyOffset)
-                : findHash(segment, index, word);
-    }
-
     /** Returns the first slot from {@code index} on that is empty or has a record with the hash of {@code word}. */
     private int findHash(long[] segment, int index, long word) {
         while (segment[index] != 0 && !KeyWords.hasSameHash(segment[index], word)) {
@@ -126,26 +117,15 @@ final class KeyTable {
         return index;
     }
 
-    private static long getCollisionBit(long word) {
-        return 1L << (word >>> (Integer.SIZE + 1));
-    }
-
-    /** Call it before the empty slot at {@code index} gets a key with a record. */
-    private void countCollision(long[] segment, int index, long word) {
-        if (hasCollision(segment, index, word)) {
-            segment[COLLISION_COUNT_INDEX]++;
-            segment[COLLISION_FILTER_INDEX] |= getCollisionBit(word);
-        }
-    }
-
-    /** Whether a slot other than the one at {@code index} has a record with the hash of {@code slotWord}. */
-    private boolean hasCollision(long[] segment, int index, long slotWord) {
-        long word = KeyWords.removeAddress(slotWord);
-        int found = findHash(segment, getHomeIndex(segment, word), word);
-        if (found == index && segment[found] != 0) {
-            found = findHash(segment, getNextIndex(segment, found), word);
-        }
-        return segment[found] != 0;
+    /** Returns the slot of an inline key in its reserved segment, which may be new. */
+    int findOrInsertWord(long[] segment, long word) {
+        int index = findWord(segment, getHomeIndex(segment, word), word);
+        // Whether the key is new is unpredictable. An inline word is odd.
+        long newCount = ~segment[index] & 1;
+        segment[index] = word;
+        segment[KEY_COUNT_INDEX] += newCount;
+        keyCount += newCount;
+        return index;
     }
 
     /** Returns the first slot from {@code index} on that is empty or has {@code slotWord}. */
@@ -154,6 +134,24 @@ final class KeyTable {
             index = getNextIndex(segment, index);
         }
         return index;
+    }
+
+    int findExistingWord(long[] segment, long slotWord) {
+        return requireKey(segment, findWord(segment, getHomeIndex(segment, slotWord), slotWord));
+    }
+
+    /** Returns {@code index}, unless its slot is empty. */
+    static int requireKey(long[] segment, int index) {
+        if (segment[index] == 0) {
+            throw new IllegalStateException("an entry is counted, but the slot at index=" + index + " has no key");
+        }
+        return index;
+    }
+
+    /** See {@link #removeSlot}. */
+    void removeWord(long slotWord) {
+        long[] segment = getSegment(slotWord);
+        removeSlot(segment, findExistingWord(segment, slotWord));
     }
 
     /** Returns the slot of {@code slotWord}, which was at {@code oldIndex} before other keys were inserted. */
@@ -168,7 +166,6 @@ final class KeyTable {
         if (KeyWords.isInline(word)) {
             segment[index] = word;
         } else {
-            countCollision(segment, index, word);
             segment[index] = KeyWords.addAddress(word, records.createRecord(array, keyOffset));
         }
         segment[KEY_COUNT_INDEX]++;
@@ -180,9 +177,6 @@ final class KeyTable {
         long word = segment[index];
         if (!KeyWords.isInline(word)) {
             records.freeRecord(KeyWords.getAddress(word));
-            if (segment[COLLISION_COUNT_INDEX] > 0 && hasCollision(segment, index, word)) {
-                segment[COLLISION_FILTER_INDEX] &= --segment[COLLISION_COUNT_INDEX] == 0 ? 0 : -1;
-            }
         }
         int emptyIndex = index;
         for (int next = getNextIndex(segment, index); segment[next] != 0; next = getNextIndex(segment, next)) {
@@ -222,7 +216,7 @@ final class KeyTable {
             int index = getHomeIndex(segment, words[wordIndex]);
             targets[length] = directoryIndex;
             targets[length + 1] = index;
-            targets[length + 2] = Math.min(index + KeyRecords.CACHE_LINE_WORDS, segment.length - 1);
+            targets[length + 2] = Math.min(index + prefetchedWords, segment.length - 1);
         }
         long sum = 0;
         for (int offset = 0; offset < length; offset += 3) {
@@ -248,13 +242,6 @@ final class KeyTable {
                 addressCount += segment[index] == 0 ? 0 : 1;
             }
         }
-        return addressCount;
-    }
-
-    /** Loads the records of {@link #findCandidates}, and returns their number. */
-    int prefetchRecords(long[] words, int wordCount) {
-        int addressCount = findCandidates(words, wordCount);
-        records.prefetchRecords(scratch.prefetchTargets, addressCount);
         return addressCount;
     }
 
@@ -365,9 +352,6 @@ final class KeyTable {
             if (word != 0) {
                 long[] target = getSegment(word);
                 int targetIndex = findWord(target, getHomeIndex(target, word), 0);
-                if (source[COLLISION_COUNT_INDEX] > 0 && !KeyWords.isInline(word)) {
-                    countCollision(target, targetIndex, word);
-                }
                 copySlot(source, index, target, targetIndex);
             }
         }

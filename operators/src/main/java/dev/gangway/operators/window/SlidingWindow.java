@@ -119,19 +119,23 @@ final class SlidingWindow {
             long toTime = Math.min(horizon - sizeMs, windowEnd);
             long prefetchTime = Math.min(prefetchHorizon - sizeMs, windowEnd);
             if (evictedCursors != null) {
-                expireBefore(evictedCursors[sizeIndex], toTime, prefetchTime, sizeIndex);
+                expireBefore(evictedCursors[sizeIndex], toTime, prefetchTime, sizeIndex, false);
             }
-            expireBefore(expiryCursors[sizeIndex], toTime, prefetchTime, sizeIndex);
+            expireBefore(expiryCursors[sizeIndex], toTime, prefetchTime, sizeIndex, true);
             if (earliestLateTimes[sizeIndex] < horizon - sizeMs) {
                 expireLateEntries(sizeIndex);
             }
         }
     }
 
-    private void expireBefore(WindowLog.Cursor cursor, long toTime, long prefetchTime, int sizeIndex) {
+    private void expireBefore(WindowLog.Cursor cursor, long toTime, long prefetchTime, int sizeIndex, boolean isResident) {
         while (cursor.getTime() < toTime) {
             if (cursor.isBlockConsumed()) {
-                cursor.loadBlock(prefetchTime);
+                if (isResident) {
+                    cursor.loadAddresses(prefetchTime);
+                } else {
+                    cursor.loadBlock(prefetchTime);
+                }
                 totals.prefetchExpiry(cursor.block, cursor.getArray(), sizeIndex);
             }
             expireBlock(cursor, toTime, 1 << sizeIndex);
@@ -151,8 +155,7 @@ final class SlidingWindow {
         byte[] array = cursor.getArray();
         int index = cursor.index;
         do {
-            long eventCount = Increments.getOnTimeCount(block.increments[index]);
-            totals.removeEntry(block.keyWords[index], array, block.offsets[index], sizeMask, eventCount, 1, false);
+            totals.expireEntry(block, index, array, sizeMask);
         } while (block.times[++index] < toTime);
         work += index - cursor.index;
         cursor.index = index;
@@ -247,8 +250,9 @@ final class SlidingWindow {
             int sizeMask = time >= smallestStart ? sizes.fullMask : sizes.findMask(time, horizon);
             if (sizeMask != 0) {
                 long eventCount = Increments.getOnTimeCount(block.increments[index]);
-                totals.addEntry(
+                long slotWord = totals.addEntry(
                         block.keyWords[index], array, block.offsets[index], time, sizeMask, eventCount, 1, marks);
+                addCursor.storeAddresses(index, slotWord, totals.valueAddresses);
             }
         } while (block.times[++index] < windowEnd);
         work += index - addCursor.index;
@@ -378,7 +382,10 @@ final class SlidingWindow {
                 if (keys == null || keys.get(findFilterBit(word))) {
                     long count = Increments.getOnTimeCount(onTime.increments[index]);
                     long time = onTime.times[index];
-                    totals.addEntry(word, cursor.getArray(), onTime.offsets[index], time, sizeMask, count, 1, false);
+                    long slotWord = totals.addEntry(word, cursor.getArray(), onTime.offsets[index], time, sizeMask, count, 1, false);
+                    if (sizeMask != 0) {
+                        cursor.storeAddresses(index, slotWord, totals.valueAddresses);
+                    }
                 }
             }
         }

@@ -15,27 +15,27 @@ import org.jspecify.annotations.Nullable;
  * <p>A chunk starts with the index of its section (byte). All numbers are zigzag varints. The items of each section are:
  *
  * <ol>
- *   <li>a key, its count for each size, and what each {@link Accumulator#writeWords accumulator writes};
+ *   <li>in two sections, for inline keys and for the others: a key, its count for each size, and what each {@link Accumulator#writeWords accumulator writes};
  *   <li>for each distinct count, in a section of its own: a key, a value, and the pair's count for each size;
  *   <li>in the last section: the time of late events, their number, and their key or tuple.
  * </ol>
  */
 final class SnapshotCodec {
+    private static final int KEY_SECTION_COUNT = 2;
+
     private final WindowTotals totals;
     private final LateEntryIndex lateEntries;
-    private final int sizeCount;
     private final List<DistinctAccumulator> distinctCounts;
 
     /** The table of each section but the last. */
     private final List<KeyTable> tables = new ArrayList<>();
 
-    SnapshotCodec(WindowTotals totals, LateEntryIndex lateEntries, int sizeCount) {
+    SnapshotCodec(WindowTotals totals, LateEntryIndex lateEntries) {
         this.totals = totals;
         this.lateEntries = lateEntries;
-        this.sizeCount = sizeCount;
         AggregateTable aggregates = totals.getAggregates();
         distinctCounts = aggregates == null ? List.of() : aggregates.listDistinctCounts();
-        tables.add(totals.getTable());
+        tables.addAll(totals.listTables());
         distinctCounts.forEach(distinct -> tables.add(distinct.getPairs()));
     }
 
@@ -73,32 +73,18 @@ final class SnapshotCodec {
 
         private boolean writeSegment() {
             int start = directoryIndex;
-            directoryIndex = tables.get(section).visitSegment(start, section == 0 ? this::writeKey : this::writePair);
+            directoryIndex = tables.get(section).visitSegment(start, section < KEY_SECTION_COUNT ? this::writeKey : this::writePair);
             return directoryIndex > start;
         }
 
         private void writeKey(long[] segment, int index) {
-            totals.getTable().writeKey(segment[index], chunk);
-            writeCounts(segment, index + 1);
-            AggregateTable aggregates = totals.getAggregates();
-            if (aggregates != null) {
-                aggregates.writeWords(KeyWords.getAddress(segment[index]), chunk);
-            }
+            totals.writeKeyAndTotals(segment, index, chunk);
         }
 
         private void writePair(long[] segment, int index) {
-            int keyOffset = chunk.getLength();
-            int address = (int) segment[index + DistinctAccumulator.ADDRESS_FIELD];
-            totals.getTable().writeKey(KeyWords.addAddress(0, address), chunk);
-            long keyWord = KeyWords.computeWord(chunk.getArray(), keyOffset, false);
-            tables.get(section).writeKey(segment[index] - KeyWords.combineWords(0, keyWord), chunk);
-            writeCounts(segment, index + DistinctAccumulator.FIRST_COUNT_FIELD);
-        }
-
-        private void writeCounts(long[] segment, int first) {
-            for (int index = first; index < first + sizeCount; index++) {
-                chunk.writeZigzag(segment[index]);
-            }
+            distinctCounts
+                    .get(section - KEY_SECTION_COUNT)
+                    .writePair(segment[index], tables.get(KEY_SECTION_COUNT - 1), chunk);
         }
 
         private boolean writeLateEvents() {
@@ -133,31 +119,14 @@ final class SnapshotCodec {
     }
 
     private void loadKey(int section, ByteReader input) {
-        KeyTable table = totals.getTable();
         byte[] array = input.getArray();
         int keyOffset = skipKey(input);
-        long word = KeyWords.computeWord(array, keyOffset, totals.inlinesKeys());
-        long[] segment = table.reserveSegment(word);
-        int index = table.findSlot(segment, table.getHomeIndex(segment, word), word, array, keyOffset);
-        if (segment[index] == 0) {
-            table.insertKey(segment, index, word, array, keyOffset);
-        }
-        AggregateTable aggregates = totals.getAggregates();
-        if (section > 0) {
+        if (section < KEY_SECTION_COUNT) {
+            totals.readTotals(array, keyOffset, input);
+        } else {
             distinctCounts
-                    .get(section - 1)
-                    .loadPair(segment[index], array, skipKey(input), (pairs, first) -> readCounts(input, pairs, first));
-            return;
-        }
-        readCounts(input, segment, index + 1);
-        if (aggregates != null) {
-            aggregates.readWords(KeyWords.getAddress(segment[index]), input);
-        }
-    }
-
-    private void readCounts(ByteReader input, long[] segment, int first) {
-        for (int index = first; index < first + sizeCount; index++) {
-            segment[index] = input.readZigzag();
+                    .get(section - KEY_SECTION_COUNT)
+                    .readPair(totals.createKey(array, keyOffset), skipKey(input), input);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.gangway.operators.window;
 
+import dev.gangway.protocol.job.WindowRules;
 import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.state.ChangelogReader;
 import dev.gangway.operators.state.MemoryAccount;
@@ -26,7 +27,10 @@ final class WindowEntries {
 
     WindowEntries(JobSpec.Window window, MemoryAccount memory) {
         boolean inlinesKeys = window.rules().aggregates().isEmpty();
-        onTimeLog = new WindowLog(inlinesKeys, memory);
+        long distinctCount = window.rules().aggregates().stream()
+                .filter(aggregate -> aggregate.function() == WindowRules.Function.COUNT_DISTINCT)
+                .count();
+        onTimeLog = new WindowLog(inlinesKeys, 1 + (int) distinctCount, memory);
         lateLog = new WindowLog(inlinesKeys, memory);
         eventLog = window.rules().includedFields().isEmpty() ? null : new WindowLog(inlinesKeys, memory);
         tuples = new TupleLayout(window.rules());

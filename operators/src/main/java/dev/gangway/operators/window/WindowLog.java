@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * depends on other state. It grows at the tail, is released at the head in whole chunks, and is truncated by an undo.
  *
  * <p>A chunk is a pooled array of <b>runs</b>, each a batch or a part of one. Layout of a run: its base time minus the
- * chunk's (int), the length of its entries (int), at least one {@link StateEntry}.
+ * chunk's (int), the length of its entries (int), at least one {@link StateEntry}. A chunk may also have a column with the
+ * addresses of each entry's records.
  */
 final class WindowLog {
     private static final int LENGTH_OFFSET = Integer.BYTES;
@@ -21,6 +22,11 @@ final class WindowLog {
     private static final int MIN_CHUNK_BYTES = 256;
     private static final int MAX_CHUNK_BYTES = 32 << 10;
     private static final int CHUNK_OVERHEAD_BYTES = 72;
+    private static final int UNKNOWN_INDEX = -1;
+
+    /** Decides the first size of a column of addresses. */
+    private static final int MAX_BYTES_PER_ADDRESS_BYTE = 16;
+
     private static final byte[] NO_BYTES = new byte[0];
 
     private static final class Chunk {
@@ -30,6 +36,10 @@ final class WindowLog {
         final long position;
 
         int length;
+
+        /** {@link #addressCount} ints for each entry, which a cursor has stored. */
+        byte[] addresses = NO_BYTES;
+
         /** Above the time of every entry. */
         long endTime;
 
@@ -74,6 +84,11 @@ final class WindowLog {
         private int blockRun;
         private int blockOffset;
 
+        /** The index in its chunk of the block's first entry, and of the first after it; or {@link #UNKNOWN_INDEX}. */
+        private int blockEntryIndex;
+
+        private int entryIndex;
+
         /** The position of the first entry after the block. At the end of the log, {@code run} is the chunk's length. */
         private Chunk chunk = head;
 
@@ -106,6 +121,56 @@ final class WindowLog {
 
         /** Decodes the next entries below {@code toTime}. Requires one. */
         void loadBlock(long toTime) {
+            block.clearEntries();
+            decodeBlock(toTime);
+        }
+
+        /** Like {@link #loadBlock}, for entries that have had {@link #storeAddresses}. Their words have it instead of a hash. */
+        void loadAddresses(long toTime) {
+            block.clearEntries();
+            block.hasAddresses = true;
+            decodeBlock(toTime);
+            if (block.recordCount == 0) {
+                return;
+            }
+            int valueCount = addressCount - 1;
+            if (block.valueAddresses.length < valueCount * loadedCount) {
+                block.valueAddresses = new int[valueCount * EntryBlock.CAPACITY];
+            }
+            block.valueAddressCount = valueCount;
+            byte[] addresses = blockChunk.addresses;
+            for (int blockIndex = 0; blockIndex < loadedCount; blockIndex++) {
+                if (!KeyWords.isInline(block.keyWords[blockIndex])) {
+                    int start = findAddressOffset(blockIndex);
+                    block.keyWords[blockIndex] = KeyWords.addAddress(0, Bytes.getInt(addresses, start));
+                    for (int column = 0; column < valueCount; column++) {
+                        block.valueAddresses[blockIndex * valueCount + column] =
+                                Bytes.getInt(addresses, start + Integer.BYTES * (1 + column));
+                    }
+                }
+            }
+        }
+
+        /** Remembers the records of the block's entry at {@code blockIndex}, unless {@code slotWord} is inline. */
+        void storeAddresses(int blockIndex, long slotWord, int[] valueAddresses) {
+            if (KeyWords.isInline(slotWord) || addressCount == 0) {
+                return;
+            }
+            int start = findAddressOffset(blockIndex);
+            if (start + Integer.BYTES * addressCount > blockChunk.addresses.length) {
+                growAddresses(blockChunk, start + Integer.BYTES * addressCount);
+            }
+            Bytes.putInt(blockChunk.addresses, start, KeyWords.getAddress(slotWord));
+            for (int column = 0; column < valueAddresses.length; column++) {
+                Bytes.putInt(blockChunk.addresses, start + Integer.BYTES * (1 + column), valueAddresses[column]);
+            }
+        }
+
+        private int findAddressOffset(int blockIndex) {
+            return Integer.BYTES * addressCount * (blockEntryIndex + blockIndex);
+        }
+
+        private void decodeBlock(long toTime) {
             // The G1 write barrier of a reference store has a memory fence, which waits for all pending cache misses.
             if (blockChunk != chunk) {
                 blockChunk = chunk;
@@ -113,7 +178,7 @@ final class WindowLog {
             }
             blockRun = run;
             blockOffset = offset;
-            block.clearEntries();
+            blockEntryIndex = entryIndex;
             do {
                 int runEnd = chunk.getRunEnd(run);
                 moveToEntry(
@@ -122,17 +187,25 @@ final class WindowLog {
             } while (time < toTime && chunk == blockChunk && block.entryCount < EntryBlock.CAPACITY);
             index = 0;
             loadedCount = block.entryCount;
+            if (block.recordCount > 0 && blockEntryIndex == UNKNOWN_INDEX) {
+                blockEntryIndex = countEntries(blockChunk, blockOffset);
+            }
+            if (chunk == blockChunk && blockEntryIndex != UNKNOWN_INDEX) {
+                entryIndex = blockEntryIndex + loadedCount;
+            }
         }
 
         /** Gives up the block. Requires that its consumed entries have lower times than the others. */
         void unloadBlock() {
             if (index < loadedCount) {
                 long nextTime = block.times[index];
+                int nextEntryIndex = blockEntryIndex == UNKNOWN_INDEX ? UNKNOWN_INDEX : blockEntryIndex + index;
                 chunk = blockChunk;
                 run = blockRun;
                 moveToEntry(blockOffset, chunk.getRunEnd(run));
                 loadedCount = index;
                 skipTo(nextTime);
+                entryIndex = nextEntryIndex;
             }
         }
 
@@ -146,6 +219,7 @@ final class WindowLog {
         void skipTo(long targetTime) {
             while (time < targetTime) {
                 int runEnd = chunk.getRunEnd(run);
+                entryIndex = UNKNOWN_INDEX;
                 if (chunk.endTime <= targetTime) {
                     moveToRun(chunk, chunk.length);
                 } else if (runEnd < chunk.length && chunk.getEntryTime(runEnd, runEnd + HEADER_BYTES) < targetTime) {
@@ -173,6 +247,7 @@ final class WindowLog {
             if (chunk != runChunk) {
                 chunk = runChunk;
             }
+            entryIndex = runOffset == 0 ? 0 : entryIndex;
             run = runOffset;
             offset = run + HEADER_BYTES;
             time = run == chunk.length ? EntryCursor.END_TIME : chunk.getEntryTime(run, offset);
@@ -181,6 +256,10 @@ final class WindowLog {
 
     private final MemoryAccount memory;
     private final boolean inlinesKeys;
+
+    /** For each entry: that of its key's record, and those of its values. It is 0 if the log stores none. */
+    private final int addressCount;
+
     private final StateEntry entry = new StateEntry();
     private final List<Cursor> cursors = new ArrayList<>();
 
@@ -192,6 +271,11 @@ final class WindowLog {
 
     /** With {@code inlinesKeys}, short keys get inline {@link KeyWords}. Without it, all entries are tuples. */
     WindowLog(boolean inlinesKeys, MemoryAccount memory) {
+        this(inlinesKeys, 0, memory);
+    }
+
+    WindowLog(boolean inlinesKeys, int addressCount, MemoryAccount memory) {
+        this.addressCount = addressCount;
         this.inlinesKeys = inlinesKeys;
         this.memory = memory;
     }
@@ -318,7 +402,33 @@ final class WindowLog {
         tail.endTime = Math.min(tail.endTime, time);
     }
 
+    /** The number of the chunk's entries before {@code endOffset}. */
+    private int countEntries(Chunk chunk, int endOffset) {
+        int count = 0;
+        for (int run = 0; run < endOffset; run = chunk.getRunEnd(run)) {
+            int end = Math.min(endOffset, chunk.getRunEnd(run));
+            for (int offset = run + HEADER_BYTES; offset < end; offset = entry.decodeEntry(chunk.array, offset, 0)) {
+                count++;
+            }
+        }
+        return count;
+    }
+
+    private void growAddresses(Chunk chunk, int minBytes) {
+        byte[] larger = memory.acquireBuffer(Math.max(minBytes, chunk.array.length / MAX_BYTES_PER_ADDRESS_BYTE));
+        System.arraycopy(chunk.addresses, 0, larger, 0, chunk.addresses.length);
+        freeAddresses(chunk);
+        chunk.addresses = larger;
+    }
+
+    private void freeAddresses(Chunk chunk) {
+        if (chunk.addresses.length > 0) {
+            memory.recycleBuffer(chunk.addresses);
+        }
+    }
+
     private void freeChunk(Chunk chunk) {
+        freeAddresses(chunk);
         memory.addBytes(-CHUNK_OVERHEAD_BYTES);
         memory.recycleBuffer(chunk.array);
     }

@@ -1,5 +1,6 @@
 package dev.gangway.operators.window;
 
+import java.util.List;
 import dev.gangway.operators.format.bytes.ByteReader;
 import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.format.encoder.RowResults;
@@ -11,20 +12,28 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The counts and aggregates of each key of a key group. The counts are the fields of a {@link KeyTable}, and the sign bit
- * of the first marks a key that is due for a row. In a stage with aggregates, every key has a record.
+ * The counts and aggregates of each key of a key group. A key's <b>totals</b> are its {@link KeyWords word}, its count for each
+ * size, and its aggregates. The sign bit of the first count marks a key that is due for a row.
+ *
+ * <p>The totals of an inline key are a slot of a {@link KeyTable}. Those of any other key start its record, which a second table
+ * only indexes. In a stage with aggregates, every key has a record. A record never moves, so an entry that remembers its address
+ * expires without a probe.
  *
  * <p>A key exists exactly while its largest window has an event. So an entry leaves the smaller sizes before the largest.
  */
 final class WindowTotals {
     private static final long MARK_FLAG = Long.MIN_VALUE;
 
+    /** See {@link Accumulator.Change#valueAddresses}. */
+    final int[] valueAddresses;
+
     private final WindowScratch scratch = WindowScratch.getCurrent();
     private final int sizeCount;
     private final int largestCountField;
     private final Slide slide;
     private final KeyRecords records;
-    private final KeyTable table;
+    private final KeyTable inlineTable;
+    private final KeyTable recordIndex;
     private final @Nullable AggregateTable aggregates;
     /** The used length of {@link WindowScratch#markedSlots}. */
     private int markedLength;
@@ -34,16 +43,19 @@ final class WindowTotals {
         largestCountField = 1 + sizes.largestIndex;
         slide = new Slide(window.slideMs());
         aggregates = window.rules().aggregates().isEmpty() ? null : new AggregateTable(window, layout, sizes, memory);
-        records = aggregates == null ? new KeyRecords(0, memory) : aggregates.getRecords();
-        table = new KeyTable(sizeCount, records, memory);
+        records = aggregates == null ? new KeyRecords(1 + sizeCount, memory) : aggregates.getRecords();
+        valueAddresses = aggregates == null ? new int[0] : aggregates.change.valueAddresses;
+        inlineTable = new KeyTable(sizeCount, records, memory);
+        recordIndex = new KeyTable(0, records, memory);
     }
 
     boolean inlinesKeys() {
         return aggregates == null;
     }
 
-    KeyTable getTable() {
-        return table;
+    /** Each slot of these tables starts with the word of a key. */
+    List<KeyTable> listTables() {
+        return List.of(inlineTable, recordIndex);
     }
 
     @Nullable
@@ -52,7 +64,7 @@ final class WindowTotals {
     }
 
     long getKeyCount() {
-        return table.getKeyCount();
+        return inlineTable.getKeyCount() + recordIndex.getKeyCount();
     }
 
     /** See {@link AggregateTable#isInvertible}. */
@@ -69,32 +81,97 @@ final class WindowTotals {
 
     /** Loads what adding or undoing the entries of {@code block} will update. */
     void prefetchAddition(EntryBlock block, byte[] array) {
-        table.prefetchSlots(block.keyWords, block.entryCount);
-        int addressCount = block.hasRecords ? table.prefetchRecords(block.keyWords, block.entryCount) : 0;
-        if (aggregates != null) {
-            aggregates.prefetchWords(scratch.prefetchTargets, addressCount);
-            aggregates.prefetchValues(block, array);
+        prefetchInlineKeys(block);
+        if (block.recordCount > 0) {
+            int addressCount = findAddresses(block);
+            records.prefetchRecords(scratch.prefetchTargets, addressCount);
+            if (aggregates != null) {
+                aggregates.prefetchWords(scratch.prefetchTargets, addressCount);
+                aggregates.prefetchValues(block, array, false);
+            }
         }
     }
 
     /** Loads what removing the entries of {@code block} from one size will update. */
     void prefetchExpiry(EntryBlock block, byte[] array, int sizeIndex) {
-        table.prefetchSlots(block.keyWords, block.entryCount);
+        prefetchInlineKeys(block);
+        if (block.recordCount == 0) {
+            return;
+        }
+        int[] addresses = scratch.prefetchTargets;
+        int addressCount = findAddresses(block);
+        boolean isLargest = 1 + sizeIndex == largestCountField;
+        records.prefetchFields(addresses, addressCount, 0, Math.max(1 + sizeIndex, largestCountField));
         if (aggregates != null) {
-            int addressCount = table.findCandidates(block.keyWords, block.entryCount);
-            boolean isLargest = 1 + sizeIndex == largestCountField;
-            aggregates.prefetchExpiry(scratch.prefetchTargets, addressCount, sizeIndex, isLargest);
-            aggregates.prefetchValues(block, array);
+            aggregates.prefetchExpiry(addresses, addressCount, sizeIndex, isLargest);
+        }
+        if (block.hasAddresses) {
+            int emptiedCount = readSlotWords(block);
+            recordIndex.prefetchSlots(scratch.prefetchWords, isLargest ? emptiedCount : 0);
+        }
+        if (aggregates != null) {
+            aggregates.prefetchValues(block, array, isLargest);
         }
     }
 
+    private void prefetchInlineKeys(EntryBlock block) {
+        if (block.recordCount == 0) {
+            inlineTable.prefetchSlots(block.keyWords, block.entryCount);
+        } else if (block.recordCount < block.entryCount) {
+            inlineTable.prefetchSlots(scratch.prefetchWords, selectWords(block, true));
+        }
+    }
+
+    /** Copies the inline words of {@code block}, or the others, to {@link WindowScratch#prefetchWords}. Returns their number. */
+    private int selectWords(EntryBlock block, boolean selectsInline) {
+        int count = 0;
+        for (int index = 0; index < block.entryCount; index++) {
+            scratch.prefetchWords[count] = block.keyWords[index];
+            count += KeyWords.isInline(block.keyWords[index]) == selectsInline ? 1 : 0;
+        }
+        return count;
+    }
+
+    /** Leaves the likely addresses of the records of {@code block} in {@link WindowScratch#prefetchTargets}. Returns their number. */
+    private int findAddresses(EntryBlock block) {
+        long[] words = scratch.prefetchWords;
+        int count = selectWords(block, false);
+        if (!block.hasAddresses) {
+            recordIndex.prefetchSlots(words, count);
+            return recordIndex.findCandidates(words, count);
+        }
+        for (int index = 0; index < count; index++) {
+            scratch.prefetchTargets[index] = KeyWords.getAddress(words[index]);
+        }
+        return count;
+    }
+
     /**
-     * Adds the key or tuple at {@code offset} to the sizes of {@code sizeMask}.
+     * Completes the words of {@code block} that have only an address. Copies those of the keys with one event to {@link
+     * WindowScratch#prefetchWords}, and returns their number.
+     */
+    private int readSlotWords(EntryBlock block) {
+        int count = 0;
+        for (int index = 0; index < block.entryCount; index++) {
+            if (!KeyWords.isInline(block.keyWords[index])) {
+                int address = KeyWords.getAddress(block.keyWords[index]);
+                long[] words = records.getWords(address);
+                int offset = RecordPages.getOffset(address);
+                block.keyWords[index] = words[offset];
+                scratch.prefetchWords[count] = words[offset];
+                count += (int) ((words[offset + largestCountField] - 2) >>> (Long.SIZE - 1));
+            }
+        }
+        return count;
+    }
+
+    /**
+     * Adds the key or tuple at {@code offset} to the sizes of {@code sizeMask}, and returns the word of its slot.
      *
      * @param factor how often the values of a tuple are added
      * @param marks whether the key becomes due for a row
      */
-    void addEntry(
+    long addEntry(
             long word,
             byte[] array,
             int offset,
@@ -103,41 +180,99 @@ final class WindowTotals {
             long eventCount,
             long factor,
             boolean marks) {
-        int keyOffset = aggregates == null ? offset : offset + Key.TUPLE_HEADER_BYTES;
-        long[] segment = table.reserveSegment(word);
-        int index = table.findSlot(segment, table.getHomeIndex(segment, word), word, array, keyOffset);
-        if (segment[index] == 0) {
-            table.insertKey(segment, index, word, array, keyOffset);
+        long[] totals;
+        int index;
+        if (KeyWords.isInline(word)) {
+            totals = inlineTable.reserveSegment(word);
+            index = inlineTable.findOrInsertWord(totals, word);
+        } else {
+            int address = findOrCreateRecord(word, array, TupleLayout.findKeyOffset(array, offset));
+            totals = records.getWords(address);
+            index = RecordPages.getOffset(address);
+            if (aggregates != null) {
+                aggregates.change.hasAddresses = false;
+                aggregates.change.eventTime = slide.findStart(eventTime);
+                applyValues(aggregates, totals[index], array, offset, sizeMask, eventCount, factor);
+            }
         }
-        addCounts(segment, index, sizeMask, eventCount);
-        if (aggregates != null) {
-            aggregates.change.eventTime = slide.findStart(eventTime);
-            applyValues(aggregates, segment[index], array, offset, sizeMask, eventCount, factor);
-        }
+        addCounts(totals, index, sizeMask, eventCount);
         if (marks) {
-            markSlot(segment, index);
+            markSlot(totals, index);
         }
+        return totals[index];
+    }
+
+    private int findOrCreateRecord(long word, byte[] array, int keyOffset) {
+        long[] segment = recordIndex.reserveSegment(word);
+        int index = recordIndex.findSlot(segment, recordIndex.getHomeIndex(segment, word), word, array, keyOffset);
+        if (segment[index] != 0) {
+            return KeyWords.getAddress(segment[index]);
+        }
+        recordIndex.insertKey(segment, index, word, array, keyOffset);
+        int address = KeyWords.getAddress(segment[index]);
+        records.getWords(address)[RecordPages.getOffset(address)] = segment[index];
+        return address;
     }
 
     /** The inverse of {@link #addEntry}. An undo also clears the key's aggregates that have no inverse. */
     void removeEntry(long word, byte[] array, int offset, int sizeMask, long eventCount, long factor, boolean isUndo) {
-        int keyOffset = aggregates == null ? offset : offset + Key.TUPLE_HEADER_BYTES;
-        long[] segment = table.getSegment(word);
-        int index = table.findExistingSlot(segment, word, array, keyOffset);
-        if (segment[index] == 0) {
-            throw new IllegalStateException("an entry leaves sizeMask=" + sizeMask + ", but its key has no counts");
+        if (KeyWords.isInline(word)) {
+            removeInline(word, sizeMask, eventCount);
+        } else {
+            long slotWord = findRecordWord(word, array, TupleLayout.findKeyOffset(array, offset));
+            removeFromRecord(slotWord, array, offset, sizeMask, eventCount, factor, isUndo, false);
         }
+    }
+
+    /** Like {@link #removeEntry}, for an on-time entry of a block that {@link #prefetchExpiry} has had. */
+    void expireEntry(EntryBlock block, int index, byte[] array, int sizeMask) {
+        long word = block.keyWords[index];
+        long eventCount = Increments.getOnTimeCount(block.increments[index]);
+        if (KeyWords.isInline(word)) {
+            removeInline(word, sizeMask, eventCount);
+        } else if (block.hasAddresses) {
+            for (int column = 0; column < valueAddresses.length; column++) {
+                valueAddresses[column] = block.valueAddresses[index * valueAddresses.length + column];
+            }
+            removeFromRecord(word, array, block.offsets[index], sizeMask, eventCount, 1, false, true);
+        } else {
+            removeEntry(word, array, block.offsets[index], sizeMask, eventCount, 1, false);
+        }
+    }
+
+    private void removeInline(long word, int sizeMask, long eventCount) {
+        long[] segment = inlineTable.getSegment(word);
+        int index = inlineTable.findExistingWord(segment, word);
         addCounts(segment, index, sizeMask, -eventCount);
-        boolean isEmpty = segment[index + largestCountField] == 0;
+        if (segment[index + largestCountField] == 0) {
+            inlineTable.removeSlot(segment, index);
+        }
+    }
+
+    private void removeFromRecord(
+            long slotWord, byte[] array, int offset, int sizeMask, long eventCount, long factor, boolean isUndo, boolean hasAddresses) {
+        int address = KeyWords.getAddress(slotWord);
+        long[] words = records.getWords(address);
+        int index = RecordPages.getOffset(address);
+        addCounts(words, index, sizeMask, -eventCount);
+        boolean isEmpty = words[index + largestCountField] == 0;
         if (aggregates != null) {
-            applyValues(aggregates, segment[index], array, offset, sizeMask, -eventCount, -factor);
+            aggregates.change.hasAddresses = hasAddresses;
+            applyValues(aggregates, slotWord, array, offset, sizeMask, -eventCount, -factor);
             if (isEmpty || isUndo) {
-                aggregates.clearWords(KeyWords.getAddress(segment[index]));
+                aggregates.clearWords(address);
             }
         }
         if (isEmpty) {
-            table.removeSlot(segment, index);
+            recordIndex.removeWord(slotWord);
         }
+    }
+
+    /** The word of the slot of a key that exists, and has a record. */
+    private long findRecordWord(long word, byte[] array, int keyOffset) {
+        long[] segment = recordIndex.getSegment(word);
+        int index = recordIndex.findSlot(segment, recordIndex.getHomeIndex(segment, word), word, array, keyOffset);
+        return segment[KeyTable.requireKey(segment, index)];
     }
 
     private static void addCounts(long[] segment, int index, int sizeMask, long eventCount) {
@@ -177,22 +312,32 @@ final class WindowTotals {
         long[] markedSlots = scratch.markedSlots;
         for (int marked = 0; marked < markedLength; marked += 2) {
             long slotWord = markedSlots[marked];
-            long[] segment = table.getSegment(slotWord);
-            int index = table.relocateSlot(segment, (int) markedSlots[marked + 1], slotWord);
-            segment[index + 1] &= ~MARK_FLAG;
-            writeRow(segment, index, windowEnd, rows);
+            boolean isInline = KeyWords.isInline(slotWord);
+            long[] totals =
+                    isInline ? inlineTable.getSegment(slotWord) : records.getWords(KeyWords.getAddress(slotWord));
+            int index = (int) markedSlots[marked + 1];
+            index = isInline ? inlineTable.relocateSlot(totals, index, slotWord) : index;
+            totals[index + 1] &= ~MARK_FLAG;
+            writeRow(totals, index, windowEnd, rows);
         }
         markedLength = 0;
     }
 
     void writeAllRows(long windowEnd, RowWriter rows) {
-        table.visitSlots((segment, index) -> writeRow(segment, index, windowEnd, rows));
+        KeyTable.SlotVisitor writer = (totals, index) -> writeRow(totals, index, windowEnd, rows);
+        inlineTable.visitSlots(writer);
+        records.visitRecords(address -> writer.visitSlot(records.getWords(address), RecordPages.getOffset(address)));
     }
 
     /** Writes the row of the key at {@code keyOffset}, which exists. */
     void writeKeyRow(long word, byte[] array, int keyOffset, long windowEnd, RowWriter rows) {
-        long[] segment = table.getSegment(word);
-        writeRow(segment, table.findExistingSlot(segment, word, array, keyOffset), windowEnd, rows);
+        if (KeyWords.isInline(word)) {
+            long[] segment = inlineTable.getSegment(word);
+            writeRow(segment, inlineTable.findExistingWord(segment, word), windowEnd, rows);
+        } else {
+            int address = KeyWords.getAddress(findRecordWord(word, array, keyOffset));
+            writeRow(records.getWords(address), RecordPages.getOffset(address), windowEnd, rows);
+        }
     }
 
     private void writeRow(long[] segment, int index, long windowEnd, RowWriter rows) {
@@ -213,35 +358,76 @@ final class WindowTotals {
 
     /** Gives {@code key}, which has no totals here, those that it has in {@code source}. Requires {@link #isAdditive}. */
     void copyKey(WindowTotals source, byte[] key) {
-        long word = KeyWords.computeWord(key, 0, inlinesKeys());
-        long[] sourceSegment = source.table.getSegment(word);
-        int sourceIndex =
-                source.table.findSlot(sourceSegment, source.table.getHomeIndex(sourceSegment, word), word, key, 0);
-        if (sourceSegment[sourceIndex] == 0) {
-            return;
+        ByteWriter copy = new ByteWriter(64);
+        if (source.visitKey(key, (totals, index) -> source.writeTotals(totals, index, copy))) {
+            readTotals(key, 0, new ByteReader().wrapArray(copy.getArray(), 0, copy.getLength()));
         }
-        long[] segment = table.reserveSegment(word);
+    }
+
+    /** Appends the key of a slot of {@link #listTables}, and then what {@link #readTotals} reads. */
+    void writeKeyAndTotals(long[] segment, int index, ByteWriter output) {
+        recordIndex.writeKey(segment[index], output);
+        visitTotals(segment, index, (totals, start) -> writeTotals(totals, start, output));
+    }
+
+    private void writeTotals(long[] totals, int index, ByteWriter output) {
+        for (int field = 1; field <= sizeCount; field++) {
+            output.writeZigzag(totals[index + field]);
+        }
+        if (aggregates != null) {
+            aggregates.writeWords(KeyWords.getAddress(totals[index]), output);
+        }
+    }
+
+    /** Sets the totals of the key at {@code keyOffset}, which has none, or only those of {@link #createKey}. */
+    void readTotals(byte[] array, int keyOffset, ByteReader input) {
+        long slotWord = createKey(array, keyOffset);
+        KeyTable table = KeyWords.isInline(slotWord) ? inlineTable : recordIndex;
+        long[] segment = table.getSegment(slotWord);
+        visitTotals(segment, table.findExistingWord(segment, slotWord), (totals, index) -> {
+            for (int field = 1; field <= sizeCount; field++) {
+                totals[index + field] = input.readZigzag();
+            }
+        });
+        if (aggregates != null) {
+            aggregates.readWords(KeyWords.getAddress(slotWord), input);
+        }
+    }
+
+    /** Returns the word of the slot of the key at {@code keyOffset}. A new key has only zeros. */
+    long createKey(byte[] array, int keyOffset) {
+        long word = KeyWords.computeWord(array, keyOffset, inlinesKeys());
+        if (KeyWords.isInline(word)) {
+            inlineTable.findOrInsertWord(inlineTable.reserveSegment(word), word);
+            return word;
+        }
+        return KeyWords.addAddress(word, findOrCreateRecord(word, array, keyOffset));
+    }
+
+    /** Passes the totals of the encoding {@code key}, or returns false if it has none. */
+    private boolean visitKey(byte[] key, KeyTable.SlotVisitor visitor) {
+        long word = KeyWords.computeWord(key, 0, inlinesKeys());
+        KeyTable table = KeyWords.isInline(word) ? inlineTable : recordIndex;
+        long[] segment = table.getSegment(word);
         int index = table.findSlot(segment, table.getHomeIndex(segment, word), word, key, 0);
-        table.insertKey(segment, index, word, key, 0);
-        System.arraycopy(sourceSegment, sourceIndex + 1, segment, index + 1, sizeCount);
-        if (aggregates != null && source.aggregates != null) {
-            ByteWriter words = new ByteWriter(64);
-            source.aggregates.writeWords(KeyWords.getAddress(sourceSegment[sourceIndex]), words);
-            aggregates.readWords(
-                    KeyWords.getAddress(segment[index]),
-                    new ByteReader().wrapArray(words.getArray(), 0, words.getLength()));
+        if (segment[index] != 0) {
+            visitTotals(segment, index, visitor);
+        }
+        return segment[index] != 0;
+    }
+
+    private void visitTotals(long[] segment, int index, KeyTable.SlotVisitor visitor) {
+        if (KeyWords.isInline(segment[index])) {
+            visitor.visitSlot(segment, index);
+        } else {
+            int address = KeyWords.getAddress(segment[index]);
+            visitor.visitSlot(records.getWords(address), RecordPages.getOffset(address));
         }
     }
 
     /** Returns false if the largest window has no event of {@code key}. */
     boolean readResults(Key key, long windowEnd, RowResults results) {
-        long word = KeyWords.computeWord(key.getBytes(), 0, inlinesKeys());
-        long[] segment = table.getSegment(word);
-        int index = table.findSlot(segment, table.getHomeIndex(segment, word), word, key.getBytes(), 0);
-        if (segment[index] != 0) {
-            readSlot(segment, index, windowEnd, results);
-        }
-        return segment[index] != 0;
+        return visitKey(key.getBytes(), (totals, index) -> readSlot(totals, index, windowEnd, results));
     }
 
     private void readSlot(long[] segment, int index, long windowEnd, RowResults results) {
@@ -256,7 +442,8 @@ final class WindowTotals {
 
     /** Frees the memory that no key uses. */
     void releaseMemory() {
-        table.releaseIfEmpty();
+        inlineTable.releaseIfEmpty();
+        recordIndex.releaseIfEmpty();
         if (aggregates != null) {
             aggregates.releaseMemory();
         }

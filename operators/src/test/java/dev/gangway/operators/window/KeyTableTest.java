@@ -54,9 +54,7 @@ class KeyTableTest {
                 .getBytes();
         long word = KeyWords.computeWord(key, 0, true);
         long[] segment = table.reserveSegment(word);
-        int index = value == 0
-                ? table.findExistingSlot(segment, word, key, 0)
-                : table.findSlot(segment, table.getHomeIndex(segment, word), word, key, 0);
+        int index = table.findSlot(segment, table.getHomeIndex(segment, word), word, key, 0);
         if (segment[index] == 0) {
             table.insertKey(segment, index, word, key, 0);
         }
