@@ -68,7 +68,8 @@ final class InputGenerator {
                 MemoryRecords.builder(batch.clear(), compression, TimestampType.CREATE_TIME, nextOffsets[partition]);
         for (int index = 0; index < recordCount; index++) {
             generateValue(appendTimeMs - delayMs - random.nextInt(20), producerId % 2 == 1);
-            builder.append(0, null, ByteBuffer.wrap(value.getArray(), 0, value.getLength()));
+            int length = value.getLength() - (workload.hasOption(Option.MALFORMED) ? 1 : 0);
+            builder.append(0, null, ByteBuffer.wrap(value.getArray(), 0, length));
             generatedCount++;
         }
         nextOffsets[partition] += recordCount;

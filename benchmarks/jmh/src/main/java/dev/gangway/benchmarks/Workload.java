@@ -53,6 +53,8 @@ public record Workload(int eventsPerMs, int keyGroupCount, Set<Option> options) 
         LATE,
         /** One batch in 40 is 10 s late, and the member writes its corrections. */
         LATE_PRODUCER,
+        /** Every value lacks its last byte. */
+        MALFORMED,
         /** Backfill mode, with a barrier after 4 MiB. */
         BACKFILL,
         /** The member also stores as many key groups as a standby. */

@@ -95,7 +95,8 @@ final class DeduplicateOperator implements StageOperator {
             int end = released.getEndOffset(index);
             int valueOffset = edge.routeEvent(array, released.getOffset(index), end);
             if (writesUniqueRows) {
-                rowWriter.appendKeylessRow(effectiveTime, array, valueOffset, end - valueOffset);
+                int start = EventRecords.restoreValue(array, released.getOffset(index), valueOffset);
+                rowWriter.appendKeylessRow(effectiveTime, array, start, end - start);
             }
         }
     }

@@ -62,7 +62,7 @@ public final class EventRouter implements EventSink {
             EventRecords.appendProblems(records, statusOffset, event.getWatermark(), problems);
         }
         if (includesValue) {
-            records.writeBytes(event.getValueArray(), event.getValueOffset(), event.getValueLength());
+            EventRecords.appendValue(records, event);
         }
         offsets[++recordCount] = records.getLength();
         if (recordCount == MAX_RECORD_COUNT || records.getLength() >= MAX_BUFFERED_BYTES) {

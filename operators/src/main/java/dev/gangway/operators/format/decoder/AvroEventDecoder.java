@@ -211,6 +211,9 @@ final class AvroEventDecoder implements EventDecoder {
             }
             if (kind == UUID_KEY) {
                 operation.key.setUuid(word, Bytes.getLong(value, start + Long.BYTES));
+                if (operation.isId) {
+                    event.setIdPosition(start);
+                }
             } else if (kind == INTEGER_KEY) {
                 operation.key.setZigzag(Bytes.decodeVarint(word, terminators));
             } else if (kind == TIME_IN_MS) {

@@ -1,5 +1,9 @@
 package dev.gangway.operators.format.encoder;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.Objects;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.gangway.operators.format.bytes.ByteWriter;
@@ -16,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * short and needs no allocation. Reusable: each call overwrites the row that the previous one returned.
  */
 public final class ExceptionRows {
-    private static final byte[] LATE_REASON_FIELD = encodeReasonField(Reason.LATE);
+    private static final Map<Reason, byte[]> FIELDS_BY_REASON = Stream.of(Reason.values()).collect(Collectors.toMap(reason -> reason, ExceptionRows::encodeReasonField));
     private static final byte[] PARTITION_PREFIX = JsonText.encodeFieldPrefix(',', "partition");
     private static final byte[] OFFSET_PREFIX = JsonText.encodeFieldPrefix(',', "offset");
     private static final byte[] WATERMARK_PREFIX = JsonText.encodeFieldPrefix(',', "watermark");
@@ -44,6 +48,11 @@ public final class ExceptionRows {
     private final long idHiddenFromMs;
     private long maxLatenessMs;
 
+    /** The records of a faulty producer mostly have one detail. */
+    private String lastDetail = "";
+
+    private byte[] escapedDetail = new byte[0];
+
     public ExceptionRows(JobSpec job) {
         lateDetailPrefix = JsonText.escapeText(job.source().describeEventTime() + " is ");
         correctedLateness = job.corrections() == null && job.windows().isEmpty() ? null : job.buildMaxLateness();
@@ -62,7 +71,7 @@ public final class ExceptionRows {
 
     /** The row of a late event, whose effective time is {@code watermark}. */
     public ByteWriter encodeLateRow(@Nullable Key id, long eventTimeMs, long watermark, int partition, long offset) {
-        beginRow(LATE_REASON_FIELD, id, watermark, partition, offset);
+        beginRow(Reason.LATE, id, watermark, partition, offset);
         row.writeBytes(lateDetailPrefix);
         row.writeDecimal(watermark - eventTimeMs);
         maxLatenessMs = Math.max(maxLatenessMs, watermark - eventTimeMs);
@@ -78,8 +87,12 @@ public final class ExceptionRows {
     /** {@code detail} must not contain a window key or any other input text. */
     public ByteWriter encodeRow(
             Reason reason, @Nullable Key id, long watermark, int partition, long offset, String detail) {
-        beginRow(encodeReasonField(reason), id, watermark, partition, offset);
-        return endRow(JsonText.escapeText(detail));
+        beginRow(reason, id, watermark, partition, offset);
+        if (!detail.equals(lastDetail)) {
+            lastDetail = detail;
+            escapedDetail = JsonText.escapeText(detail);
+        }
+        return endRow(escapedDetail);
     }
 
     private static byte[] encodeReasonField(Reason reason) {
@@ -87,9 +100,9 @@ public final class ExceptionRows {
     }
 
     /** Writes everything up to the opening quote of the detail. */
-    private void beginRow(byte[] reasonField, @Nullable Key id, long watermark, int partition, long offset) {
+    private void beginRow(Reason reason, @Nullable Key id, long watermark, int partition, long offset) {
         row.clear();
-        row.writeBytes(reasonField);
+        row.writeBytes(Objects.requireNonNull(FIELDS_BY_REASON.get(reason)));
         row.writeBytes(PARTITION_PREFIX);
         row.writeDecimal(partition);
         row.writeBytes(OFFSET_PREFIX);

@@ -15,6 +15,7 @@ public final class DecodedEvent {
     private byte[] valueArray = new byte[0];
     private int valueOffset;
     private int valueLength;
+    private int idPosition;
 
     public DecodedEvent(JobSpec job) {
         RuleFields ruleFields = RuleFields.collectFields(job);
@@ -66,6 +67,15 @@ public final class DecodedEvent {
 
     public void setWatermark(long watermark) {
         this.watermark = watermark;
+    }
+
+    /** Where a decoder has last read an id of 16 bytes. It is only a hint, since that may have been another array or value. */
+    public int getIdPosition() {
+        return idPosition;
+    }
+
+    public void setIdPosition(int position) {
+        idPosition = position;
     }
 
     public byte[] getValueArray() {

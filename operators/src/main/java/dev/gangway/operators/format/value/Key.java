@@ -186,6 +186,15 @@ public final class Key {
         return this;
     }
 
+    /** Whether {@link #setUuid} with the 16 bytes at {@code offset} would give this key. */
+    public boolean isUuidAt(byte[] source, int offset) {
+        long first = Bytes.getLong(source, offset);
+        long second = Bytes.getLong(source, offset + Long.BYTES);
+        return Bytes.getLong(bytes, 0) == (first << Byte.SIZE | UUID_TAG)
+                && Bytes.getLong(bytes, Long.BYTES) == (second << Byte.SIZE | first >>> (Long.SIZE - Byte.SIZE))
+                && bytes[2 * Long.BYTES] == (byte) (second >>> (Long.SIZE - Byte.SIZE));
+    }
+
     private Key setContent(int tag, int headerBytes, byte[] source, int offset, int byteCount) {
         if (byteCount > MAX_CONTENT_BYTES) {
             throw new MalformedDataException("key has " + byteCount + " bytes; the limit is " + MAX_CONTENT_BYTES);
