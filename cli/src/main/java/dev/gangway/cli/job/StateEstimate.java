@@ -28,9 +28,10 @@ record StateEstimate(long rate, @Nullable Long keyCount, List<Stage> stages) {
     private static final int LATEST_WORDS = 5;
 
     /** The headers of a changelog batch, and its entry in the log's index. */
-    private static final double BATCH_BYTES = 140;
+    private static final double BATCH_BYTES = 127;
 
-    private static final double MAX_BATCHES_PER_SECOND = 50;
+    /** One for each commit. */
+    private static final double MAX_BATCHES_PER_SECOND = 20;
 
     /** A snapshot follows about this many times its size of written or reread changelog. */
     private static final double SNAPSHOT_INTERVAL_FACTOR = 4;
@@ -99,7 +100,7 @@ record StateEstimate(long rate, @Nullable Long keyCount, List<Stage> stages) {
     private static double computeTotalBytes(JobSpec.Window window, double keyCount, double eventCount) {
         int sizeCount = window.sizesMs().size();
         double wordsPerKey =
-                SLOTS_PER_KEY * (1 + sizeCount) + (window.rules().aggregates().isEmpty() ? 0 : 1);
+                window.rules().aggregates().isEmpty() ? SLOTS_PER_KEY * (1 + sizeCount) : SLOTS_PER_KEY + 2 + sizeCount;
         double wordsPerEvent = 0;
         for (WindowRules.Aggregate aggregate : window.rules().aggregates()) {
             wordsPerKey += switch (aggregate.function()) {
@@ -111,7 +112,7 @@ record StateEstimate(long rate, @Nullable Long keyCount, List<Stage> stages) {
                 case PREVIOUS, TIME_SINCE_PREVIOUS -> LATEST_WORDS;
             };
             wordsPerEvent +=
-                    aggregate.function() == WindowRules.Function.COUNT_DISTINCT ? SLOTS_PER_KEY * (2 + sizeCount) : 0;
+                    aggregate.function() == WindowRules.Function.COUNT_DISTINCT ? SLOTS_PER_KEY + 2 + sizeCount : 0;
         }
         return Long.BYTES * (keyCount * wordsPerKey + eventCount * wordsPerEvent);
     }

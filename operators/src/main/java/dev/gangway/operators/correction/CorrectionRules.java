@@ -1,7 +1,5 @@
 package dev.gangway.operators.correction;
 
-import dev.gangway.operators.window.EntryCombiner;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.gangway.operators.format.bytes.ByteWriter;
@@ -9,9 +7,9 @@ import dev.gangway.operators.format.encoder.JsonRowEncoder;
 import dev.gangway.operators.format.encoder.RowEncoder;
 import dev.gangway.operators.format.json.JsonText;
 import dev.gangway.operators.format.value.Key;
-import dev.gangway.operators.stage.DeferredState;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.StateEntry;
+import dev.gangway.operators.window.EntryCombiner;
 import dev.gangway.operators.window.Increments;
 import dev.gangway.operators.window.TupleLayout;
 import dev.gangway.operators.window.WindowKeyGroup;
@@ -22,6 +20,7 @@ import dev.gangway.protocol.job.UpdatedDuration;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.job.WindowRules;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 

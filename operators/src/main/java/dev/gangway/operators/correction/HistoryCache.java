@@ -1,9 +1,9 @@
 package dev.gangway.operators.correction;
 
-import dev.gangway.operators.window.EntryCombiner;
 import dev.gangway.operators.state.ChangelogRange;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.StateEntry;
+import dev.gangway.operators.window.EntryCombiner;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
@@ -189,7 +189,12 @@ final class HistoryCache {
             lastTime = time;
             if (sums.getByteCount() <= HistorySegment.MAX_BYTES) {
                 sums.addEntry(
-                        rules.findSlideEnd(time), time, next.getValue(), array, next.getKeyOffset(), next.getKeyLength());
+                        rules.findSlideEnd(time),
+                        time,
+                        next.getValue(),
+                        array,
+                        next.getKeyOffset(),
+                        next.getKeyLength());
             }
         }
 
@@ -211,7 +216,9 @@ final class HistoryCache {
 
         @Override
         public byte[] getArray() {
-            return segment != null ? segment.entries : Objects.requireNonNull(fetched).getArray();
+            return segment != null
+                    ? segment.entries
+                    : Objects.requireNonNull(fetched).getArray();
         }
 
         @Override

@@ -1,20 +1,14 @@
 package dev.gangway.operators.correction;
 
-import dev.gangway.operators.window.WindowKeyGroup;
-import dev.gangway.operators.window.BaseTotals;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.IntStream;
 import dev.gangway.operators.format.bytes.ByteWriter;
-import dev.gangway.operators.format.value.Key;
-import dev.gangway.operators.state.ChangelogRange;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.StateEntry;
+import dev.gangway.operators.window.BaseTotals;
 import dev.gangway.operators.window.EntryCombiner;
 import dev.gangway.operators.window.Increments;
-import dev.gangway.operators.window.TupleLayout;
+import dev.gangway.operators.window.WindowKeyGroup;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -23,6 +17,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the history of several {@link LateKey}s once, and

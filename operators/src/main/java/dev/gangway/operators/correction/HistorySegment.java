@@ -1,11 +1,10 @@
 package dev.gangway.operators.correction;
 
-import org.jspecify.annotations.Nullable;
-import dev.gangway.operators.window.EntryCombiner;
 import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.state.StateEntry;
-import java.util.Arrays;
+import dev.gangway.operators.window.EntryCombiner;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /** All entries of a time range, in the changelog's encoding and order but summed for each key and slide, with an index by {@link CorrectionRules#hashKey}. */
 final class HistorySegment {
@@ -62,7 +61,9 @@ final class HistorySegment {
                     sums.getKeyOffset(index),
                     sums.getKeyLength(index));
         }
-        return entries.getLength() > MAX_BYTES ? null : new HistorySegment(range, entries.toByteArray(), offsets, hashes);
+        return entries.getLength() > MAX_BYTES
+                ? null
+                : new HistorySegment(range, entries.toByteArray(), offsets, hashes);
     }
 
     private int findBucket(int hash) {

@@ -1,16 +1,16 @@
 package dev.gangway.operators.correction;
 
-import java.util.stream.Stream;
-import java.nio.ByteBuffer;
-import dev.gangway.operators.window.WindowKeyGroup;
-import dev.gangway.operators.window.BaseTotals;
 import dev.gangway.operators.BatchSink;
 import dev.gangway.operators.state.ChangelogRange;
 import dev.gangway.operators.state.ChangelogReader;
 import dev.gangway.operators.state.MemoryAccount;
+import dev.gangway.operators.window.BaseTotals;
+import dev.gangway.operators.window.WindowKeyGroup;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.OutputPosition;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -211,7 +211,8 @@ public final class KeyGroupCorrector {
                         return null;
                     }
                     ranges = edges;
-                    Stream<ByteBuffer> keys = lateKeys.stream().map(LateKey::key).distinct();
+                    Stream<ByteBuffer> keys =
+                            lateKeys.stream().map(LateKey::key).distinct();
                     base = liveState.copyTotals(keys.map(LateKey::copyBytes).toList(), memory);
                 }
             }

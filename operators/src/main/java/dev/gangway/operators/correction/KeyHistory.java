@@ -1,12 +1,12 @@
 package dev.gangway.operators.correction;
 
-import dev.gangway.operators.window.TupleLayout;
-import dev.gangway.operators.format.value.Key;
-import java.util.Arrays;
 import dev.gangway.operators.format.bytes.ByteWriter;
+import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.StateEntry;
+import dev.gangway.operators.window.TupleLayout;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,14 +1,12 @@
 package dev.gangway.operators.correction;
 
 import dev.gangway.operators.format.bytes.ByteWriter;
-import dev.gangway.operators.state.ChangelogRange;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.StateEntry;
 import dev.gangway.protocol.job.Watermarks;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -45,12 +43,7 @@ final class KeyReplay {
     private long lastEntryTime;
     private int chunkEntryCount;
 
-    KeyReplay(
-            CorrectionRules rules,
-            LateKey lateKey,
-            HistoryScan scan,
-            MemoryAccount memory,
-            WorkBudget work) {
+    KeyReplay(CorrectionRules rules, LateKey lateKey, HistoryScan scan, MemoryAccount memory, WorkBudget work) {
         this.rules = rules;
         this.lateKey = lateKey;
         startTime = rules.findWindowStart(lateKey.firstWindowEnd());
@@ -116,7 +109,8 @@ final class KeyReplay {
         boolean isCorrectable = rules.isCorrectable(entry);
         if (entry.getTime() < startTime
                 || (isCorrectable && rules.findRoundEnd(entry.getTime()) < lateKey.roundEnd())
-                || !history.hasKey(array, entry.getKeyOffset()) || scan.isInBase(history, entry)) {
+                || !history.hasKey(array, entry.getKeyOffset())
+                || scan.isInBase(history, entry)) {
             return;
         }
         work.chargeEntries(1);

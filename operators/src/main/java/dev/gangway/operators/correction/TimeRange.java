@@ -9,8 +9,9 @@ record TimeRange(long fromTime, long toTime) {
     /** Returns the union as disjoint ranges that are not empty, in increasing order. */
     static List<TimeRange> mergeRanges(List<TimeRange> ranges) {
         List<TimeRange> merged = new ArrayList<>();
-        for (TimeRange range :
-                ranges.stream().sorted(Comparator.comparingLong(TimeRange::fromTime)).toList()) {
+        for (TimeRange range : ranges.stream()
+                .sorted(Comparator.comparingLong(TimeRange::fromTime))
+                .toList()) {
             TimeRange last = merged.isEmpty() ? null : merged.get(merged.size() - 1);
             if (last != null && range.fromTime <= last.toTime) {
                 merged.set(merged.size() - 1, new TimeRange(last.fromTime, Math.max(last.toTime, range.toTime)));

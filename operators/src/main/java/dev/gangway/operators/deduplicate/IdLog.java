@@ -1,7 +1,7 @@
 package dev.gangway.operators.deduplicate;
 
-import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.format.bytes.Bytes;
+import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.state.EntryCursor;
 import dev.gangway.operators.state.EntryLog;
 import dev.gangway.operators.state.MemoryAccount;

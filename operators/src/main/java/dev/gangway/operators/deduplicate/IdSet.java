@@ -1,12 +1,12 @@
 package dev.gangway.operators.deduplicate;
 
-import java.util.function.BiConsumer;
 import dev.gangway.operators.state.EntryCursor;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.job.UpdateHistory;
 import dev.gangway.protocol.job.UpdatedDuration;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -316,7 +316,7 @@ final class IdTable {
                 int count = (int) page[bucket + SLOT_COUNT];
                 int fullFlag = (count + 1) >>> 3;
                 page[bucket + count] = slot;
-                page[bucket + SLOT_COUNT] = count + 1 - fullFlag;
+                page[bucket + SLOT_COUNT] = count + 1L - fullFlag;
                 slots[remainingCount] = slot;
                 remainingCount += fullFlag;
             }

@@ -1,10 +1,10 @@
 package dev.gangway.operators.event;
 
-import dev.gangway.operators.format.value.KeyText;
 import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.format.bytes.Bytes;
 import dev.gangway.operators.format.value.DecodedEvent;
 import dev.gangway.operators.format.value.Key;
+import dev.gangway.operators.format.value.KeyText;
 import dev.gangway.protocol.job.CanonicalPosition;
 
 /**
@@ -47,7 +47,9 @@ public final class EventRecords {
         int start = event.getValueOffset();
         int idStart = event.getIdPosition();
         int suffixLength = start + event.getValueLength() - idStart - KeyText.UUID_BYTES;
-        if ((idStart - start) >>> (Byte.SIZE - 1) != 0 || suffixLength < 0 || !event.getId().isUuidAt(value, idStart)) {
+        if ((idStart - start) >>> (Byte.SIZE - 1) != 0
+                || suffixLength < 0
+                || !event.getId().isUuidAt(value, idStart)) {
             records.writeByte(WHOLE_VALUE);
             records.writeBytes(value, start, event.getValueLength());
             return;

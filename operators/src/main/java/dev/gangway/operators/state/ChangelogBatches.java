@@ -1,16 +1,15 @@
 package dev.gangway.operators.state;
 
-import dev.gangway.operators.format.encoder.RecordBatchWriter;
-import dev.gangway.operators.format.bytes.Bytes;
-import java.util.zip.CRC32C;
 import dev.gangway.operators.BatchSink;
+import dev.gangway.operators.format.bytes.Bytes;
+import dev.gangway.operators.format.encoder.RecordBatchWriter;
 import dev.gangway.operators.output.BatchRange;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.OutputPosition;
 import dev.gangway.protocol.log.RecordBatches;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.zip.CRC32C;
 
 /** Cuts and joins changelog batches. Attempts may sum a step's counts differently, so no attempt continues the step of another. */
 public final class ChangelogBatches {

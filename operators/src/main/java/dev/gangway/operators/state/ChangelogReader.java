@@ -36,8 +36,9 @@ public final class ChangelogReader extends StateEntry {
         int start = offset + RecordBatches.HEADER_BYTES;
         boolean hasRuns = hasRuns(batch, offset);
         if ((flags & ~ChangelogWriter.FLAG_MASK) != (hasRuns ? ChangelogWriter.FORMAT_VERSION : KAFKA_RECORD_VERSION)) {
-            throw new IllegalStateException("a changelog batch has formatVersion=" + flags
-                    + "; this release reads versions " + KAFKA_RECORD_VERSION + " and " + ChangelogWriter.FORMAT_VERSION);
+            throw new IllegalStateException(
+                    "a changelog batch has formatVersion=" + flags + "; this release reads versions "
+                            + KAFKA_RECORD_VERSION + " and " + ChangelogWriter.FORMAT_VERSION);
         }
         firstTime = readFirstTime(batch, offset);
         boolean isContinuation = (flags & ChangelogWriter.CONTINUATION_FLAG) != 0;
@@ -67,7 +68,10 @@ public final class ChangelogReader extends StateEntry {
 
     /** The version byte of a batch, which is not validated. */
     static int readFlags(byte[] batch, int offset) {
-        return batch[hasRuns(batch, offset) ? offset + RecordBatches.HEADER_BYTES : readRecord(batch, offset).getValueOffset()];
+        return batch[
+                hasRuns(batch, offset)
+                        ? offset + RecordBatches.HEADER_BYTES
+                        : readRecord(batch, offset).getValueOffset()];
     }
 
     /** The time of the first entry of a batch, which is not validated. */

@@ -1,14 +1,14 @@
 package dev.gangway.operators.state;
 
-import dev.gangway.operators.format.bytes.Bytes;
-import dev.gangway.protocol.log.RecordBatches;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.zip.CRC32C;
 import dev.gangway.operators.BatchSink;
 import dev.gangway.operators.format.bytes.ByteWriter;
+import dev.gangway.operators.format.bytes.Bytes;
 import dev.gangway.operators.format.encoder.RecordBatchWriter;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.log.RecordBatches;
+import java.util.Objects;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes entries in time order as changelog batches. Reusable: call {@link #start}, append entries, then {@link

@@ -83,7 +83,8 @@ interface Accumulator {
     }
 
     /** Loads the memory that depends on the values of {@code block}. */
-    default void prefetchValues(EntryBlock block, byte[] array, TupleLayout tuples, int aggregateIndex, boolean leavesLargestSize) {}
+    default void prefetchValues(
+            EntryBlock block, byte[] array, TupleLayout tuples, int aggregateIndex, boolean leavesLargestSize) {}
 
     /** Frees the memory that no key uses. */
     default void releaseMemory() {}

@@ -1,8 +1,8 @@
 package dev.gangway.operators.window;
 
-import dev.gangway.protocol.job.RowLayout;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.RowLayout;
 
 /**
  * The totals that some keys have at one window end, less those of the entries that a reader has seen. So they stand for the

@@ -1,9 +1,9 @@
 package dev.gangway.operators.window;
 
-import java.util.function.IntConsumer;
 import dev.gangway.operators.format.bytes.Bytes;
 import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.state.MemoryAccount;
+import java.util.function.IntConsumer;
 
 /**
  * What does not fit into the slots of a {@link KeyTable}. A record never moves.

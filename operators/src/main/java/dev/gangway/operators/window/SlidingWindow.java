@@ -128,7 +128,8 @@ final class SlidingWindow {
         }
     }
 
-    private void expireBefore(WindowLog.Cursor cursor, long toTime, long prefetchTime, int sizeIndex, boolean isResident) {
+    private void expireBefore(
+            WindowLog.Cursor cursor, long toTime, long prefetchTime, int sizeIndex, boolean isResident) {
         while (cursor.getTime() < toTime) {
             if (cursor.isBlockConsumed()) {
                 if (isResident) {
@@ -382,7 +383,8 @@ final class SlidingWindow {
                 if (keys == null || keys.get(findFilterBit(word))) {
                     long count = Increments.getOnTimeCount(onTime.increments[index]);
                     long time = onTime.times[index];
-                    long slotWord = totals.addEntry(word, cursor.getArray(), onTime.offsets[index], time, sizeMask, count, 1, false);
+                    long slotWord = totals.addEntry(
+                            word, cursor.getArray(), onTime.offsets[index], time, sizeMask, count, 1, false);
                     if (sizeMask != 0) {
                         cursor.storeAddresses(index, slotWord, totals.valueAddresses);
                     }

@@ -73,7 +73,8 @@ final class SnapshotCodec {
 
         private boolean writeSegment() {
             int start = directoryIndex;
-            directoryIndex = tables.get(section).visitSegment(start, section < KEY_SECTION_COUNT ? this::writeKey : this::writePair);
+            directoryIndex = tables.get(section)
+                    .visitSegment(start, section < KEY_SECTION_COUNT ? this::writeKey : this::writePair);
             return directoryIndex > start;
         }
 

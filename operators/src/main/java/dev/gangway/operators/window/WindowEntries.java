@@ -1,11 +1,11 @@
 package dev.gangway.operators.window;
 
-import dev.gangway.protocol.job.WindowRules;
 import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.state.ChangelogReader;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.StateEntry;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.WindowRules;
 import org.jspecify.annotations.Nullable;
 
 /** The logs of a key group's entries. A batch without late entries or included fields is only copied. */

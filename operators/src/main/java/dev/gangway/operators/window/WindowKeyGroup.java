@@ -1,6 +1,5 @@
 package dev.gangway.operators.window;
 
-import java.util.List;
 import dev.gangway.operators.BatchSink;
 import dev.gangway.operators.cold.ColdTier;
 import dev.gangway.operators.format.encoder.RowEncoder;

@@ -1,6 +1,5 @@
 package dev.gangway.operators.window;
 
-import java.util.List;
 import dev.gangway.operators.format.bytes.ByteReader;
 import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.format.encoder.RowResults;
@@ -9,6 +8,7 @@ import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.RowLayout;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -250,7 +250,14 @@ final class WindowTotals {
     }
 
     private void removeFromRecord(
-            long slotWord, byte[] array, int offset, int sizeMask, long eventCount, long factor, boolean isUndo, boolean hasAddresses) {
+            long slotWord,
+            byte[] array,
+            int offset,
+            int sizeMask,
+            long eventCount,
+            long factor,
+            boolean isUndo,
+            boolean hasAddresses) {
         int address = KeyWords.getAddress(slotWord);
         long[] words = records.getWords(address);
         int index = RecordPages.getOffset(address);

@@ -1,12 +1,12 @@
 package dev.gangway.operators.deduplicate;
 
-import dev.gangway.operators.state.StateEntry;
-import dev.gangway.operators.format.bytes.ByteWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.format.bytes.Bytes;
 import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.state.MemoryAccount;
+import dev.gangway.operators.state.StateEntry;
 import dev.gangway.protocol.job.UpdateHistory;
 import dev.gangway.protocol.job.UpdatedDuration;
 import dev.gangway.protocol.job.Watermarks;

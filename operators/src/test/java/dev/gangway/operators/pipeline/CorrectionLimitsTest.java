@@ -2,7 +2,6 @@ package dev.gangway.operators.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.operators.correction.CorrectionRules;
 import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.source.SourceJobs;
 import dev.gangway.operators.state.ChangelogWriter;

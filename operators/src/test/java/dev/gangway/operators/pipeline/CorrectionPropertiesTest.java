@@ -2,7 +2,6 @@ package dev.gangway.operators.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.operators.correction.CorrectionRules;
 import dev.gangway.protocol.job.Corrections;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.UpdatedDuration.FormerValue;
@@ -63,7 +62,8 @@ class CorrectionPropertiesTest {
     }
 
     private static void verifyCorrections(Workload generated, Random random) {
-        verifyCorrections(generated, random, 1 + random.nextInt(generated.events().size() / 4 + 1));
+        verifyCorrections(
+                generated, random, 1 + random.nextInt(generated.events().size() / 4 + 1));
     }
 
     /** A barrier follows about every {@code barrierPeriod}th event. */
@@ -99,10 +99,18 @@ class CorrectionPropertiesTest {
         for (WindowKeyGroups stage : pipeline.windowStages) {
             List<String> texts = new ArrayList<>();
             for (int keyGroup = 0; keyGroup < job.maxParallelism(); keyGroup++) {
-                CorrectorDriver driver =
-                        new CorrectorDriver(job, stage.window, historyStart, keyGroup, stage.changelog, 64L << random.nextInt(12), 1024L << random.nextInt(12), random);
+                CorrectorDriver driver = new CorrectorDriver(
+                        job,
+                        stage.window,
+                        historyStart,
+                        keyGroup,
+                        stage.changelog,
+                        64L << random.nextInt(12),
+                        1024L << random.nextInt(12),
+                        random);
                 driver.runWithFaults(barriers);
-                CorrectorDriver undisturbed = new CorrectorDriver(job, stage.window, historyStart, keyGroup, stage.changelog, 1 << 30, 0, random);
+                CorrectorDriver undisturbed = new CorrectorDriver(
+                        job, stage.window, historyStart, keyGroup, stage.changelog, 1 << 30, 0, random);
                 undisturbed.finishInput();
                 assertThat(driver.corrections).isEqualTo(undisturbed.corrections);
                 driver.corrections.forEach(correction -> texts.add(formatCorrection(correction, stage.window)));

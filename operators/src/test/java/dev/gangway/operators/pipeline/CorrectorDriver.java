@@ -1,9 +1,5 @@
 package dev.gangway.operators.pipeline;
 
-import dev.gangway.operators.state.ChangelogReader;
-import dev.gangway.protocol.job.JobSpec;
-import dev.gangway.operators.window.WindowKeyGroup;
-import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,7 +10,10 @@ import dev.gangway.operators.output.BatchRange;
 import dev.gangway.operators.output.RowCutter;
 import dev.gangway.operators.state.ChangelogBatches;
 import dev.gangway.operators.state.ChangelogRange;
+import dev.gangway.operators.state.ChangelogReader;
 import dev.gangway.operators.state.MemoryAccount;
+import dev.gangway.operators.window.WindowKeyGroup;
+import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.OutputPosition;
 import java.nio.ByteBuffer;
@@ -22,6 +21,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 import org.apache.kafka.common.record.MemoryRecords;
 
 /** Drives the corrector of one key group as a worker does, with random delays, slices, commits and restarts. */
@@ -55,7 +55,15 @@ final class CorrectorDriver {
     private long committedWatermark = Watermarks.MIN;
     private long committedPosition = Watermarks.MIN;
 
-    CorrectorDriver(JobSpec job, JobSpec.Window window, long historyStart, int keyGroup, RecordedTopic topic, long maxBytes, long cacheLimitBytes, Random random) {
+    CorrectorDriver(
+            JobSpec job,
+            JobSpec.Window window,
+            long historyStart,
+            int keyGroup,
+            RecordedTopic topic,
+            long maxBytes,
+            long cacheLimitBytes,
+            Random random) {
         rules = new CorrectionRules(job, window, historyStart);
         stateFactory = () -> new WindowKeyGroup(job, window, keyGroup, historyStart, MemoryAccount.createUnlimited());
         this.cacheLimitBytes = cacheLimitBytes;

@@ -1,17 +1,17 @@
 package dev.gangway.operators.state;
 
-import dev.gangway.operators.BatchSink;
-import java.util.stream.LongStream;
-import java.util.ArrayList;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.gangway.operators.BatchSink;
 import dev.gangway.operators.format.encoder.RecordBatchWriter;
 import dev.gangway.operators.format.value.Key;
 import dev.gangway.protocol.log.RecordBatches;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ChangelogReaderTest {
@@ -38,7 +38,8 @@ class ChangelogReaderTest {
         List<byte[]> batches = new ArrayList<>();
         ChangelogWriter writer = new ChangelogWriter();
         writer.start(BatchSink.collectInto(batches), 0);
-        List<Long> times = LongStream.range(0, 300).map(index -> 7 * index - 500).boxed().toList();
+        List<Long> times =
+                LongStream.range(0, 300).map(index -> 7 * index - 500).boxed().toList();
         for (long time : times) {
             Key key = new Key().setLong(time);
             writer.appendEntry(time, time == 200 ? 1 : 0, key.getBytes(), 0, key.getLength());
@@ -54,14 +55,16 @@ class ChangelogReaderTest {
         assertThat(readTimes(joined.get(0))).isEqualTo(times);
         assertThat(reader.hasOnlyEvenValues()).isFalse();
         assertThat(reader.getTimestamp()).isEqualTo(times.get(299) + 1);
-        assertThat(readTimes(ChangelogBatches.sliceBatch(joined.get(0), -493, 207).get(0)))
+        assertThat(readTimes(
+                        ChangelogBatches.sliceBatch(joined.get(0), -493, 207).get(0)))
                 .isEqualTo(times.subList(1, 101));
     }
 
     private List<Long> readTimes(byte[] source) {
         List<Long> times = new ArrayList<>();
         for (reader.wrapBatch(source, 0, source.length, Long.MIN_VALUE); reader.readNextEntry(); ) {
-            assertThat(new Key().setEncoded(source, reader.getKeyOffset()).getLong()).isEqualTo(reader.getTime());
+            assertThat(new Key().setEncoded(source, reader.getKeyOffset()).getLong())
+                    .isEqualTo(reader.getTime());
             times.add(reader.getTime());
         }
         return times;

@@ -1,10 +1,10 @@
 package dev.gangway.worker.log;
 
-import dev.gangway.operators.state.ChangelogBatches;
 import dev.gangway.operators.BatchSink;
 import dev.gangway.operators.output.BatchRange;
 import dev.gangway.operators.output.RangeCutter;
 import dev.gangway.operators.output.RowCutter;
+import dev.gangway.operators.state.ChangelogBatches;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.StateLimitException;
 import dev.gangway.protocol.cluster.Deployment;

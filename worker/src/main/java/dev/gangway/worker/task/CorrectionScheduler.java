@@ -1,10 +1,9 @@
 package dev.gangway.worker.task;
 
-import org.jspecify.annotations.Nullable;
-import dev.gangway.operators.stage.DeferredState;
-import dev.gangway.operators.window.WindowKeyGroup;
-import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.correction.CorrectionRules;
+import dev.gangway.operators.stage.DeferredState;
+import dev.gangway.operators.state.MemoryAccount;
+import dev.gangway.operators.window.WindowKeyGroup;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.EmitPosition;
 import dev.gangway.protocol.job.JobSpec;
@@ -21,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the {@link CorrectionTask}s of a member, so that they delay no row. They get the loop's idle time, or a small share
@@ -85,7 +85,9 @@ final class CorrectionScheduler {
                 committedPositions.getOrDefault(id, deployment.base().watermark()),
                 findStartMs(id.stageId()),
                 durableTime,
-                budget.computeCorrectionBytes() / MAX_RUNNING_COUNT, (WindowKeyGroup) state, cacheMemory);
+                budget.computeCorrectionBytes() / MAX_RUNNING_COUNT,
+                (WindowKeyGroup) state,
+                cacheMemory);
         queueTask(task);
         return batch -> {
             task.getCorrector().observeBatch(batch);

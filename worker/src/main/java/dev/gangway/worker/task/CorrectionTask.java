@@ -1,11 +1,10 @@
 package dev.gangway.worker.task;
 
-import org.jspecify.annotations.Nullable;
-import dev.gangway.operators.window.WindowKeyGroup;
-import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.correction.CorrectionRules;
 import dev.gangway.operators.correction.KeyGroupCorrector;
 import dev.gangway.operators.output.RowCutter;
+import dev.gangway.operators.state.MemoryAccount;
+import dev.gangway.operators.window.WindowKeyGroup;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.EmitPosition;
 import dev.gangway.protocol.job.Watermarks;
@@ -14,6 +13,7 @@ import dev.gangway.worker.state.ChangelogFetcher;
 import dev.gangway.worker.state.ChangelogRangeReader;
 import dev.gangway.worker.state.KeyGroupId;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Connects the corrector of one window key group to its changelog, and to its stage's stream of the corrections topic. */
 final class CorrectionTask {

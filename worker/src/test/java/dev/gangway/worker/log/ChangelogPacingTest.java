@@ -1,9 +1,9 @@
 package dev.gangway.worker.log;
 
-import dev.gangway.operators.state.ChangelogWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.operators.state.ChangelogBatches;
+import dev.gangway.operators.state.ChangelogWriter;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.TopicInfo;

@@ -1,9 +1,5 @@
 package dev.gangway.operators.format.encoder;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.Objects;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.gangway.operators.format.bytes.ByteWriter;
@@ -13,6 +9,10 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.UpdatedDuration;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * short and needs no allocation. Reusable: each call overwrites the row that the previous one returned.
  */
 public final class ExceptionRows {
-    private static final Map<Reason, byte[]> FIELDS_BY_REASON = Stream.of(Reason.values()).collect(Collectors.toMap(reason -> reason, ExceptionRows::encodeReasonField));
+    private static final Map<Reason, byte[]> FIELDS_BY_REASON =
+            Stream.of(Reason.values()).collect(Collectors.toMap(reason -> reason, ExceptionRows::encodeReasonField));
     private static final byte[] PARTITION_PREFIX = JsonText.encodeFieldPrefix(',', "partition");
     private static final byte[] OFFSET_PREFIX = JsonText.encodeFieldPrefix(',', "offset");
     private static final byte[] WATERMARK_PREFIX = JsonText.encodeFieldPrefix(',', "watermark");

@@ -6,7 +6,6 @@ import dev.gangway.operators.format.bytes.Bytes;
 import dev.gangway.operators.format.bytes.LengthPrefix;
 import dev.gangway.operators.format.value.Key;
 import dev.gangway.protocol.log.RecordBatches;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -238,7 +237,13 @@ public final class RecordBatchWriter {
         }
         byte[] array = batch.getArray();
         int length = batch.getLength();
-        putHeader(array, length, recordCount, Math.max(minTimestampMs, baseTimestampMs), Math.max(minTimestampMs, maxTimestampMs), crc);
+        putHeader(
+                array,
+                length,
+                recordCount,
+                Math.max(minTimestampMs, baseTimestampMs),
+                Math.max(minTimestampMs, maxTimestampMs),
+                crc);
         Bytes.putLongBigEndian(array, RecordBatches.BASE_OFFSET_OFFSET, Math.min(0, baseTimestampMs));
         Objects.requireNonNull(sink, "start was not called").writeBatch(partition, array, 0, length);
         resetBatch();
