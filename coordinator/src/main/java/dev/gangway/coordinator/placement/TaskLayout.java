@@ -135,8 +135,9 @@ final class TaskLayout {
 
     /** Moves pipelines from the most to the least loaded worker while that lowers the larger load. */
     void spreadPipelines() {
+        joinDividedPipelines();
         while (true) {
-            int source = findMostLoadedWorker(this::hasPipeline);
+            int source = findMostLoadedWorker(worker -> countPipelines(worker) > 0);
             int target = findLeastLoadedWorker(stageCount);
             if (source == NONE || target == NONE || computeLoad(target, stageCount) >= computeLoad(source, 0)) {
                 return;
@@ -148,8 +149,27 @@ final class TaskLayout {
         }
     }
 
-    private boolean hasPipeline(int worker) {
-        return IntStream.range(0, stageCount).allMatch(stage -> countTasks(worker, stage) > 0);
+    /** A lack of slots divides a lost worker's pipeline among several. Moving their whole pipelines would leave those tasks. */
+    private void joinDividedPipelines() {
+        while (true) {
+            int[] sources = IntStream.range(0, stageCount)
+                    .map(stage -> findMostLoadedWorker(worker -> countTasks(worker, stage) > countPipelines(worker)))
+                    .toArray();
+            int target = findLeastLoadedWorker(stageCount);
+            if (target == NONE
+                    || Arrays.stream(sources).anyMatch(source -> source == NONE)
+                    || Arrays.stream(sources).allMatch(source -> computeLoad(target, stageCount) >= computeLoad(source, 0))) {
+                return;
+            }
+            for (int stage = 0; stage < stageCount; stage++) {
+                removeTask(sources[stage], stage);
+                addTask(target, stage);
+            }
+        }
+    }
+
+    private int countPipelines(int worker) {
+        return IntStream.range(0, stageCount).map(stage -> countTasks(worker, stage)).min().orElseThrow();
     }
 
     private int countTasks(int worker, int stage) {

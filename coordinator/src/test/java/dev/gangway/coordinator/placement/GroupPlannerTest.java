@@ -24,6 +24,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class GroupPlannerTest {
@@ -151,6 +152,20 @@ class GroupPlannerTest {
         List<TaskGroup.Member> receivers = listReceivers(before, after);
         assertThat(receivers).hasSize(12);
         assertThat(new HashSet<>(receivers)).hasSizeGreaterThanOrEqualTo(10);
+    }
+
+    /** No survivor has room for a whole pipeline, so the lost one is divided among several. */
+    @ParameterizedTest
+    @CsvSource({"4, 6", "150, 5", "150, 7"})
+    void returningWorkerTakesOverTheTasksOfADividedPipeline(int workerCount, int slotCount) {
+        List<WorkerSlots> workers = createWorkers(workerCount, index -> slotCount, 1);
+        TaskGroup first = planGroup(workers, workerCount, 600, null, Goal.BALANCE);
+        TaskGroup reduced = planGroup(workers.subList(1, workerCount), workerCount, 600, first, Goal.FAST_RESTORE);
+
+        TaskGroup balanced = planGroup(workers, workerCount, 600, reduced, Goal.BALANCE);
+
+        assertThat(balanced.countTasksByWorker().values()).hasSize(workerCount).containsOnly(4);
+        assertThat(balanced.stages()).allMatch(stage -> stage.taskCounts().equals(Collections.nCopies(workerCount, 1)));
     }
 
     @Test
