@@ -148,7 +148,8 @@ class Soak(Benchmark):
         """Returns the nodes, once all are up, all replicas are current and the job has caught up."""
         deadline_s, status = time.time() + RECOVERY_TIMEOUT_S, None
         while time.time() < deadline_s:
-            with suppress(RuntimeError):
+            # Without an active coordinator, a command fails or its result lacks fields.
+            with suppress(RuntimeError, KeyError):
                 status, request_s = self.cluster.fetch_status(), time.time()
                 watermark_ms = self.cluster.fetch_job_status(self.job_name)["committed_watermark"] or 0
                 is_healthy = not status["under_replicated_shard_count"] and all(node["alive"] and node["pid"] for node in status["nodes"])

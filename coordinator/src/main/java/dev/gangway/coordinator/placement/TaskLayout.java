@@ -158,7 +158,8 @@ final class TaskLayout {
             int target = findLeastLoadedWorker(stageCount);
             if (target == NONE
                     || Arrays.stream(sources).anyMatch(source -> source == NONE)
-                    || Arrays.stream(sources).allMatch(source -> computeLoad(target, stageCount) >= computeLoad(source, 0))) {
+                    || Arrays.stream(sources)
+                            .allMatch(source -> computeLoad(target, stageCount) >= computeLoad(source, 0))) {
                 return;
             }
             for (int stage = 0; stage < stageCount; stage++) {
@@ -169,7 +170,10 @@ final class TaskLayout {
     }
 
     private int countPipelines(int worker) {
-        return IntStream.range(0, stageCount).map(stage -> countTasks(worker, stage)).min().orElseThrow();
+        return IntStream.range(0, stageCount)
+                .map(stage -> countTasks(worker, stage))
+                .min()
+                .orElseThrow();
     }
 
     private int countTasks(int worker, int stage) {
