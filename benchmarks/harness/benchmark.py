@@ -127,7 +127,7 @@ class Benchmark:
         return tools.start_load("load", options.rate, arguments + options.load_options, " ".join(java_options))
 
     def read_trace(self, recordings: Recordings, stops: list[Pause], load_start_s: float) -> dict[str, Any]:
-        trace = recordings.read_trace(self.cluster.fetch_status()["nodes"])
+        trace = recordings.read_trace(self.cluster.fetch_status()["nodes"], 1000 * load_start_s)
         trace.pauses.extend(stops)
         if self.options.output:
             (self.report_directory / "trace.json").write_text(json.dumps(asdict(trace)))

@@ -35,15 +35,15 @@ class Recordings:
             "-Xlog:jfr+startup=off",
         ]
 
-    def read_trace(self, nodes: list[dict[str, Any]]) -> Trace:
-        """Requires that the load has exited. A killed node has no recording."""
+    def read_trace(self, nodes: list[dict[str, Any]], min_time_ms: float) -> Trace:
+        """Requires that the load has exited. A killed node has no recording. min_time_ms excludes the jobs of the workers' warm-ups."""
         pids_by_name = {"load": None} | {node["id"]: node["pid"] for node in nodes if node["pid"] and node["role"] != "coordinator"}
         trace = Trace([], [], [])
         with ThreadPoolExecutor(len(sched_getaffinity(0))) as executor:
-            list(executor.map(lambda item: self.add_events(trace, *item), pids_by_name.items()))
+            list(executor.map(lambda item: self.add_events(trace, min_time_ms, *item), pids_by_name.items()))
         return trace
 
-    def add_events(self, trace: Trace, name: str, pid: int | None) -> None:
+    def add_events(self, trace: Trace, min_time_ms: float, name: str, pid: int | None) -> None:
         file = self.directory / f"{name}.jfr"
         if pid:
             subprocess.run(["jcmd", str(pid), "JFR.dump", f"filename={file}"], check=True, capture_output=True)
@@ -51,6 +51,8 @@ class Recordings:
         for event in json.loads(output)["recording"]["events"]:
             values = event["values"]
             start_ms = parse_time_ms(values["startTime"])
+            if start_ms < min_time_ms:
+                continue
             end_ms = start_ms + parse_duration_ms(values["duration"])
             if event["type"] == "gangway.StepFinished":
                 trace.steps.append(Step(name, values["attempt"], values["memberIndex"], values["watermark"], values["step"], end_ms))
