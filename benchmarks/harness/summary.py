@@ -63,8 +63,8 @@ def format_usage(summary: dict[str, Any]) -> list[str]:
             f"{usage['disk_written_bytes_per_second'] / 1e6:.0f} MB/s to disk, "
             f"{summary['disk_bytes'] / GIB:.1f} GiB at the end"
         )
-        lines.append("cores (busiest thread): " + ", ".join(
-            f"{pool['name']} {pool['cores']:.1f} ({pool['busiest_thread_cores']:.2f})"
+        lines.append("cores (busiest thread, longest wait for a CPU): " + ", ".join(
+            f"{pool['name']} {pool['cores']:.1f} ({pool['busiest_thread_cores']:.2f}, {pool['max_run_queue_share']:.0%})"
             for pool in usage["thread_pools"][:LISTED_THREAD_POOL_COUNT]
         ))
         lines += format_steps(usage["job_metrics"])

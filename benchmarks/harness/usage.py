@@ -21,6 +21,8 @@ class ProcessUsage:
     written_bytes: int
     thread_cpu_s: dict[tuple[str, str], float]
     """CPU time by (thread id, thread name)."""
+    thread_wait_s: dict[tuple[str, str], float]
+    """Likewise, the time in a CPU's run queue."""
 
 
 @dataclass(frozen=True)
@@ -57,12 +59,13 @@ def read_process(pid: int, role: str) -> Optional[ProcessUsage]:
         thread_directories = list((directory / "task").iterdir())
     except (FileNotFoundError, ProcessLookupError):
         return None
-    thread_cpu_s = {}
+    thread_cpu_s, thread_wait_s = {}, {}
     for thread_directory in thread_directories:
         with suppress(FileNotFoundError, ProcessLookupError):
             name, thread_s, _ = read_stat(thread_directory)
+            thread_wait_s[thread_directory.name, name] = int((thread_directory / "schedstat").read_text().split()[1]) / 1e9
             thread_cpu_s[thread_directory.name, name] = thread_s
-    return ProcessUsage(role, cpu_s, rss_bytes, int(io_counters["write_bytes"]), thread_cpu_s)
+    return ProcessUsage(role, cpu_s, rss_bytes, int(io_counters["write_bytes"]), thread_cpu_s, thread_wait_s)
 
 
 def compute_usage(first: Snapshot, last: Snapshot, rate: int) -> dict[str, Any]:
@@ -70,6 +73,7 @@ def compute_usage(first: Snapshot, last: Snapshot, rate: int) -> dict[str, Any]:
     seconds = last.time_s - first.time_s
     totals: dict[str, Counter] = {}
     thread_cores: dict[str, list[float]] = {}
+    wait_shares: dict[str, list[float]] = {}
     for pid in sorted(first.processes.keys() & last.processes.keys()):
         before, after = first.processes[pid], last.processes[pid]
         totals.setdefault(after.role, Counter()).update(
@@ -82,11 +86,12 @@ def compute_usage(first: Snapshot, last: Snapshot, rate: int) -> dict[str, Any]:
         for thread, cpu_s in after.thread_cpu_s.items():
             pool_name = f"{after.role}/{re.sub(r'[-#_ ]+[0-9].*', '', thread[1])}"
             thread_cores.setdefault(pool_name, []).append((cpu_s - before.thread_cpu_s.get(thread, 0)) / seconds)
+            wait_shares.setdefault(pool_name, []).append((after.thread_wait_s[thread] - before.thread_wait_s.get(thread, 0)) / seconds)
     return {
         "seconds": seconds,
         "roles": {role: dict(total) for role, total in totals.items()},
         "thread_pools": [
-            {"name": name, "cores": sum(cores), "busiest_thread_cores": max(cores)}
+            {"name": name, "cores": sum(cores), "busiest_thread_cores": max(cores), "max_run_queue_share": max(wait_shares[name])}
             for name, cores in sorted(thread_cores.items(), key=lambda item: -sum(item[1]))
         ],
         "disk_written_bytes_per_second": (last.disk_written_bytes - first.disk_written_bytes) / seconds,
