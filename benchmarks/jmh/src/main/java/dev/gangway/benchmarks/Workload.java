@@ -69,7 +69,13 @@ public record Workload(int eventsPerMs, int keyGroupCount, Set<Option> options) 
         MAX,
         /** The merchants of each card, and the cards of each merchant. */
         DISTINCT,
-        /** A {@code where} and a {@code having} that every event and row satisfies. */
+        AVG,
+STDDEV,
+/** The other key and the time of the previous event. */
+PREVIOUS,
+/** The rows of amounts three deviations above the earlier average. It requires {@link #INCLUDE}. */
+OUTLIERS,
+/** A {@code where} and a {@code having} that every event and row satisfies. */
         FILTERS,
         /** Each stage has both key fields. */
         COMPOSITE,
@@ -188,14 +194,26 @@ public record Workload(int eventsPerMs, int keyGroupCount, Set<Option> options) 
             aggregates.add(new WindowRules.Aggregate(
                     "distinct", WindowRules.Function.COUNT_DISTINCT, otherKeyField, null, null));
         }
+        boolean selectsOutliers = hasOption(Option.OUTLIERS);
+        if (hasOption(Option.AVG) || selectsOutliers) {
+            aggregates.add(new WindowRules.Aggregate("avg", WindowRules.Function.AVG, amount, scale, null, null, selectsOutliers));
+        }
+        if (hasOption(Option.STDDEV) || selectsOutliers) {
+            aggregates.add(new WindowRules.Aggregate("stddev", WindowRules.Function.STDDEV, amount, scale, null, null, selectsOutliers));
+        }
+        if (hasOption(Option.PREVIOUS)) {
+            aggregates.add(new WindowRules.Aggregate("previous", WindowRules.Function.PREVIOUS, otherKeyField, null, null));
+            aggregates.add(new WindowRules.Aggregate("gap", WindowRules.Function.TIME_SINCE_PREVIOUS, null, null, null));
+        }
         boolean filters = hasOption(Option.FILTERS);
+        String having = selectsOutliers ? amount + " > avg_60s + 3 * stddev_60s" : filters ? "count_60s > 0" : null;
         return new WindowRules(
                 hasOption(Option.COMPOSITE) ? List.of(otherKeyField) : List.of(),
                 filters
                         ? ExpressionParser.parseCondition(amount + " >= 0 AND " + findPath("merchant_id") + " <> -1")
                         : null,
                 aggregates,
-                filters ? ExpressionParser.parseCondition("count_60s > 0") : null,
+                having == null ? null : ExpressionParser.parseCondition(having),
                 hasOption(Option.INCLUDE) ? List.of("event_id", amount) : List.of());
     }
 
