@@ -179,6 +179,8 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
                 schemas.handleRequest(worker, request);
             } else if (message instanceof NodeMessage.SubscribeLookupRoutes) {
                 lookupRoutes.addSubscriber(worker);
+            } else if (message instanceof NodeMessage.LookupReport report) {
+                worker.setLookupCounts(report.counts());
             } else {
                 if (message instanceof NodeMessage.WorkerHeartbeat heartbeat) {
                     heartbeat.members().forEach(positions::handleProgress);

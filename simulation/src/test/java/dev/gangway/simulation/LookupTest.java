@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.admin.LookupCounts;
+import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.runtime.Permissions;
@@ -69,6 +71,23 @@ class LookupTest {
                 .allMatch(outcome -> outcome.error == null && outcome.durationMs < 5);
         assertThat(base.getJob("job").restartCount()).isPositive();
         checkAnswers(JOB);
+    }
+
+    @Test
+    void statusCountsAnswersAndErrorsAcrossACoordinatorRestart() {
+        startJob(JOB, 0);
+        pollCards(100);
+        assertThat(lookUp(1, Long.MAX_VALUE, 0).error.kind()).isEqualTo(LookupError.Kind.UNAVAILABLE);
+        LookupCounts expected = new LookupCounts(
+                outcomes.size() - 1,
+                Map.of("unavailable", 1L, "overloaded", 0L, "invalid", 0L, "not_found", 0L, "forbidden", 0L));
+
+        base.runForSeconds(2);
+        assertThat(base.getStatus().nodes()).map(NodeStatus::lookups).containsOnlyOnce(expected);
+
+        base.cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
+        base.runForSeconds(10);
+        assertThat(base.getStatus().nodes()).map(NodeStatus::lookups).containsOnlyOnce(expected);
     }
 
     @Test

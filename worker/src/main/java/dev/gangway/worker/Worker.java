@@ -105,8 +105,14 @@ public final class Worker implements CoordinatorSession.Listener {
                 environment,
                 router -> loop.executeTask(() -> {
                     lookupRouter = router;
-                    session.sendMessage(new NodeMessage.SubscribeLookupRoutes());
-                }));
+                    subscribeLookupRoutes();
+                }),
+                counts -> loop.executeTask(() -> session.sendMessage(new NodeMessage.LookupReport(counts))));
+    }
+
+    private void subscribeLookupRoutes() {
+        session.sendMessage(new NodeMessage.SubscribeLookupRoutes());
+        runOnLookupRouter(LookupRouter::reportCounts);
     }
 
     private void runOnLookupRouter(Consumer<LookupRouter> action) {
@@ -144,7 +150,7 @@ public final class Worker implements CoordinatorSession.Listener {
                 .values()
                 .forEach(assigned -> assigned.getUnsettledReports().forEach(session::sendMessage));
         if (lookupRouter != null) {
-            session.sendMessage(new NodeMessage.SubscribeLookupRoutes());
+            subscribeLookupRoutes();
         }
     }
 

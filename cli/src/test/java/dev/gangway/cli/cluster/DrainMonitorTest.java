@@ -17,7 +17,7 @@ class DrainMonitorTest {
             """)
     void timeoutNamesItsReason(NodeStatus.NodeRole role, NodeStatus.State state, String detail, String expectedReason) {
         NodeStatus status = new NodeStatus(
-                "node", role, "host", state, true, false, false, detail, 0, 0, 0, 0, 0, 0, 0, 0, 0, null, 0, null,
+                "node", role, "host", state, true, false, false, detail, 0, 0, 0, 0, 0, 0, 0, 0, 0, null, 0, null, null,
                 null);
         assertThat(DrainMonitor.explainTimeout(status)).contains(expectedReason).doesNotContain("null");
     }

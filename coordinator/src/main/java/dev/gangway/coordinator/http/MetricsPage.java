@@ -4,6 +4,7 @@ import dev.gangway.protocol.admin.ClusterStatus;
 import dev.gangway.protocol.admin.JobMetrics;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.admin.LookupCounts;
 import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.protocol.admin.Timeliness;
 import dev.gangway.protocol.cluster.RecordCounts;
@@ -111,6 +112,17 @@ final class MetricsPage {
             metrics.addGauge("node_used_slots", "Slots that hold tasks", labels, node.usedSlotCount());
             metrics.addGauge("node_state_bytes", "Memory used by operator state", labels, node.stateBytes());
             metrics.addGauge("node_memory_limit_bytes", "The worker's memory limit", labels, node.memoryLimitBytes());
+            LookupCounts lookups = node.lookups();
+            if (lookups != null) {
+                metrics.addCounter(
+                        "node_lookup_answers", "Keys that the lookup server has answered", labels, lookups.answers());
+                lookups.errors()
+                        .forEach((kind, count) -> metrics.addCounter(
+                                "node_lookup_errors",
+                                "Lookup requests that have failed",
+                                labels.add("kind", kind),
+                                count));
+            }
         } else {
             metrics.addGauge("node_disk_free_bytes", "Free space on the data disk", labels, node.freeDiskBytes());
             metrics.addGauge("node_disk_size_bytes", "Size of the data disk", labels, node.totalDiskBytes());

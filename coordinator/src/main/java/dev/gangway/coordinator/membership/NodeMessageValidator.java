@@ -33,6 +33,11 @@ final class NodeMessageValidator {
                     || report.slowestBarrier().stepDurationsUs().length == EpochStep.values().length;
         } else if (message instanceof NodeMessage.WorkerHeartbeat heartbeat) {
             return matchAll(heartbeat.members(), NodeMessageValidator::isValidProgress);
+        } else if (message instanceof NodeMessage.LookupReport report) {
+            return report.counts() != null
+                    && report.counts().answers() >= 0
+                    && report.counts().errors() != null
+                    && report.counts().errors().values().stream().allMatch(count -> count != null && count >= 0);
         } else if (message instanceof NodeMessage.LogHeartbeat heartbeat) {
             return matchAll(
                             heartbeat.shards(),

@@ -1,8 +1,10 @@
 package dev.gangway.coordinator.membership;
 
+import dev.gangway.protocol.admin.LookupCounts;
 import dev.gangway.protocol.control.NodeMessage;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** A worker's session, with the attempts that the worker holds. */
 public final class WorkerSession extends Session {
@@ -25,6 +27,7 @@ public final class WorkerSession extends Session {
     private long passMs;
 
     private long lastBacklogMs = Long.MIN_VALUE;
+    private @Nullable LookupCounts lookupCounts;
 
     WorkerSession(NodeConnection connection, NodeMessage.RegisterWorker registration, long nowMs) {
         super(connection, registration.nodeId(), registration.incarnation(), registration.host(), nowMs);
@@ -41,6 +44,14 @@ public final class WorkerSession extends Session {
     /** By attempt number. The caller records here what it tells the worker. */
     public Map<Long, AssignedAttempt> getAssignedAttempts() {
         return assignedAttempts;
+    }
+
+    public @Nullable LookupCounts getLookupCounts() {
+        return lookupCounts;
+    }
+
+    public void setLookupCounts(LookupCounts counts) {
+        lookupCounts = counts;
     }
 
     void recordHeartbeat(NodeMessage.WorkerHeartbeat heartbeat, long nowMs) {

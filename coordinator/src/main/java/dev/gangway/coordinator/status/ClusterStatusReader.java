@@ -227,7 +227,8 @@ public final class ClusterStatusReader {
                 null,
                 0,
                 null,
-                leader ? coordinators.localUsage().get() : null);
+                leader ? coordinators.localUsage().get() : null,
+                null);
     }
 
     private NodeStatus describeWorker(WorkerRecord worker, int usedSlots, long stateBytes) {
@@ -257,7 +258,8 @@ public final class ClusterStatusReader {
                 null,
                 0,
                 session == null ? null : session.getCertificateExpiryMs(),
-                session == null ? null : session.getUsage());
+                session == null ? null : session.getUsage(),
+                session == null ? null : session.getLookupCounts());
     }
 
     private NodeStatus describeLogNode(LogNodeRecord node) {
@@ -292,7 +294,8 @@ public final class ClusterStatusReader {
                 session == null ? null : session.getHeartbeat().disk().remainingMs(),
                 session == null ? 0 : session.getHeartbeat().findKnownClockErrorMs(),
                 session == null ? null : session.getCertificateExpiryMs(),
-                session == null ? null : session.getUsage());
+                session == null ? null : session.getUsage(),
+                null);
     }
 
     private State findState(String nodeId, NodeMode mode, @Nullable Session session, boolean recovering) {

@@ -181,6 +181,8 @@ class AdminHttpServerTest {
                         "gangway_node_disk_remaining_seconds{node=\"log-0\",role=\"log\"} 172800.0",
                         "gangway_job_results_delayed_seconds{job_name=\"card-velocity\"} 0.0",
                         "gangway_node_up{node=\"worker-37\",role=\"worker\"} 0.0",
+                        "gangway_node_lookup_answers_total{node=\"worker-0\",role=\"worker\"} 12.0",
+                        "gangway_node_lookup_errors_total{kind=\"overloaded\",node=\"worker-0\",role=\"worker\"} 3.0",
                         "gangway_job_records_total{class=\"late\",job_name=\"card-velocity\"} 12.0",
                         "gangway_job_watermark_hold_start_time_seconds{cause=\"backlog\",job_name=\"card-velocity\"} 1.80000000005E9",
                         "gangway_job_covering_out_of_orderness_seconds{job_name=\"card-velocity\"} 0.18",

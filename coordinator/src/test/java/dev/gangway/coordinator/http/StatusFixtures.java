@@ -5,6 +5,7 @@ import dev.gangway.protocol.admin.Incident;
 import dev.gangway.protocol.admin.JobMetrics;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.admin.LookupCounts;
 import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.protocol.admin.ShardStatus;
 import dev.gangway.protocol.admin.Timeliness;
@@ -97,7 +98,8 @@ final class StatusFixtures {
                 1_900_000_000_000L,
                 state == NodeStatus.State.DOWN
                         ? null
-                        : new ProcessUsage(1.25, 8, id.equals("worker-1") ? 0.97 : 0.4, GIB / 4, GIB));
+                        : new ProcessUsage(1.25, 8, id.equals("worker-1") ? 0.97 : 0.4, GIB / 4, GIB),
+                role == NodeStatus.NodeRole.WORKER ? new LookupCounts(12, Map.of("overloaded", 3L)) : null);
     }
 
     /** The counters grow with {@code elapsedS}. */

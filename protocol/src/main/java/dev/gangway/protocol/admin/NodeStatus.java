@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param logClockErrorMs a log node's wall clock minus the log's clock; 0 if they agree
  * @param certificateExpiryMs of the certificate with which a worker or log node is connected; null without one
  * @param usage null for a standby coordinator, and until a node's first report
+ * @param lookups null until a worker has had a lookup client
  */
 public record NodeStatus(
         String id,
@@ -38,7 +39,8 @@ public record NodeStatus(
         @Nullable Long diskRemainingMs,
         long logClockErrorMs,
         @Nullable Long certificateExpiryMs,
-        @Nullable ProcessUsage usage) {
+        @Nullable ProcessUsage usage,
+        @Nullable LookupCounts lookups) {
     public enum NodeRole {
         @JsonProperty("coordinator")
         COORDINATOR,

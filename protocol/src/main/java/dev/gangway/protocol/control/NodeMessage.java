@@ -1,5 +1,6 @@
 package dev.gangway.protocol.control;
 
+import dev.gangway.protocol.admin.LookupCounts;
 import dev.gangway.protocol.cluster.BarrierTrace;
 import dev.gangway.protocol.cluster.DiskForecast;
 import dev.gangway.protocol.cluster.EmitPosition;
@@ -51,7 +52,8 @@ public sealed interface NodeMessage {
                     Unreachable.class,
                     FetchVersions.class,
                     FetchJobWatermark.class,
-                    UsageReport.class));
+                    UsageReport.class,
+                    LookupReport.class));
 
     record UsageReport(ProcessUsage usage) implements NodeMessage {}
 
@@ -231,6 +233,9 @@ public sealed interface NodeMessage {
 
     /** The worker has lookup clients, and needs {@link CoordinatorMessage.LookupRoutes} for the rest of this session. */
     record SubscribeLookupRoutes() implements NodeMessage {}
+
+    /** Follows {@link SubscribeLookupRoutes}, and then each second in which the counts have changed. */
+    record LookupReport(LookupCounts counts) implements NodeMessage {}
 
     /** A worker's message about one attempt. */
     sealed interface AttemptReport extends NodeMessage {

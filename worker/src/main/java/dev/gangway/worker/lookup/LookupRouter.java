@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.gangway.operators.format.bytes.MalformedDataException;
 import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.stage.DeferredState;
+import dev.gangway.protocol.admin.LookupCounts;
 import dev.gangway.protocol.cluster.LookupRoute;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Environment;
@@ -57,6 +58,7 @@ public final class LookupRouter {
     private static final int MAX_STAGE_SLOT_COUNT = 1 << 15;
 
     private final Environment environment;
+    private final LookupCounter counter;
     private final Map<String, LookupStage> stagesByTopic = new HashMap<>();
 
     /** The highest answer of the stages that an update has removed. The topic's next stage continues from it. */
@@ -77,8 +79,10 @@ public final class LookupRouter {
     private boolean tickScheduled;
 
     /** {@code routeSubscriber} runs once, and causes the calls of {@link #updateRoutes}. */
-    public LookupRouter(Environment environment, Consumer<LookupRouter> routeSubscriber) {
+    public LookupRouter(
+            Environment environment, Consumer<LookupRouter> routeSubscriber, Consumer<LookupCounts> countsListener) {
         this.environment = environment;
+        counter = new LookupCounter(environment.loop(), countsListener);
         this.routeSubscriber = routeSubscriber;
     }
 
@@ -91,7 +95,12 @@ public final class LookupRouter {
             routeSubscriber.accept(this);
             routeSubscriber = null;
         }
-        return new LookupSession(this, permissions);
+        return new LookupSession(this, counter, permissions);
+    }
+
+    /** Passes the counts to their listener, which also gets them after each change. */
+    public void reportCounts() {
+        counter.reportCounts();
     }
 
     public boolean isSaturated() {

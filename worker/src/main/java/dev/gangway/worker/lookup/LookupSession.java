@@ -34,6 +34,7 @@ public final class LookupSession {
     }
 
     private final LookupRouter router;
+    private final LookupCounter counter;
     private final Permissions permissions;
     private final ArrayDeque<Entry> entries = new ArrayDeque<>();
     private final Runnable deliveryTask = this::deliverAnswers;
@@ -42,7 +43,8 @@ public final class LookupSession {
     private boolean deliveryScheduled;
     private boolean refusing;
 
-    LookupSession(LookupRouter router, Permissions permissions) {
+    LookupSession(LookupRouter router, LookupCounter counter, Permissions permissions) {
+        this.counter = counter;
         this.router = router;
         this.permissions = permissions;
     }
@@ -111,6 +113,7 @@ public final class LookupSession {
         deliveryScheduled = false;
         while (!entries.isEmpty() && collectAnswers(entries.element())) {
             Entry entry = removeFirstEntry();
+            counter.countRequest(entry.lookups.length, entry.error);
             if (entry.error == null) {
                 entry.onAnswers.accept(entry.answers);
             } else {
