@@ -248,6 +248,7 @@ public final class OutputCheck {
                 .toList();
     }
 
+    /** Reads the first part of a composite key. */
     private static boolean hasEvenKey(LogRecord row) {
         return Long.parseLong(new String(row.key(), ISO_8859_1).replaceFirst("\\D*(\\d+).*", "$1")) % 2 == 0;
     }

@@ -33,15 +33,16 @@ final class RuleShapes {
             new Aggregate("mean", Function.AVG, "payment.amount", 2, null),
             new Aggregate("spread", Function.STDDEV, "payment.amount", 2, DECLINED));
     private static final List<Aggregate> EARLIER_AGGREGATES = List.of(
-            new Aggregate("mean", Function.AVG, "payment.amount", 2, null, null, true),
-            new Aggregate("spread", Function.STDDEV, "payment.amount", 2, null, null, true),
             new Aggregate("high", Function.MAX, "payment.amount", 2, null, null, true),
             new Aggregate("shops", Function.COUNT_DISTINCT, "merchant_id", null, null, null, true),
             new Aggregate("spent", Function.SUM, "payment.amount", 2, null),
-            new Aggregate("gap", Function.TIME_SINCE_PREVIOUS, null, null, DECLINED),
-            new Aggregate("status", Function.PREVIOUS, "payment.status", null, null),
             new Aggregate("id", Function.PREVIOUS, "event_id", null, null),
             new Aggregate("amount", Function.PREVIOUS, "payment.amount", 2, null));
+    private static final List<Aggregate> BASELINE_AGGREGATES = List.of(
+            new Aggregate("mean", Function.AVG, "payment.amount", 2, null, null, true),
+            new Aggregate("spread", Function.STDDEV, "payment.amount", 2, null, null, true),
+            new Aggregate("gap", Function.TIME_SINCE_PREVIOUS, null, null, DECLINED),
+            new Aggregate("status", Function.PREVIOUS, "payment.status", null, null));
 
     private static final int VARIANT_COUNT = 7;
 
@@ -70,7 +71,7 @@ final class RuleShapes {
         boolean selectsEvents = variant == VARIANT_COUNT - 1;
         String having = selectsEvents
                 ? "payment.amount > mean_SIZE + spread_SIZE / 2 OR payment.status <> status_SIZE AND gap_SIZE < 50"
-                : "gap_SIZE IS NULL OR amount_SIZE >= mean_SIZE";
+                : "id_SIZE IS NULL OR amount_SIZE * 2 >= high_SIZE";
         return new JobSpec.Window(
                 window.stageId(),
                 window.keyField(),
@@ -82,7 +83,7 @@ final class RuleShapes {
                 new WindowRules(
                         List.of(),
                         null,
-                        EARLIER_AGGREGATES,
+                        selectsEvents ? BASELINE_AGGREGATES : EARLIER_AGGREGATES,
                         parseHaving(window, having),
                         selectsEvents ? List.of("payment.amount", "payment.status") : List.of()));
     }
