@@ -35,6 +35,7 @@ The [manual](../README.md) describes the present.
 - [job-isolation](decisions/job-isolation.md): Scheduling keeps one job's backlog from delaying another on the same data loop.
 - [idle-jobs](decisions/idle-jobs.md): An idle job makes long fetches, and the coordinator wakes its members.
 - [window-rules](decisions/window-rules.md): `JobPlan` alone connects stages, and window stages have rules and aggregates.
+- [fraud-rules](decisions/fraud-rules.md): Expressions are exact fractions, and an event is compared with the events before its millisecond.
 - [corrections](decisions/corrections.md): Rows stay final, and a corrections topic makes them exact after late records.
 - [corrections-checks](decisions/corrections-checks.md): The life of the corrections topic, and the checks that share no code with the engine.
 - [lookups](decisions/lookups.md): Lookups read the owner's window state, and stay exact and in order through restarts and updates.
