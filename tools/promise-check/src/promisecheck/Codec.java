@@ -80,7 +80,13 @@ record Codec(Workload workload) {
         byte[] value = workload.isJson()
                 ? encodeJson(id, eventTime, account, terminal, random)
                 : encodeAvro(id, eventTime, account, terminal, random);
-        return new Event(id, eventTime, account, terminal, value, false);
+        if (workload.findRules() == null) {
+            return new Event(id, eventTime, account, terminal, 0, 0, value, false);
+        }
+        int shop = (int) (Math.pow(random.nextDouble(), 1.5) * 200);
+        int amount = random.nextInt(1_000);
+        value = replaceText(value, "\"extra\"", "\"shop\":" + shop + ",\"amount\":" + amount + ",\"extra\"");
+        return new Event(id, eventTime, account, terminal, shop, amount, value, false);
     }
 
     Event createEventWithoutAccount(String id, long eventTime, Random random) {
@@ -88,7 +94,7 @@ record Codec(Workload workload) {
         byte[] value = workload.isJson()
                 ? replaceText(event.value(), "\"account\"", "\"other\"")
                 : encodeAvro(id, eventTime, null, event.terminal(), random);
-        return new Event(id, eventTime, null, event.terminal(), value, false);
+        return new Event(id, eventTime, null, event.terminal(), event.shop(), event.amount(), value, false);
     }
 
     private static byte[] replaceText(byte[] value, String text, String replacement) {
@@ -117,7 +123,7 @@ record Codec(Workload workload) {
                         yield workload.isJson() ? replaceText(valid, requiredField, "\"other\"") : new byte[0];
                     }
                 };
-        return new Event(event.id(), eventTime, event.account(), event.terminal(), value, true);
+        return new Event(event.id(), eventTime, event.account(), event.terminal(), event.shop(), event.amount(), value, true);
     }
 
     private byte[] replaceWithInvalidUtf8(byte[] valid, String account) {
@@ -180,7 +186,9 @@ record Codec(Workload workload) {
         return new CountRow(
                 row.required(window.keyField()).asText(),
                 row.required("window_end").longValue(),
-                window.sizesMs().stream().map(size -> row.required("count_" + size + "ms").longValue()).toList());
+                window.rules() != null
+                        ? RuleStage.decodeValues(window, row)
+                        : window.sizesMs().stream().map(size -> row.required("count_" + size + "ms").longValue()).toList());
     }
 
     CountRow decodeCountRow(Workload.Window window, byte[] value) throws IOException {

@@ -42,7 +42,9 @@ final class FaultInjector {
         /** Nodes that restart after it run the next release, so the cluster has both. */
         INSTALL_NEXT_RELEASE,
         ROLLING_RESTART,
-        FINALIZE_UPGRADE
+        FINALIZE_UPGRADE,
+        /** The next fault does not wait until the updated stage has caught up. */
+        UPDATE_RULES
     }
 
     static final List<Action> FAILURES = List.of(Action.KILL, Action.PAUSE, Action.EMPTY_DIRECTORY, Action.OLD_DIRECTORY);

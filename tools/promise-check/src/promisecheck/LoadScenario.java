@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.gangway.verifier.lateness.ClientMonitor;
 import dev.gangway.verifier.lateness.ClientStall;
 import dev.gangway.verifier.lateness.ClientStallIndex;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -82,13 +83,16 @@ record LoadScenario(Cluster.Shape shape, Workload workload, int producerPauseCou
             }
         };
         try (ClientMonitor monitor = new ClientMonitor(stalls::add)) {
-            sent = runProducers(servers, injector, afterFault, monitor, random, report);
+            sent = runProducers(cluster, servers, injector, afterFault, monitor, random, report);
         }
         long lastWindowEnd = System.currentTimeMillis() + Workload.CLOCK_SKEW_MS + workload.getRowDelayMs();
         cluster.awaitWatermark(Workload.JOB_NAME, lastWindowEnd + CORRECTION_INTERVAL_MS);
         List<LookupRecorder.Answer> answers = new ArrayList<>();
         for (LookupRecorder lookup : lookups) {
             answers.addAll(lookup.finishRecording());
+        }
+        if (workload.findRules() != null) {
+            workload.findRules().readSwitchTimes(cluster.getJobStatus(Workload.JOB_NAME), report);
         }
         if (workload.hasLongState()) {
             checkSpill(cluster, sent, report);
@@ -141,6 +145,12 @@ record LoadScenario(Cluster.Shape shape, Workload workload, int producerPauseCou
         }
     }
 
+    private void updateRules(Cluster cluster) throws IOException {
+        workload.findRules().selectNextDefinition();
+        Path jobFile = Files.writeString(cluster.directory.resolve("job.yaml"), workload.formatJobFile());
+        Report.printLine("%s", cluster.requireSuccess("job", "update", jobFile.toString()).stdout().lines().findFirst().orElse(""));
+    }
+
     /** No status says what has left memory, so it compares the state's size with that of the retained ids. */
     private void checkSpill(Cluster cluster, List<SentRecord> sent, Report report) {
         long stateBytes = cluster.getJobStatus(Workload.JOB_NAME).requiredAt("/metrics/state_bytes").asLong();
@@ -168,7 +178,7 @@ record LoadScenario(Cluster.Shape shape, Workload workload, int producerPauseCou
     }
 
     private List<SentRecord> runProducers(
-            String servers, FaultInjector injector, Runnable afterFault, ClientMonitor monitor, Random random, Report report)
+            Cluster cluster, String servers, FaultInjector injector, Runnable afterFault, ClientMonitor monitor, Random random, Report report)
             throws Exception {
         List<RecordingProducer> producers = new ArrayList<>();
         long firstSeed = random.nextLong();
@@ -186,6 +196,10 @@ record LoadScenario(Cluster.Shape shape, Workload workload, int producerPauseCou
                 Thread.sleep(FAULT_GAP_MS);
             }
             for (Fault fault : faults) {
+                if (fault.action() == Action.UPDATE_RULES) {
+                    updateRules(cluster);
+                    continue;
+                }
                 injector.injectFault(fault);
                 afterFault.run();
                 Thread.sleep(FAULT_GAP_MS);

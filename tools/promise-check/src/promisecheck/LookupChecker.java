@@ -22,15 +22,21 @@ record LookupChecker(Workload workload, List<Answer> answers, Report report) {
         }
     }
 
+    private static List<CountRow> computeAnswers(Workload.Window window, String key, List<ClassifiedRecord> records, Set<Long> windowEnds) {
+        return window.rules() == null
+                ? ResultChecker.computeCountRows(window, key, records, windowEnds)
+                : window.rules().computeRows(window, key, records, windowEnds, true);
+    }
+
     private void checkKey(Workload.Window window, String key, List<ClassifiedRecord> records, List<Answer> keyAnswers) {
         Set<Long> windowEnds = keyAnswers.stream().map(answer -> answer.row().windowEnd()).collect(Collectors.toCollection(TreeSet::new));
-        Set<CountRow> expectedRows = new HashSet<>(ResultChecker.computeCountRows(window, key, records, windowEnds));
+        Set<CountRow> expectedRows = new HashSet<>(computeAnswers(window, key, records, windowEnds));
         for (Answer answer : keyAnswers) {
             long windowEnd = answer.row().windowEnd();
             report.checkPromise(
                     "a lookup equals the recount at its window_end",
                     expectedRows.contains(answer.row()),
-                    () -> answer + ", expected " + ResultChecker.computeCountRows(window, key, records, Set.of(windowEnd)));
+                    () -> answer + ", expected " + computeAnswers(window, key, records, Set.of(windowEnd)));
             report.checkPromise(
                     "a lookup's window_end is a multiple of the slide, and follows its watermark",
                     windowEnd % window.slideMs() == 0 && answer.receiveTime() >= windowEnd + workload.outOfOrdernessMs(),

@@ -32,6 +32,7 @@ public final class PromiseCheck {
             "large-group",
             "two-copies",
             "short",
+            "rule-updates",
             "long-state",
             "rolling-upgrade",
             "rolling-upgrade-two-copies",
@@ -191,6 +192,11 @@ public final class PromiseCheck {
                         Workload.createRandom(random, 2, irregular).addLongState(),
                         0,
                         List.of(new Fault(Target.ONE_OF_EACH, Action.EMPTY_DIRECTORY, 200)));
+            case "rule-updates" ->
+                new LoadScenario(
+                        Workload.createRandom(random, partitionCount, irregular).addRules(),
+                        1,
+                        insertUpdates(createFaults(random, Target.WORKER, Target.ONE_OF_EACH, Target.ALL_WORKERS).subList(0, 4)));
             case "long-state" ->
                 new LoadScenario(
                         Cluster.Shape.createWithSmallMemory(3),
@@ -200,9 +206,9 @@ public final class PromiseCheck {
             case "rolling-upgrade" ->
                 new LoadScenario(
                         Cluster.Shape.createWithSmallMemory(4),
-                        Workload.createRandom(random, partitionCount, lowRate).addLongState(),
+                        Workload.createRandom(random, partitionCount, lowRate).addLongState().addRules(),
                         2,
-                        createUpgrade(random, Target.ALL_WORKERS));
+                        insertUpdates(createUpgrade(random, Target.ALL_WORKERS)));
             case "rolling-upgrade-two-copies" ->
                 new LoadScenario(
                         Cluster.Shape.createWithSmallMemory(4),
@@ -255,6 +261,15 @@ public final class PromiseCheck {
         faults.add(new Fault(Target.ONE_OF_EACH, Action.OLD_DIRECTORY, 500));
         faults.addAll(createFaults(random, workers, Target.TWO_LOG_NODES, Target.WHOLE_CLUSTER).subList(0, 4));
         return faults;
+    }
+
+    /** Distributes the updates evenly, each just before a fault. */
+    private static List<Fault> insertUpdates(List<Fault> faults) {
+        List<Fault> result = new ArrayList<>(faults);
+        for (int index = RuleStage.UPDATE_COUNT; index > 0; index--) {
+            result.add(index * faults.size() / (RuleStage.UPDATE_COUNT + 1), new Fault(Target.WHOLE_CLUSTER, Action.UPDATE_RULES, 0));
+        }
+        return result;
     }
 
     /** Returns each failure on each target, in random order. */

@@ -222,6 +222,9 @@ record ResultChecker(
         Set<Long> windowEnds = new TreeSet<>();
         for (ClassifiedRecord record : records) {
             long firstEnd = Math.floorDiv(record.getEffectiveTime(), slideMs) * slideMs + slideMs;
+            if (window.rules() != null && !window.rules().isSelected(record, firstEnd)) {
+                continue;
+            }
             long lastEnd = Math.min(
                     record.getEventTime() + window.getLargestSizeMs(),
                     window.isEveryWindow() ? Long.MAX_VALUE : firstEnd);
@@ -234,6 +237,9 @@ record ResultChecker(
 
     static List<CountRow> computeCountRows(
             Workload.Window window, String key, List<ClassifiedRecord> records, Set<Long> windowEnds) {
+        if (window.rules() != null) {
+            return window.rules().computeRows(window, key, records, windowEnds, false);
+        }
         List<CountRow> rows = windowEnds.stream()
                 .map(end -> new CountRow(key, end, new ArrayList<>()))
                 .toList();

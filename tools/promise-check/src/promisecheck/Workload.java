@@ -3,8 +3,10 @@ package promisecheck;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The job and the traffic of one scenario. A {@code retentionMs} of 0 means no deduplication. */
 record Workload(
@@ -32,7 +34,11 @@ record Workload(
         LONG
     }
 
-    record Window(String keyField, List<Long> sizesMs, long slideMs, boolean isEveryWindow) {
+    record Window(String keyField, List<Long> sizesMs, long slideMs, boolean isEveryWindow, @Nullable RuleStage rules) {
+        Window(String keyField, List<Long> sizesMs, long slideMs, boolean isEveryWindow) {
+            this(keyField, sizesMs, slideMs, isEveryWindow, null);
+        }
+
         String getTopic() {
             return "audit.by-" + keyField;
         }
@@ -110,6 +116,19 @@ record Workload(
                 isJson, IdType.STRING, partitionCount, 3, copyCount, outOfOrdernessMs, LONG_STATE_MS, newWindows, traffic);
     }
 
+    /** The result is JSON, and has a third stage with rules, whose largest window is as long as the retention. */
+    Workload addRules() {
+        List<Window> newWindows = new ArrayList<>(windows);
+        newWindows.add(new Window("shop", List.of(1_500L, getStateDurationMs()), 1, false, new RuleStage()));
+        return new Workload(
+                true, idType, partitionCount, parallelism, copyCount, outOfOrdernessMs, getStateDurationMs(), newWindows, traffic);
+    }
+
+    @Nullable
+    RuleStage findRules() {
+        return windows.stream().map(Window::rules).filter(Objects::nonNull).findFirst().orElse(null);
+    }
+
     boolean hasLongState() {
         return retentionMs >= LONG_STATE_MS;
     }
@@ -179,13 +198,14 @@ record Workload(
         }
         text.append("windows:\n");
         for (Window window : windows) {
-            text.append("  - {key: %s, sizes: %s, slide: %dms, emit: %s, output: %s}\n"
+            text.append("  - {key: %s, sizes: %s, slide: %dms, emit: %s, output: %s%s}\n"
                     .formatted(
                             window.keyField(),
                             window.sizesMs().stream().map(size -> size + "ms").toList(),
                             window.slideMs(),
                             window.isEveryWindow() ? "every_window" : "on_event",
-                            window.getTopic()));
+                            window.getTopic(),
+                            window.rules() == null ? "" : window.rules().formatRules(window)));
         }
         return text.toString();
     }
