@@ -9,16 +9,19 @@ import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
 import io.netty.buffer.Unpooled;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A producer with {@code linger.ms=5} writes a record to shard 1 in every millisecond, and a source reads it every 20 ms. */
 class InputScheduleTest {
     private static final long BARRIER_INTERVAL_MS = 20;
 
-    private final LogCluster cluster = new LogCluster(3, 3, config -> config.withSegmentBytes(8 << 20));
+    private final LogCluster cluster = new LogCluster(3, 3, config -> config.withSegmentBytes(16 << 10));
     private final LimitedProducer producer = new LimitedProducer(cluster);
 
     private final List<Long> fetchDelaysMs = new ArrayList<>();
@@ -100,6 +103,22 @@ class InputScheduleTest {
         assertThat(countFlushes()).isBetween(99L, 105L);
         assertThat(fetchDelaysMs).hasSizeGreaterThan(98);
         assertThat(events).isEmpty();
+    }
+
+    /** A fetch waits for one sync of a majority: not for a slow replica, and not for the file of a new segment. */
+    @ParameterizedTest
+    @ValueSource(strings = {"log0", "log1"})
+    void readWaitsForOneSyncOfTheFasterReplicas(String slowNodeId) {
+        for (String nodeId : cluster.getNodeIds()) {
+            Duration latency = Duration.ofMillis(1).dividedBy(4).multipliedBy(nodeId.equals(slowNodeId) ? 40 : 1);
+            cluster.getHost(nodeId).getDisk().setLatency(latency, latency);
+        }
+        lingerMs = 7;
+        startTraffic();
+        produceForMs(2_000);
+
+        assertThat(cluster.readSegmentFiles("log2", 1)).hasSizeGreaterThan(6);
+        assertThat(fetchDelaysMs).hasSizeGreaterThan(98).allMatch(delayMs -> delayMs <= 5);
     }
 
     @Test

@@ -231,15 +231,13 @@ public final class Leader {
         phase = Phase.STARTING;
         ShardLog log = store.getLog();
         long previousTerm = store.getState().getTerms().findLastTerm();
-        if (!log.isEmpty()) {
+        ByteBuf entry = allocateEntry(EntryType.CLOCK, Long.BYTES).writeLong(log.isEmpty() ? term : previousTerm);
+        if (log.isEmpty()) {
+            rollSegment();
+        } else {
             rollPosition = log.findSegmentBase(log.getEndPosition()) + replica.getSegmentBytes();
         }
-        if (log.getEndPosition() >= rollPosition && !log.isEmpty()) {
-            // The term starts with the entry that names the previous one.
-            rollPosition = log.getEndPosition() + 1;
-        }
-        termStartPosition =
-                appendEntry(allocateEntry(EntryType.CLOCK, Long.BYTES).writeLong(log.isEmpty() ? term : previousTerm));
+        termStartPosition = appendEntry(entry);
         links.forEach(FollowerLink::alignFollower);
     }
 
@@ -256,22 +254,15 @@ public final class Leader {
         return appendEntry(entry, store.getState().getClockMs(), 0);
     }
 
-    /** Takes ownership of {@code entry}, flushes it within {@code maxFlushDelayNs}, and returns its end position. */
-    public long appendEntry(ByteBuf entry, long clockMs, long maxFlushDelayNs) {
-        if (store.getLog().getEndPosition() >= rollPosition) {
-            rollSegment();
-        }
-        return sealAndAppend(entry, clockMs, maxFlushDelayNs);
-    }
-
     /** Starts a new segment on every replica. */
     public void rollSegment() {
         ByteBuf entry = allocateEntry(EntryType.SEGMENT_START, 4096);
         store.getState().writeSnapshot(entry);
-        rollPosition = sealAndAppend(entry, store.getState().getClockMs(), 0) + replica.getSegmentBytes();
+        rollPosition = appendEntry(entry) + replica.getSegmentBytes();
     }
 
-    private long sealAndAppend(ByteBuf entry, long clockMs, long maxFlushDelayNs) {
+    /** Takes ownership of {@code entry}, flushes it within {@code maxFlushDelayNs}, and returns its end position. */
+    public long appendEntry(ByteBuf entry, long clockMs, long maxFlushDelayNs) {
         if (phase != Phase.STARTING && phase != Phase.ELECTED) {
             throw new IllegalStateException(
                     "cannot append to shardId=" + getShard().id() + " in phase=" + phase);
@@ -315,6 +306,10 @@ public final class Leader {
         // The oldest waiter measures how long replication has stalled.
         awaitCommit(committed -> {});
         links.forEach(FollowerLink::streamEntries);
+        if (store.getLog().getEndPosition() >= rollPosition) {
+            // A new file takes three syncs on every replica, so it is created between two groups.
+            rollSegment();
+        }
     }
 
     /** Waits for every entry appended so far. Callbacks run in order, possibly inside the call. */
