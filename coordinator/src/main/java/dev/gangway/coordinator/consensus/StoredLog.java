@@ -1,6 +1,5 @@
 package dev.gangway.coordinator.consensus;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -36,7 +35,7 @@ record StoredLog(
             @Nullable ClusterIdentity cluster,
             RaftPosition lastPosition,
             RaftPosition requiredPosition,
-            @JsonProperty("witness") boolean coversCommits) {}
+            boolean coversCommits) {}
 
     Stream<StoredContent> listContents() {
         return Stream.concat(Stream.ofNullable(snapshot), entries.stream())

@@ -2,9 +2,11 @@ package dev.gangway.coordinator.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.gangway.coordinator.metadata.BootstrapProgress;
 import dev.gangway.coordinator.metadata.Fence;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
+import dev.gangway.coordinator.metadata.LegacyJobs;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.TaskGroup;
 import dev.gangway.coordinator.metadata.Topic;
@@ -73,11 +75,11 @@ final class Deployments {
         Decoding decoding = parent.spec().source().decoding();
         return decoding.legacyRules()
                 || decoding.rules().awaitsUpgrade()
-                || job.hasLegacyWatermark()
-                || parent.dependsOnFormerLoss();
+                || LegacyJobs.hasLegacyWatermark(job)
+                || LegacyJobs.dependsOnFormerLoss(parent);
     }
 
-    /** A bootstrap and the definition before a pending switch have only copies of the job's rules. */
+    /** A bootstrap and the definition before a pending switch have only earlier values of the job's rules. */
     private static Job findParent(Metadata metadata, Job job) {
         long parentId = job.definition().parentId();
         return parentId == 0 ? job : metadata.getJob(parentId);
@@ -90,7 +92,7 @@ final class Deployments {
             return Watermarks.MIN;
         }
         return Math.min(
-                job.findBootstrapEndWatermark(),
+                BootstrapProgress.findEndWatermark(job),
                 fence.pendingSwitch() == null || fence.endWatermark() == null ? Watermarks.MAX : fence.endWatermark());
     }
 

@@ -2,6 +2,7 @@ package dev.gangway.coordinator.execution;
 
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.membership.Session;
+import dev.gangway.coordinator.metadata.BootstrapProgress;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.Metadata;
@@ -159,8 +160,8 @@ final class EpochCommitter {
 
     private void proposeCommit(Job job, Change.CommitEpoch commit) {
         long visibleWatermark = EmitPosition.findLowestTime(commit.emitPositions(), commit.watermark(), true);
-        visibleWatermark = job.limitToBootstrappedRows(
-                visibleWatermark, store.getProposed().listBootstraps(job));
+        visibleWatermark = BootstrapProgress.limitToBootstrappedRows(
+                job, visibleWatermark, store.getProposed().listBootstraps(job));
         pendingCommitCount++;
         store.proposeChanges(
                 List.of(commit, new Change.PublishWatermark(job.id(), visibleWatermark)), () -> pendingCommitCount--);

@@ -183,7 +183,7 @@ final class StallDetector {
         } else if (isBootstrap()) {
             return stallMs < BOOTSTRAP_TIMEOUT_MS
                     ? null
-                    : new AttemptFailure(null, "the fill has not advanced for " + stallMs + " ms", false);
+                    : new AttemptFailure(null, "the stage bootstrap has not advanced for " + stallMs + " ms", false);
         } else if (!driver.hasAdvanced() && stallMs < START_TIMEOUT_MS) {
             return null;
         }

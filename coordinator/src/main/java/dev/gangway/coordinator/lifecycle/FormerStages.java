@@ -2,6 +2,7 @@ package dev.gangway.coordinator.lifecycle;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.gangway.coordinator.metadata.BootstrapProgress;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
@@ -62,7 +63,7 @@ public final class FormerStages {
     /** The next stage of the topic then writes its range. A rebuild deletes a bootstrap that may have written rows. */
     private static boolean isReplacedWithoutRows(Job job, List<Job> bootstraps, Stage stage) {
         return stage.bootstrapping()
-                && Job.findBootstrap(bootstraps, stage) == null
+                && BootstrapProgress.findBootstrap(bootstraps, stage) == null
                 && !job.definition().rebuilt()
                 && job.definition().listCurrentStages().stream()
                         .anyMatch(other -> other.outputTopicId() == stage.outputTopicId());
@@ -132,9 +133,9 @@ public final class FormerStages {
                 .filter(definition::isFormerStage)
                 .filter(stage -> {
                     JobSpec.Window window = definition.findWindow(stage.stageId());
-                    Job bootstrap = Job.findBootstrap(bootstraps, stage);
+                    Job bootstrap = BootstrapProgress.findBootstrap(bootstraps, stage);
                     long watermark = stage.bootstrapping()
-                            ? Job.findBootstrappedWatermark(bootstraps, stage)
+                            ? BootstrapProgress.findBootstrappedWatermark(bootstraps, stage)
                             : job.findEmittedWatermark();
                     long endMs = findEndMs(definition, stage);
                     return window.findRowTime(stage.correctionsStart()) >= endMs

@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.lifecycle;
 
+import dev.gangway.coordinator.metadata.BootstrapProgress;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Fence;
 import dev.gangway.coordinator.metadata.Job;
@@ -111,7 +112,7 @@ public final class JobSwitches {
                 ? stage.replaceHistory(watermark, false)
                 : stage.replaceHistory(
                         stage.historyStart(),
-                        stage.bootstrapping() && Job.findBootstrap(completeBootstraps, stage) == null));
+                        stage.bootstrapping() && BootstrapProgress.findBootstrap(completeBootstraps, stage) == null));
         transaction.addChange(new Change.DefineJob(
                 job.id(), FormerStages.retireStages(started, stage -> !stage.bootstrapping()), timeMs));
         transaction.addChange(

@@ -2,6 +2,7 @@ package dev.gangway.coordinator.lifecycle;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.gangway.coordinator.metadata.BootstrapProgress;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
@@ -30,12 +31,12 @@ public final class StageBootstraps {
 
     /**
      * The stages for the next bootstrap of {@code parent}. Each waits for the rows of the former stages of its topic. A current
-     * stage also waits for the other {@code bootstraps}, since each has its own copy of the ids.
+     * stage also waits for the other {@code bootstraps}, since each has its own ids.
      */
     public static List<JobDefinition.Stage> listDueStages(Job parent, List<Job> bootstraps) {
         JobDefinition definition = parent.definition();
         return definition.listBootstrappingStages().stream()
-                .filter(stage -> Job.findBootstrap(bootstraps, stage) == null
+                .filter(stage -> BootstrapProgress.findBootstrap(bootstraps, stage) == null
                         && (bootstraps.isEmpty() || definition.isFormerStage(stage)))
                 .filter(stage -> definition.stages().stream()
                         .noneMatch(other -> FormerStages.hasPendingRows(definition, other)
@@ -103,7 +104,8 @@ public final class StageBootstraps {
     private static int addChangelog(Transaction transaction, Job parent, long bootstrapId, int stageId) {
         return TopicOperations.addTopic(
                 transaction,
-                parent.spec().name() + ":" + parent.firstCopyId() + ":changelog-" + stageId + "-fill-" + bootstrapId,
+                parent.spec().name() + ":" + parent.firstCopyId() + ":changelog-" + stageId + "-bootstrap-"
+                        + bootstrapId,
                 TopicKind.CHANGELOG,
                 parent.spec().maxParallelism(),
                 parent.definition().changelogShardIds(),
@@ -197,7 +199,7 @@ public final class StageBootstraps {
     private static JobSpec buildSpec(JobSpec parent, List<JobSpec.Window> windows) {
         JobSpec.Deduplicate ids = parent.deduplicate();
         return parent.replaceStages(
-                        parent.name() + " (fill)",
+                        parent.name() + " (bootstrap)",
                         ids == null ? null : ids.replaceOutputTopic(null),
                         List.copyOf(windows))
                 .replaceReplicas(1);
@@ -282,7 +284,7 @@ public final class StageBootstraps {
         transaction.addChange(new Change.DefineJob(parent.id(), definition, timeMs));
     }
 
-    /** The bootstrap's tasks go where the parent has the same key groups. It keeps no standby copies. */
+    /** The bootstrap's tasks go where the parent has the same key groups. It has no standbys. */
     public static void restartBootstrap(Transaction transaction, Job parent, Job bootstrap) {
         Job copy = transaction.getMetadata().findActiveCopy(parent);
         TaskGroup group = copy == null ? null : copy.findActiveGroup();

@@ -116,7 +116,7 @@ public sealed interface Change {
     record ResetOffsets() implements Change {
         @Override
         public void applyTo(Metadata metadata) {
-            metadata.resetOffsets();
+            metadata.getConsumerGroups().resetOffsets();
         }
     }
 
@@ -287,7 +287,7 @@ public sealed interface Change {
             metadata.putJob(job.replaceDefinition(job.definition().replaceStages(spec, stage -> stage)));
             if (!outputIds.isEmpty()
                     || entries.stream().anyMatch(entry -> registry.findWriterSchema(entry.id()) == null)) {
-                // Starts the attempts that wait for an output id, and renews the log nodes' copies of the job.
+                // Starts the attempts that wait for an output id, and renews the log nodes' backups of the job.
                 metadata.advanceTopologyVersion();
             }
         }
@@ -300,7 +300,7 @@ public sealed interface Change {
             Job job = metadata.getJob(jobId);
             metadata.putJob(job.replaceDefinition(
                     job.definition().replaceStages(job.spec().replaceDecoding(decoding), stage -> stage)));
-            // Starts the attempts that wait for the rules, and renews the log nodes' copies of the job.
+            // Starts the attempts that wait for the rules, and renews the log nodes' backups of the job.
             metadata.advanceTopologyVersion();
         }
     }
@@ -424,21 +424,21 @@ public sealed interface Change {
     record CommitOffsets(GroupOffsets update) implements Change {
         @Override
         public void applyTo(Metadata metadata) {
-            metadata.commitOffsets(update);
+            metadata.getConsumerGroups().commitOffsets(update);
         }
     }
 
     record DeleteConsumerGroup(String name) implements Change {
         @Override
         public void applyTo(Metadata metadata) {
-            metadata.deleteConsumerGroup(name);
+            metadata.getConsumerGroups().deleteOffsets(name);
         }
     }
 
     record PutGroupMembership(String name, GroupMembership membership) implements Change {
         @Override
         public void applyTo(Metadata metadata) {
-            metadata.putGroupMembership(name, membership);
+            metadata.getConsumerGroups().putMembership(name, membership);
         }
     }
 

@@ -1,22 +1,16 @@
 package dev.gangway.coordinator.metadata;
 
 import dev.gangway.protocol.admin.JobState;
-import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.RestartPhases;
 import dev.gangway.protocol.admin.Succession;
 import dev.gangway.protocol.cluster.Deployment.CommittedEpoch;
 import dev.gangway.protocol.cluster.EmitPosition;
 import dev.gangway.protocol.cluster.RecordCounts;
-import dev.gangway.protocol.cluster.SourceCheckpoint;
-import dev.gangway.protocol.job.FormerWindow;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +36,8 @@ public record Job(
         long submittedAtMs,
         JobDefinition definition,
         Attempt attempt,
-        Progress progress,
-        History history,
+        JobProgress progress,
+        AttemptHistory history,
         Fence fence,
         Lineage lineage) {
     /** The copy that is further ahead comes last. */
@@ -51,9 +45,6 @@ public record Job(
                     (Job job) -> job.findCommittedEpoch().epoch() > 0)
             .thenComparingLong(job -> job.findCommittedEpoch().watermark())
             .thenComparingLong(Job::findEmittedWatermark);
-
-    /** For failures and for planned restarts each, so that those displace no failure. */
-    private static final int MAX_RECENT_RESTARTS = 10;
 
     /**
      * The current attempt. Only that of a job that holds slots has tasks.
@@ -69,41 +60,6 @@ public record Job(
             String reason,
             @Nullable TaskGroup group,
             long groupAttempt) {}
-
-    /**
-     * The last commit.
-     *
-     * @param visibleWatermark consumers see every row up to it
-     * @param counts the job's records below the committed watermark
-     * @param hasValueByField whether any record has had a value; only of the input fields that the job has read in some record
-     * @param inputDeletedThroughMs the largest append time of input that the job would have read when it started, but
-     *     that retention had deleted; or {@link Watermarks#MIN}
-     */
-    public record Progress(
-            CommittedEpoch committed,
-            long commitTimeMs,
-            long visibleWatermark,
-            RecordCounts counts,
-            Map<String, Boolean> hasValueByField,
-            long inputDeletedThroughMs) {
-        Progress replaceCommit(CommittedEpoch newCommitted, long newVisibleWatermark) {
-            return new Progress(
-                    newCommitted, commitTimeMs, newVisibleWatermark, counts, hasValueByField, inputDeletedThroughMs);
-        }
-    }
-
-    /**
-     * What the job has been through.
-     *
-     * @param groupCount the attempts that had tasks
-     * @param watermarks only the first copy has samples
-     */
-    public record History(
-            long groupCount, long restartCount, List<JobStatus.Restart> recentRestarts, WatermarkHistory watermarks) {
-        History replaceRestarts(long newGroupCount, long newRestartCount, List<JobStatus.Restart> restarts) {
-            return new History(newGroupCount, newRestartCount, restarts, watermarks);
-        }
-    }
 
     /**
      * The job's relation to those that it has replaced or that replace it.
@@ -129,14 +85,8 @@ public record Job(
                 timeMs,
                 definition,
                 new Attempt(0, RecordCounts.ZERO, JobState.WAITING_FOR_SLOTS, "", null, 0),
-                new Progress(
-                        new CommittedEpoch(0, 0, Watermarks.MIN, List.of(), List.of()),
-                        timeMs,
-                        Watermarks.MIN,
-                        RecordCounts.ZERO,
-                        Map.of(),
-                        Watermarks.MIN),
-                new History(0, 0, List.of(), WatermarkHistory.EMPTY),
+                JobProgress.createEmpty(timeMs),
+                AttemptHistory.EMPTY,
                 Fence.NONE,
                 new Lineage(id, null, null));
     }
@@ -195,43 +145,6 @@ public record Job(
                 findCommittedEpoch().emitPositions(), findCommittedEpoch().watermark(), false);
     }
 
-    /** The one of {@code bootstraps} that computes {@code stage}. A stage that is added during a bootstrap waits for the next one. */
-    public static @Nullable Job findBootstrap(List<Job> bootstraps, JobDefinition.Stage stage) {
-        return bootstraps.stream()
-                .filter(bootstrap -> bootstrap.definition.findStage(stage.stageId()) != null)
-                .findFirst()
-                .orElse(null);
-    }
-
-    /** The watermark up to which {@code bootstraps} have committed the rows of {@code stage}, or {@link Watermarks#MIN}. */
-    public static long findBootstrappedWatermark(List<Job> bootstraps, JobDefinition.Stage stage) {
-        Job bootstrap = findBootstrap(bootstraps, stage);
-        return bootstrap != null ? bootstrap.findEmittedWatermark() : Watermarks.MIN;
-    }
-
-    /** Returns at most {@code watermark}, and less if a stage that {@code bootstraps} or later ones compute lacks rows up to it. */
-    public long limitToBootstrappedRows(long watermark, List<Job> bootstraps) {
-        long limit = watermark;
-        for (JobDefinition version : List.of(definition, findRunningDefinition())) {
-            for (JobDefinition.Stage stage : version.listBootstrappingStages()) {
-                long startMs = version.findWindow(stage.stageId()).findRowTime(stage.historyStart());
-                limit = Math.min(limit, Math.max(startMs, findBootstrappedWatermark(bootstraps, stage)));
-            }
-        }
-        return limit;
-    }
-
-    /** This bootstrap stops at the first end of a former stage that still writes rows; {@link Watermarks#MAX} without one. */
-    public long findBootstrapEndWatermark() {
-        return definition.parentId() == 0
-                ? Watermarks.MAX
-                : definition.stages().stream()
-                        .filter(stage -> !stage.isRetired())
-                        .flatMap(stage -> Stream.ofNullable(spec().findStageEnd(stage.stageId())))
-                        .mapToLong(FormerWindow::endMs)
-                        .reduce(Watermarks.MAX, Math::min);
-    }
-
     /** Whether the job is still checking its read-back. It has then written no row since its start. */
     public boolean checksStart() {
         return findCommittedEpoch().watermark() < definition.findCheckUntilMs();
@@ -243,22 +156,6 @@ public record Job(
                 && !definition
                         .limitCorrections(progress.inputDeletedThroughMs())
                         .equals(definition);
-    }
-
-    /** Whether the job's next rows may depend on input that was lost before its upgrade. */
-    public boolean dependsOnFormerLoss() {
-        return lineage.formerLossWatermark() != Watermarks.MIN
-                && definition.findReadFromMs(progress.visibleWatermark()) <= lineage.formerLossWatermark();
-    }
-
-    /** Whether the commit continues only under the watermark rules of release 0.2.0, which this release does not have. */
-    public boolean hasLegacyWatermark() {
-        JobSpec.Source source = spec().source();
-        return findCommittedEpoch().epoch() > 0
-                && source.mode() == JobSpec.Mode.LIVE
-                && source.eventTimeField() != null
-                && !source.decoding().readsOutput()
-                && findCommittedEpoch().checkpoints().stream().anyMatch(SourceCheckpoint::hasLegacyWatermark);
     }
 
     /** What the job's attempts run now. */
@@ -277,54 +174,22 @@ public record Job(
                 .toList();
     }
 
+    /** The fields that the job reads, and in which none of its records has had a value. */
+    public List<String> listAbsentFields() {
+        return spec().listInputFields().stream()
+                .filter(field -> !progress.hasValueByField().getOrDefault(field, true))
+                .toList();
+    }
+
     /** Takes over what the copies share. A copy that runs no tasks also follows the other's commits. */
     Job followCopy(Job other) {
-        Job job = new Job(
-                        id,
-                        firstCopyId,
-                        submittedAtMs,
-                        other.definition,
-                        attempt,
-                        progress,
-                        history,
-                        other.fence,
-                        lineage)
-                .removeUnusedPositions();
+        Job job = replaceSharedParts(other.definition, other.fence);
         return (state().occupiesSlots() && !awaitsFirstCopy() ? job : job.adoptCommit(other))
                 .publishWatermark(other.progress.visibleWatermark());
     }
 
-    /**
-     * The changelogs and rows are shared, so either copy can start from the newer of their commits, and each lagging key
-     * group from the further of its positions.
-     */
     Job adoptCommit(Job other) {
-        boolean behind = COMMIT_ORDER.compare(this, other) < 0;
-        Progress newer = behind ? other.progress : progress;
-        CommittedEpoch older = behind ? findCommittedEpoch() : other.findCommittedEpoch();
-        CommittedEpoch base = newer.committed();
-        // The keys are the positions without their times.
-        Map<EmitPosition, Long> olderTimes = new HashMap<>();
-        older.emitPositions().forEach(position -> olderTimes.put(position.replaceTime(0), position.emittedThrough()));
-        List<EmitPosition> positions = base.emitPositions().stream()
-                .map(position -> position.replaceTime(Math.max(
-                        position.emittedThrough(),
-                        olderTimes.getOrDefault(position.replaceTime(0), older.watermark()))))
-                .filter(position -> position.emittedThrough() < base.watermark())
-                .toList();
-        Progress adopted = new Progress(
-                new CommittedEpoch(
-                        base.attempt(),
-                        Math.max(base.epoch(), older.epoch()),
-                        base.watermark(),
-                        base.checkpoints(),
-                        positions),
-                progress.commitTimeMs(),
-                progress.visibleWatermark(),
-                newer.counts(),
-                newer.hasValueByField(),
-                newer.inputDeletedThroughMs());
-        return new Job(id, firstCopyId, submittedAtMs, definition, attempt, adopted, history, fence, lineage);
+        return replaceProgress(progress.adoptCommit(other.progress, COMMIT_ORDER.compare(this, other) < 0));
     }
 
     Job replaceLineage(Lineage newLineage) {
@@ -332,32 +197,11 @@ public record Job(
     }
 
     Job replaceFence(Fence newFence) {
-        return new Job(id, firstCopyId, submittedAtMs, definition, attempt, progress, history, newFence, lineage)
-                .removeUnusedPositions();
+        return replaceSharedParts(definition, newFence);
     }
 
     public Job replaceDefinition(JobDefinition newDefinition) {
-        return new Job(id, firstCopyId, submittedAtMs, newDefinition, attempt, progress, history, fence, lineage)
-                .removeUnusedPositions();
-    }
-
-    private Job removeUnusedPositions() {
-        CommittedEpoch old = findCommittedEpoch();
-        List<EmitPosition> positions = old.emitPositions().stream()
-                .filter(position -> findRunningDefinition().findStage(position.stageId()) != null)
-                .toList();
-        CommittedEpoch kept =
-                new CommittedEpoch(old.attempt(), old.epoch(), old.watermark(), old.checkpoints(), positions);
-        return new Job(
-                id,
-                firstCopyId,
-                submittedAtMs,
-                definition,
-                attempt,
-                progress.replaceCommit(kept, progress.visibleWatermark()),
-                history,
-                fence,
-                lineage);
+        return replaceSharedParts(newDefinition, fence);
     }
 
     Job beginAttempt(long number, Change.BeginAttempt change) {
@@ -374,22 +218,7 @@ public record Job(
                 change.reason(),
                 keepsGroup ? attempt.group() : change.group(),
                 keepsGroup ? attempt.groupAttempt() : number);
-        List<JobStatus.Restart> restarts = new ArrayList<>(history.recentRestarts());
-        if (change.restart() != null) {
-            restarts.add(change.restart());
-            boolean planned = change.restart().planned();
-            List<JobStatus.Restart> sameKind = restarts.stream()
-                    .filter(restart -> restart.planned() == planned)
-                    .toList();
-            if (sameKind.size() > MAX_RECENT_RESTARTS) {
-                restarts.remove(sameKind.get(0));
-            }
-        }
-        History newHistory = history.replaceRestarts(
-                history.groupCount() + (change.group() == null ? 0 : 1),
-                history.restartCount() + (change.restart() == null ? 0 : 1),
-                List.copyOf(restarts));
-        return new Job(id, firstCopyId, submittedAtMs, definition, next, progress, newHistory, fence, lineage);
+        return replaceOwnParts(next, progress, history.addAttempt(change));
     }
 
     /** Ignores a commit of another attempt, so the order of the log settles a race between a commit and a restart. */
@@ -399,124 +228,53 @@ public record Job(
                 || change.epoch() <= findCommittedEpoch().epoch()) {
             return this;
         }
-        CommittedEpoch next = new CommittedEpoch(
-                change.attempt(),
-                change.epoch(),
-                change.watermark(),
-                mergeCheckpoints(change.checkpoints()),
-                change.emitPositions());
-        Progress newProgress = new Progress(
-                next,
-                change.timeMs(),
-                progress.visibleWatermark(),
-                attempt.baseCounts().addCounts(change.counts()),
-                mergeFieldValues(change),
-                Math.max(progress.inputDeletedThroughMs(), change.inputDeletedThroughMs()));
+        JobProgress next = progress.addCommit(change, findRunningDefinition(), attempt.baseCounts());
         if (state() == JobState.RUNNING) {
-            return new Job(id, firstCopyId, submittedAtMs, definition, attempt, newProgress, history, fence, lineage);
+            return replaceProgress(next);
         }
         Attempt running = new Attempt(
                 attempt.number(), attempt.baseCounts(), JobState.RUNNING, "", attempt.group(), attempt.groupAttempt());
-        return new Job(
-                id,
-                firstCopyId,
-                submittedAtMs,
-                definition,
-                running,
-                newProgress,
-                recordStall(change.timeMs()),
-                fence,
-                lineage);
-    }
-
-    private Map<String, Boolean> mergeFieldValues(Change.CommitEpoch change) {
-        List<String> absentFields = change.absentFields();
-        if (absentFields == null || change.counts().valid() == 0) {
-            return progress.hasValueByField();
-        }
-        Map<String, Boolean> merged = new TreeMap<>();
-        for (String field : findRunningDefinition().spec().listInputFields()) {
-            merged.put(
-                    field,
-                    !absentFields.contains(field) || progress.hasValueByField().getOrDefault(field, false));
-        }
-        return merged;
-    }
-
-    /** The fields that the job reads, and in which none of its records has had a value. */
-    public List<String> listAbsentFields() {
-        return spec().listInputFields().stream()
-                .filter(field -> !progress.hasValueByField().getOrDefault(field, true))
-                .toList();
+        return replaceOwnParts(
+                running, next, history.recordStall(Math.max(0, change.timeMs() - progress.commitTimeMs())));
     }
 
     public Job withoutCheckpoints() {
-        return replaceCheckpoints(List.of());
+        return replaceProgress(progress.replaceCheckpoints(List.of()));
     }
 
     Job inheritCheckpoints(Job parent) {
-        return replaceCheckpoints(parent.findCommittedEpoch().checkpoints()).discardCommit();
+        return replaceProgress(
+                progress.replaceCheckpoints(parent.findCommittedEpoch().checkpoints())
+                        .discardCommit());
     }
 
     Job limitEndOffsets(Map<Integer, Long> maxOffsets) {
-        return replaceCheckpoints(findCommittedEpoch().checkpoints().stream()
+        return replaceProgress(progress.replaceCheckpoints(findCommittedEpoch().checkpoints().stream()
                 .map(checkpoint ->
                         checkpoint.limitEndOffset(maxOffsets.getOrDefault(checkpoint.partition(), Long.MAX_VALUE)))
-                .toList());
+                .toList()));
     }
 
-    private Job replaceCheckpoints(List<SourceCheckpoint> checkpoints) {
-        CommittedEpoch old = findCommittedEpoch();
-        CommittedEpoch replaced =
-                new CommittedEpoch(old.attempt(), old.epoch(), old.watermark(), checkpoints, old.emitPositions());
-        Progress newProgress = progress.replaceCommit(replaced, progress.visibleWatermark());
-        return new Job(id, firstCopyId, submittedAtMs, definition, attempt, newProgress, history, fence, lineage);
-    }
-
-    /** The checkpoints stay for their end offsets, and pin all input. */
     Job discardCommit() {
-        List<SourceCheckpoint> checkpoints = findCommittedEpoch().checkpoints().stream()
-                .map(checkpoint -> new SourceCheckpoint(checkpoint.partition(), 0, checkpoint.state()))
-                .toList();
-        Progress newProgress = progress.replaceCommit(
-                new CommittedEpoch(0, 0, Watermarks.MIN, checkpoints, List.of()), progress.visibleWatermark());
-        return new Job(id, firstCopyId, submittedAtMs, definition, attempt, newProgress, history, fence, lineage);
+        return replaceProgress(progress.discardCommit());
     }
 
     Job reopenJob() {
         Attempt suspended =
                 new Attempt(attempt.number(), progress.counts(), JobState.SUSPENDED, "", null, attempt.groupAttempt());
-        return new Job(
-                id,
-                firstCopyId,
-                submittedAtMs,
-                definition,
-                suspended,
-                progress.replaceCommit(findCommittedEpoch(), Watermarks.MIN),
-                history,
-                fence,
-                lineage);
+        return replaceOwnParts(suspended, progress.replaceVisibleWatermark(Watermarks.MIN), history);
     }
 
     Job recordRestartPhases(RestartPhases phases) {
-        List<JobStatus.Restart> restarts = new ArrayList<>(history.recentRestarts());
-        JobStatus.Restart last = restarts.remove(restarts.size() - 1);
-        restarts.add(last.withTimings(last.stallMs(), phases));
-        History newHistory =
-                history.replaceRestarts(history.groupCount(), history.restartCount(), List.copyOf(restarts));
-        return new Job(id, firstCopyId, submittedAtMs, definition, attempt, progress, newHistory, fence, lineage);
+        return replaceOwnParts(attempt, progress, history.recordPhases(phases));
     }
 
     Job replaceWatermarks(WatermarkHistory watermarks) {
-        History newHistory =
-                new History(history.groupCount(), history.restartCount(), history.recentRestarts(), watermarks);
-        return new Job(id, firstCopyId, submittedAtMs, definition, attempt, progress, newHistory, fence, lineage);
+        return replaceOwnParts(attempt, progress, history.replaceWatermarks(watermarks));
     }
 
     Job addRestartCount(long count) {
-        History newHistory =
-                history.replaceRestarts(history.groupCount(), history.restartCount() + count, history.recentRestarts());
-        return new Job(id, firstCopyId, submittedAtMs, definition, attempt, progress, newHistory, fence, lineage);
+        return replaceOwnParts(attempt, progress, history.addRestartCount(count));
     }
 
     Job publishWatermark(long watermark) {
@@ -524,27 +282,19 @@ public record Job(
     }
 
     Job replaceVisibleWatermark(long watermark) {
-        Progress newProgress = progress.replaceCommit(findCommittedEpoch(), watermark);
-        return new Job(id, firstCopyId, submittedAtMs, definition, attempt, newProgress, history, fence, lineage);
+        return replaceProgress(progress.replaceVisibleWatermark(watermark));
     }
 
-    private List<SourceCheckpoint> mergeCheckpoints(List<SourceCheckpoint> renewed) {
-        if (renewed.isEmpty()) {
-            return findCommittedEpoch().checkpoints();
-        }
-        SourceCheckpoint[] byPartition =
-                findCommittedEpoch().checkpoints().toArray(new SourceCheckpoint[definition.inputPartitionCount()]);
-        for (SourceCheckpoint checkpoint : renewed) {
-            byPartition[checkpoint.partition()] = checkpoint;
-        }
-        return List.of(byPartition);
+    private Job replaceProgress(JobProgress newProgress) {
+        return replaceOwnParts(attempt, newProgress, history);
     }
 
-    private History recordStall(long commitTimeMs) {
-        long stallMs = Math.max(0, commitTimeMs - progress.commitTimeMs());
-        List<JobStatus.Restart> restarts = history.recentRestarts().stream()
-                .map(restart -> restart.stallMs() != null ? restart : restart.withTimings(stallMs, null))
-                .toList();
-        return history.replaceRestarts(history.groupCount(), history.restartCount(), restarts);
+    private Job replaceOwnParts(Attempt newAttempt, JobProgress newProgress, AttemptHistory newHistory) {
+        return new Job(id, firstCopyId, submittedAtMs, definition, newAttempt, newProgress, newHistory, fence, lineage);
+    }
+
+    private Job replaceSharedParts(JobDefinition newDefinition, Fence newFence) {
+        Job job = new Job(id, firstCopyId, submittedAtMs, newDefinition, attempt, progress, history, newFence, lineage);
+        return job.replaceProgress(progress.retainPositions(job.findRunningDefinition()));
     }
 }

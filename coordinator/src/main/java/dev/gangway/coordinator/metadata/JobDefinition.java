@@ -3,7 +3,6 @@ package dev.gangway.coordinator.metadata;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
-import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
@@ -68,7 +67,7 @@ public record JobDefinition(
             long historyStart,
             long correctionsStart,
             long historyMs,
-            @JsonProperty("filling") boolean bootstrapping) {
+            boolean bootstrapping) {
         /** The history starts at the watermark at which the pending switch ends. */
         public static final long NEXT_SWITCH = Watermarks.MAX;
 

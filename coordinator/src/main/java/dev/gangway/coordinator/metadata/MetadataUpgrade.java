@@ -108,6 +108,9 @@ final class MetadataUpgrade {
             record.findParents("stopState")
                     .forEach(pending -> ((ObjectNode) pending).put("minEndWatermark", Watermarks.MIN));
             record.findParents("partitionRetentionBytes").forEach(topic -> ((ObjectNode) topic).putArray("rowTopics"));
+            record.findParents("filling")
+                    .forEach(
+                            stage -> ((ObjectNode) stage).set("bootstrapping", ((ObjectNode) stage).remove("filling")));
             record.findParents("historyMs")
                     .forEach(stage -> ((ObjectNode) stage).set("correctionsStart", stage.get("historyStart")));
             LossUpgrade.convertLosses(record);

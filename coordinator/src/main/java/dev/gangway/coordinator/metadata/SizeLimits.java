@@ -47,7 +47,7 @@ public final class SizeLimits {
     }
 
     public static void checkOffsets(Metadata metadata, GroupOffsets update) {
-        GroupOffsets current = metadata.findConsumerGroup(update.name());
+        GroupOffsets current = metadata.getConsumerGroups().findOffsets(update.name());
         long currentBytes = current == null ? 0 : current.estimateBytes();
         long newBytes = (current == null ? update : current.mergeOffsets(update)).estimateBytes();
         // One response carries all offsets of a group.
@@ -55,16 +55,16 @@ public final class SizeLimits {
         checkTotal(
                 "the offsets of all consumer groups",
                 MAX_OFFSET_BYTES,
-                metadata.countOffsetBytes(),
+                metadata.getConsumerGroups().countOffsetBytes(),
                 newBytes - currentBytes);
     }
 
     public static void checkMembership(Metadata metadata, String groupName, GroupMembership membership) {
-        GroupMembership current = metadata.findGroupMembership(groupName);
+        GroupMembership current = metadata.getConsumerGroups().findMembership(groupName);
         checkTotal(
                 "the members of all consumer groups",
                 MAX_MEMBERSHIP_BYTES,
-                metadata.countMembershipBytes(),
+                metadata.getConsumerGroups().countMembershipBytes(),
                 GroupMemberships.estimateBytes(membership)
                         - (current == null ? 0 : GroupMemberships.estimateBytes(current)));
     }

@@ -281,7 +281,7 @@ final class ShardLossRecovery {
     private void rewindConsumerGroups(ShardInfo shard, List<TopicInfo> topics) {
         Set<Integer> topicIds = topics.stream().map(TopicInfo::id).collect(Collectors.toSet());
         Map<Integer, Map<Integer, Long>> endOffsetsByTopicId = new HashMap<>();
-        for (GroupOffsets group : List.copyOf(metadata.getConsumerGroups())) {
+        for (GroupOffsets group : List.copyOf(metadata.getConsumerGroups().listOffsets())) {
             List<ConsumerOffset> rewound = new ArrayList<>();
             for (ConsumerOffset committed : group.offsets()) {
                 Long endOffset = topicIds.contains(committed.topicId())

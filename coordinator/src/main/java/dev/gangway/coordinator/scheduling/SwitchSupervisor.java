@@ -10,6 +10,7 @@ import dev.gangway.coordinator.lifecycle.JobSwitches;
 import dev.gangway.coordinator.lifecycle.JobTransitions;
 import dev.gangway.coordinator.lifecycle.StageBootstraps;
 import dev.gangway.coordinator.membership.Membership;
+import dev.gangway.coordinator.metadata.BootstrapProgress;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Fence;
 import dev.gangway.coordinator.metadata.Job;
@@ -259,7 +260,7 @@ public final class SwitchSupervisor {
     private boolean isBootstrapAlmostComplete(Job job) {
         long watermark = job.findCommittedEpoch().watermark();
         return store.getProposed().listBootstraps(job).stream()
-                .anyMatch(bootstrap -> bootstrap.findBootstrapEndWatermark() == Watermarks.MAX
+                .anyMatch(bootstrap -> BootstrapProgress.findEndWatermark(bootstrap) == Watermarks.MAX
                         && StageBootstraps.hasReached(bootstrap, watermark - 2 * MAX_BOOTSTRAP_LAG_MS)
                         && !StageBootstraps.hasReached(bootstrap, watermark));
     }
@@ -351,8 +352,8 @@ public final class SwitchSupervisor {
                 && bootstrap.findCommittedEpoch().epoch() > 0) {
             return transaction -> StageBootstraps.startStages(transaction, job, bootstrap, nowMs);
         } else if (StageBootstraps.hasStarted(bootstrap)
-                && bootstrap.findBootstrapEndWatermark() != Watermarks.MAX
-                && bootstrap.findRowWatermark() >= bootstrap.findBootstrapEndWatermark()) {
+                && BootstrapProgress.findEndWatermark(bootstrap) != Watermarks.MAX
+                && bootstrap.findRowWatermark() >= BootstrapProgress.findEndWatermark(bootstrap)) {
             return transaction -> FormerStages.retireBootstrappedStages(transaction, job, bootstrap, nowMs);
         } else if (copies.stream().anyMatch(copy -> copy.state() == JobState.RUNNING)
                 && bootstrap.state() == JobState.RUNNING

@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.shard;
 
+import dev.gangway.coordinator.metadata.BootstrapProgress;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.protocol.cluster.RetentionPin;
@@ -31,8 +32,8 @@ public final class RetentionPins {
         if (!mayReadAgain
                 && job.listAllStages().stream()
                         .filter(JobDefinition.Stage::bootstrapping)
-                        .allMatch(stage ->
-                                job.definition().parentId() != 0 || Job.findBootstrap(bootstraps, stage) != null)) {
+                        .allMatch(stage -> job.definition().parentId() != 0
+                                || BootstrapProgress.findBootstrap(bootstraps, stage) != null)) {
             job.findCommittedEpoch()
                     .checkpoints()
                     .forEach(checkpoint -> offsets[checkpoint.partition()] = checkpoint.offset());

@@ -3,6 +3,7 @@ package dev.gangway.coordinator.status;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.gangway.coordinator.metadata.BootstrapProgress;
 import dev.gangway.coordinator.metadata.Fence;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
@@ -95,7 +96,7 @@ final class JobCoverage {
                                 + formatTime(job.progress().visibleWatermark())
                                 + ", because the job ended before that stage had caught up"));
             } else if (stage.bootstrapping()) {
-                long bootstrappedMs = Job.findBootstrappedWatermark(bootstraps, stage);
+                long bootstrappedMs = BootstrapProgress.findBootstrappedWatermark(bootstraps, stage);
                 limits.add(new JobStatus.Coverage(
                         topic,
                         watermark,
@@ -112,7 +113,7 @@ final class JobCoverage {
                         "the " + (stage.isRetired() ? "corrections" : "rows") + " of "
                                 + end.window().outputTopic() + " up to window_end " + formatTime(end.endMs())
                                 + " are being computed from retained input, by its former definition; that has reached "
-                                + formatTime(Job.findBootstrappedWatermark(bootstraps, stage))));
+                                + formatTime(BootstrapProgress.findBootstrappedWatermark(bootstraps, stage))));
             }
         }
         Fence.Switch pending = job.fence().pendingSwitch();

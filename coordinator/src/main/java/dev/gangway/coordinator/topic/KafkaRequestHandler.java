@@ -209,7 +209,7 @@ public final class KafkaRequestHandler {
         }
         GroupOffsets update = new GroupOffsets(request.consumerGroup(), clock.getWallClockMs(), request.offsets());
         checkSize(update.name(), () -> SizeLimits.checkOffsets(store.getProposed(), update));
-        GroupOffsets stored = store.getProposed().findConsumerGroup(update.name());
+        GroupOffsets stored = store.getProposed().getConsumerGroups().findOffsets(update.name());
         conflicts.admitCommit(request, stored != null && stored.isRewoundBy(update));
         return List.of(new Change.CommitOffsets(update));
     }
@@ -248,13 +248,13 @@ public final class KafkaRequestHandler {
     }
 
     private Reply fetchOffsets(NodeMessage.FetchOffsets request, long version) {
-        GroupOffsets group = store.getCommitted().findConsumerGroup(request.consumerGroup());
+        GroupOffsets group = store.getCommitted().getConsumerGroups().findOffsets(request.consumerGroup());
         return new Reply(
                 request.requestId(),
                 Reply.Status.OK,
                 "",
                 group == null ? List.of() : group.offsets(),
-                store.getCommitted().findGroupMembership(request.consumerGroup()),
+                store.getCommitted().getConsumerGroups().findMembership(request.consumerGroup()),
                 List.of(),
                 version,
                 0);
@@ -279,22 +279,24 @@ public final class KafkaRequestHandler {
 
     private Reply listGroups(NodeMessage.ListGroups request) {
         Metadata metadata = store.getCommitted();
-        List<GroupListing> groups = metadata.listGroupNames(request.previousName(), GroupListing.PAGE_SIZE).stream()
-                .map(name -> {
-                    GroupMembership membership = metadata.findGroupMembership(name);
-                    return new GroupListing(
-                            name, membership == null ? "" : membership.protocolType(), membership != null);
-                })
-                .toList();
+        List<GroupListing> groups =
+                metadata.getConsumerGroups().listGroupNames(request.previousName(), GroupListing.PAGE_SIZE).stream()
+                        .map(name -> {
+                            GroupMembership membership =
+                                    metadata.getConsumerGroups().findMembership(name);
+                            return new GroupListing(
+                                    name, membership == null ? "" : membership.protocolType(), membership != null);
+                        })
+                        .toList();
         return new Reply(request.requestId(), Reply.Status.OK, "", List.of(), null, groups, 0, 0);
     }
 
     private List<Change> deleteGroup(NodeMessage.DeleteGroup request) {
         String name = request.consumerGroup();
-        if (store.getProposed().findGroupMembership(name) != null) {
+        if (store.getProposed().getConsumerGroups().findMembership(name) != null) {
             throw new AdminException(Kind.CONFLICT, "group=" + name + " has members");
         }
-        if (store.getProposed().findConsumerGroup(name) == null) {
+        if (store.getProposed().getConsumerGroups().findOffsets(name) == null) {
             throw new AdminException(Kind.NOT_FOUND, "group=" + name + " does not exist");
         }
         conflicts.admitGroupDeletion(request.origin(), name);

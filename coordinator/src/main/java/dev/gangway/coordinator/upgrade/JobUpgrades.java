@@ -8,6 +8,7 @@ import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
+import dev.gangway.coordinator.metadata.LegacyJobs;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.Transaction;
@@ -57,12 +58,12 @@ public final class JobUpgrades {
         Job newestCopy = metadata.findNewestCopy(job);
         String rules = findMissingRules(newestCopy);
         Decoding decoding = job.spec().source().decoding();
-        if (rules != null || job.dependsOnFormerLoss()) {
+        if (rules != null || LegacyJobs.dependsOnFormerLoss(job)) {
             String cause = rules != null
                     ? "it needs the rules of releases 0.1.0 and 0.2.0 for " + rules
                     : "an earlier release continued it across a loss of input";
             // An uncommitted record that the job would have found late may be on time in the successor.
-            long maxStartMs = newestCopy.hasLegacyWatermark()
+            long maxStartMs = LegacyJobs.hasLegacyWatermark(newestCopy)
                     ? job.spec().buildRetention().subtractFrom(metadata.findCompleteWatermark(job))
                     : Watermarks.MAX;
             // The successor's shards are to be placed on all log nodes.
@@ -75,7 +76,7 @@ public final class JobUpgrades {
                     };
         } else if (decoding.legacyRules() && !decoding.rules().awaitsUpgrade()) {
             return transaction -> transaction.addChange(new Change.PutDecoding(jobId, decoding.clearLegacyRules()));
-        } else if (metadata.listBootstraps(job).stream().anyMatch(Job::hasLegacyWatermark)) {
+        } else if (metadata.listBootstraps(job).stream().anyMatch(LegacyJobs::hasLegacyWatermark)) {
             return transaction -> {
                 StageBootstraps.deleteBootstraps(transaction, job);
                 JobSwitches.fenceJob(transaction, job, job.fence().pendingSwitch(), "computing added stages again");
@@ -89,7 +90,7 @@ public final class JobUpgrades {
         JobSpec.Source source = job.spec().source();
         List<SourceCheckpoint> checkpoints = job.findCommittedEpoch().checkpoints();
         boolean isLegacy = source.decoding().legacyRules() && !checkpoints.isEmpty();
-        if (job.hasLegacyWatermark() || (isLegacy && source.mode() == JobSpec.Mode.BACKFILL)) {
+        if (LegacyJobs.hasLegacyWatermark(job) || (isLegacy && source.mode() == JobSpec.Mode.BACKFILL)) {
             return "the watermark of its stored input";
         } else if (!isLegacy) {
             return null;

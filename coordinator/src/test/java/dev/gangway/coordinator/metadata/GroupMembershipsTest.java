@@ -33,7 +33,7 @@ class GroupMembershipsTest {
         assertThat(groupCount).isGreaterThan(3 * 16_384);
         for (int index = 0; index < groupCount; index++) {
             SizeLimits.checkMembership(metadata, "group-" + index, MEMBERSHIP);
-            metadata.putGroupMembership("group-" + index, MEMBERSHIP);
+            metadata.getConsumerGroups().putMembership("group-" + index, MEMBERSHIP);
         }
         Metadata restored = new Metadata(
                 MetadataCodec.decodeValue(MetadataCodec.encodeValue(metadata.toSnapshot()), Snapshot.class));
@@ -41,7 +41,7 @@ class GroupMembershipsTest {
         assertThatThrownBy(() -> SizeLimits.checkMembership(restored, "new", MEMBERSHIP))
                 .hasMessageContaining("limit of 32 MiB");
         SizeLimits.checkMembership(restored, "group-0", MEMBERSHIP);
-        assertThat(restored.findGroupMembership("group-0"))
+        assertThat(restored.getConsumerGroups().findMembership("group-0"))
                 .usingRecursiveComparison()
                 .isEqualTo(MEMBERSHIP);
     }
@@ -61,8 +61,8 @@ class GroupMembershipsTest {
 
     @Test
     void removesAGroupWithoutMembers() {
-        metadata.putGroupMembership("group", MEMBERSHIP);
-        metadata.putGroupMembership("group", new GroupMembership(8, "consumer", "range", List.of()));
-        assertThat(metadata.findGroupMembership("group")).isNull();
+        metadata.getConsumerGroups().putMembership("group", MEMBERSHIP);
+        metadata.getConsumerGroups().putMembership("group", new GroupMembership(8, "consumer", "range", List.of()));
+        assertThat(metadata.getConsumerGroups().findMembership("group")).isNull();
     }
 }

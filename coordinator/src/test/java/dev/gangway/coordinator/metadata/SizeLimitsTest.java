@@ -20,14 +20,14 @@ class SizeLimitsTest {
         for (String name : List.of("first", "second")) {
             GroupOffsets group = new GroupOffsets(name, 0, offsets);
             SizeLimits.checkOffsets(metadata, group);
-            metadata.commitOffsets(group);
+            metadata.getConsumerGroups().commitOffsets(group);
         }
         GroupOffsets third = new GroupOffsets("third", 0, offsets);
         assertThatThrownBy(() -> SizeLimits.checkOffsets(metadata, third)).hasMessageContaining("limit of 64 MiB");
 
-        metadata.deleteConsumerGroup("first");
+        metadata.getConsumerGroups().deleteOffsets("first");
 
         SizeLimits.checkOffsets(metadata, third);
-        assertThat(metadata.countOffsetBytes()).isEqualTo(third.estimateBytes());
+        assertThat(metadata.getConsumerGroups().countOffsetBytes()).isEqualTo(third.estimateBytes());
     }
 }

@@ -1,7 +1,6 @@
 package dev.gangway.protocol.cluster;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
-import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.runtime.Address;
@@ -97,12 +96,7 @@ public record Deployment(
      * @param endWatermark no barrier exceeds it
      * @param bootstrap whether the attempt only bootstraps stages that an update has added to another job
      */
-    public record Bounds(
-            long readFromMs,
-            long startMs,
-            long checkUntilMs,
-            long endWatermark,
-            @JsonProperty("fill") boolean bootstrap) {
+    public record Bounds(long readFromMs, long startMs, long checkUntilMs, long endWatermark, boolean bootstrap) {
         public static final Bounds UNBOUNDED =
                 new Bounds(Long.MIN_VALUE, Watermarks.MIN, Watermarks.MIN, Watermarks.MAX, false);
     }

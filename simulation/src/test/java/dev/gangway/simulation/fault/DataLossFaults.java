@@ -62,7 +62,7 @@ final class DataLossFaults {
         this.cluster = cluster;
         simulator = cluster.getSimulator();
         random = simulator.getRandom();
-        approvalSession = new AdminSession(cluster, "consent");
+        approvalSession = new AdminSession(cluster, "approval");
         lastInitialShardId = cluster.refreshTopology().shards().stream()
                 .mapToInt(ShardInfo::id)
                 .max()
