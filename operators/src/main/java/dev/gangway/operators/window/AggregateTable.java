@@ -17,7 +17,7 @@ import java.util.List;
  */
 final class AggregateTable {
     private static final long NO_ROWS = Long.MIN_VALUE;
-    private static final int MAX_RETAINED_BYTES = 4 << 10;
+    private static final int MAX_RETAINED_BYTES = 16 << 10;
 
     /** The caller of {@link #applyEntry} sets its fields. */
     final Accumulator.Change change;
@@ -116,6 +116,11 @@ final class AggregateTable {
         rowWindowEnd = NO_ROWS;
         savedStart += savedResults.getLength();
         savedResults.clear();
+        // No memory account has the buffer, so one of a large slide is not kept.
+        if (savedResults.getArray().length > MAX_RETAINED_BYTES) {
+            savedResults = new ByteWriter(0);
+            savedReader.wrapArray(savedResults.getArray(), 0, 0);
+        }
     }
 
     private void saveResults(long[] words, int record) {
@@ -193,9 +198,7 @@ final class AggregateTable {
     }
 
     void releaseMemory() {
-        if (savedResults.getArray().length > MAX_RETAINED_BYTES) {
-            savedResults = new ByteWriter(0);
-        }
+
         for (Accumulator accumulator : accumulators) {
             accumulator.releaseMemory();
         }

@@ -244,6 +244,11 @@ public final class ExpressionParser {
     }
 
     private static Kind findFunction(String name, Object node) {
+        if (Arrays.stream(WindowRules.Function.values())
+                .anyMatch(function -> function.name().equalsIgnoreCase(name))) {
+            throw new IllegalArgumentException(
+                    "'" + node + "' belongs in aggregates; having reads an aggregate as NAME_SIZE, such as spent_60s");
+        }
         return Arrays.stream(Kind.values())
                 .filter(kind -> kind.isFunction()
                         && kind.name().equalsIgnoreCase(name.replaceFirst("(?i)^SUBSTR$", "SUBSTRING")))

@@ -65,7 +65,10 @@ final class YamlField {
             String childPath = path.isEmpty() ? name : path + "." + name;
             YamlField field = new YamlField(childPath, entry.getKeyNode(), entry.getValueNode(), linesByPath);
             if (!List.of(validNames).contains(name)) {
-                throw field.createFailure("unknown field; " + NameSuggestions.suggestName(name, List.of(validNames)));
+                throw field.createFailure("unknown field; "
+                        + (name.contains(")")
+                                ? "an expression with a comma needs quotes inside {...}"
+                                : NameSuggestions.suggestName(name, List.of(validNames))));
             }
             if (fields.put(name, field) != null) {
                 throw field.createFailure("duplicate field");

@@ -93,6 +93,8 @@ class WindowRulesParserTest {
             key: card_id, aggregates: [{name: count, function: count}]              | 'count_10s' is the name of another
             key: card_id, aggregates: [{name: a, function: median}]                 | unknown value 'median'
             key: card_id, aggregates: [{name: a, function: time_since_previous}]    | requires slide: 1ms
+            key: card_id, having: avg(amount) > 5                                   | belongs in aggregates
+            key: card_id, where: ROUND(amount, 1) > 5                               | needs quotes inside {...}
             key: card_id, having: amount > 5                                        | must be listed in include
             key: card_id, aggregates: [{name: a, function: sum}]                    | aggregates[0].field: missing
             key: card_id, aggregates: [{name: a, function: sum, field: status}]     | expected a number or a string

@@ -59,19 +59,26 @@ final class RuleShapes {
                         : new JobSpec.Deduplicate(
                                 "merchant_id", ids.retentionMs(), ids.outputTopic(), List.of(ids.keyField())),
                 job.windows().stream()
-                        .map(window -> addRules(window, Math.floorMod(variant + window.stageId(), VARIANT_COUNT)))
+                        .map(window -> addRules(window, variant + window.stageId()))
                         .toList());
     }
 
     /** The last two variants compare an event with earlier ones, which requires a row for each millisecond. */
-    private static JobSpec.Window addRules(JobSpec.Window window, int variant) {
+    private static JobSpec.Window addRules(JobSpec.Window window, long number) {
+        int variant = Math.floorMod(number, VARIANT_COUNT);
         if (variant < VARIANT_COUNT - 2) {
             return window.replaceRules(createRules(window, variant));
         }
         boolean selectsEvents = variant == VARIANT_COUNT - 1;
-        String having = selectsEvents
-                ? "payment.amount > mean_SIZE + spread_SIZE / 2 OR payment.status <> status_SIZE AND gap_SIZE < 50"
-                : "id_SIZE IS NULL OR amount_SIZE * 2 >= high_SIZE";
+        List<Aggregate> aggregates = EARLIER_AGGREGATES;
+        String having = "id_SIZE IS NULL OR amount_SIZE * 2 >= high_SIZE";
+        if (selectsEvents) {
+            // The corrections of a stage that has only sums start from its live totals.
+            boolean hasOnlySums = number / VARIANT_COUNT % 3 == 0;
+            aggregates = hasOnlySums ? BASELINE_AGGREGATES.subList(0, 2) : BASELINE_AGGREGATES;
+            having = "payment.amount > mean_SIZE + spread_SIZE / 2"
+                    + (hasOnlySums ? "" : " OR payment.status <> status_SIZE AND gap_SIZE < 50");
+        }
         return new JobSpec.Window(
                 window.stageId(),
                 window.keyField(),
@@ -83,7 +90,7 @@ final class RuleShapes {
                 new WindowRules(
                         List.of(),
                         null,
-                        selectsEvents ? BASELINE_AGGREGATES : EARLIER_AGGREGATES,
+                        aggregates,
                         parseHaving(window, having),
                         selectsEvents ? List.of("payment.amount", "payment.status") : List.of()));
     }
