@@ -45,7 +45,7 @@ The count, the sum and the sum of squares have 64, 128 and 192 bits, so they are
 entry in a window of 30 days. The cost is that only equal values of a hot key are combined.
 
 A row has four more decimal places than the values. Comparing that rounded average was the first idea, and is wrong: after 3, 3 and 4, the amount 10 exceeds `3 * 3.3333`. `having` gets the exact fraction.
-A root is exact if it is rational. An irrational one has no tie with a fraction, and `Moments` computes it with enough bits to be on the right side of any with a denominator of 63 bits.
+A root is exact if it is rational. An irrational one has no tie with a fraction, and `Moments` computes it with enough bits to be on the right side of any with a denominator of 62 bits.
 That takes `BigInteger`s for each row. Evaluating both bounds in longs first would avoid them, but is right only for a test that is monotone in the deviation; it was not built.
 
 ## Composite ids

@@ -9,7 +9,6 @@ import dev.gangway.protocol.job.WindowRules;
 import dev.gangway.simulation.client.AvroVersions;
 import dev.gangway.simulation.cluster.SimulatedSchemaRegistry;
 import dev.gangway.verifier.format.RegistrySchemas;
-import dev.gangway.verifier.job.Condition;
 import dev.gangway.verifier.job.Corrections;
 import dev.gangway.verifier.job.DurationHistory;
 import dev.gangway.verifier.job.Job;
@@ -17,6 +16,7 @@ import dev.gangway.verifier.job.JobHistory;
 import dev.gangway.verifier.job.JobReader;
 import dev.gangway.verifier.job.RowRange;
 import dev.gangway.verifier.job.Rules;
+import dev.gangway.verifier.job.SqlExpression;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -139,15 +139,15 @@ public record JobRun(
                 rules.computedKeys().stream()
                         .collect(Collectors.toMap(
                                 WindowRules.ComputedKey::name,
-                                key -> Condition.parseValue(key.value().formatSql()))));
+                                key -> SqlExpression.parseValue(key.value().formatSql()))));
     }
 
-    private static @Nullable Condition convertValue(@Nullable Expression value) {
-        return value == null ? null : Condition.parseValue(value.formatSql());
+    private static @Nullable SqlExpression convertValue(@Nullable Expression value) {
+        return value == null ? null : SqlExpression.parseValue(value.formatSql());
     }
 
-    private static Condition convertCondition(@Nullable Expression expression) {
-        return Condition.parseSql(expression == null ? null : expression.formatSql());
+    private static SqlExpression convertCondition(@Nullable Expression expression) {
+        return SqlExpression.parseCondition(expression == null ? null : expression.formatSql());
     }
 
     private JobHistory convertHistory() {

@@ -204,10 +204,10 @@ public final class JobReader {
             throw new IllegalArgumentException("the job file has no windows.sizes");
         }
         List<String> keyFields = new ArrayList<>();
-        Map<String, Condition> computedKeys = new TreeMap<>();
+        Map<String, SqlExpression> computedKeys = new TreeMap<>();
         for (String text : readTexts(window.path("key"))) {
             Matcher computed = COMPUTED_KEY.matcher(text);
-            Condition value = Condition.parseValue(text);
+            SqlExpression value = SqlExpression.parseValue(text);
             if (value.findField() == null && computed.matches()) {
                 computedKeys.put(computed.group(2), value);
                 keyFields.add(computed.group(2));
@@ -227,12 +227,12 @@ public final class JobReader {
                 requireText(window, "windows", "output"),
                 new Rules(
                         keyFields.subList(1, keyFields.size()),
-                        Condition.parseSql(window.path("where").asText(null)),
+                        SqlExpression.parseCondition(window.path("where").asText(null)),
                         window.path("aggregates")
                                 .valueStream()
                                 .map(aggregate -> readAggregate(aggregate, schema))
                                 .toList(),
-                        Condition.parseSql(window.path("having").asText(null)),
+                        SqlExpression.parseCondition(window.path("having").asText(null)),
                         readTexts(window.path("include")),
                         computedKeys));
     }
@@ -240,8 +240,8 @@ public final class JobReader {
     private static Rules.Aggregate readAggregate(JsonNode aggregate, @Nullable Schema schema) {
         Rules.Operation operation = Rules.Operation.valueOf(
                 requireText(aggregate, "windows.aggregates", "function").toUpperCase(Locale.ROOT));
-        Condition value = aggregate.has("field")
-                ? Condition.parseValue(aggregate.get("field").asText())
+        SqlExpression value = aggregate.has("field")
+                ? SqlExpression.parseValue(aggregate.get("field").asText())
                 : null;
 
         return new Rules.Aggregate(
@@ -249,7 +249,7 @@ public final class JobReader {
                         operation,
                         value,
                         aggregate.has("scale") ? aggregate.get("scale").asInt() : null,
-                        Condition.parseSql(aggregate.path("where").asText(null)),
+                        SqlExpression.parseCondition(aggregate.path("where").asText(null)),
                         readChoice(aggregate, "exclude_current", "false", "true"))
                 .applyDefaults(schema);
     }

@@ -74,7 +74,7 @@ public record RowFormat(
         return new Schema.Field(path.replace('.', '_'), type);
     }
 
-    private static Schema findKeyType(Schema input, String name, @Nullable Condition value) {
+    private static Schema findKeyType(Schema input, String name, @Nullable SqlExpression value) {
         return value == null ? Decoders.findFieldType(input, name) : value.yieldsText() ? STRING : LONG;
     }
 

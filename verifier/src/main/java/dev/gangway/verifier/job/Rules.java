@@ -12,13 +12,13 @@ import org.jspecify.annotations.Nullable;
 /** What a window stage does beyond counting every event by one key field. {@code computedKeys} has the parts of the key that are expressions. */
 public record Rules(
         List<String> extraKeyFields,
-        Condition where,
+        SqlExpression where,
         List<Aggregate> aggregates,
-        Condition having,
+        SqlExpression having,
         List<String> includedFields,
-        Map<String, Condition> computedKeys) {
+        Map<String, SqlExpression> computedKeys) {
     public static final Rules NONE =
-            new Rules(List.of(), Condition.ALWAYS, List.of(), Condition.ALWAYS, List.of(), Map.of());
+            new Rules(List.of(), SqlExpression.ALWAYS, List.of(), SqlExpression.ALWAYS, List.of(), Map.of());
 
     public enum Operation {
         COUNT,
@@ -40,9 +40,9 @@ public record Rules(
     public record Aggregate(
             String name,
             Operation operation,
-            @Nullable Condition value,
+            @Nullable SqlExpression value,
             @Nullable Integer scale,
-            Condition where,
+            SqlExpression where,
             boolean excludesCurrent) {
         /** Applies the defaults. {@code scale} and {@code excludesCurrent} are those of the job file. */
         public Aggregate applyDefaults(@Nullable Schema inputSchema) {
@@ -81,7 +81,8 @@ public record Rules(
 
     /** Has only the parts of the key. */
     Rules retainKey() {
-        return new Rules(extraKeyFields, Condition.ALWAYS, List.of(), Condition.ALWAYS, List.of(), computedKeys);
+        return new Rules(
+                extraKeyFields, SqlExpression.ALWAYS, List.of(), SqlExpression.ALWAYS, List.of(), computedKeys);
     }
 
     /** The included fields that {@code having} reads. With any, a correction has the included fields. */

@@ -5,10 +5,10 @@ import dev.gangway.verifier.format.KeyHash;
 import dev.gangway.verifier.format.Ratio;
 import dev.gangway.verifier.format.RecordDecoder;
 import dev.gangway.verifier.format.Scalars;
-import dev.gangway.verifier.job.Condition;
 import dev.gangway.verifier.job.Job;
 import dev.gangway.verifier.job.RowFormat;
 import dev.gangway.verifier.job.Rules;
+import dev.gangway.verifier.job.SqlExpression;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -149,10 +149,10 @@ final class RuleInput {
         for (int index = 0; index < rules.aggregates().size(); index++, bit <<= 1) {
             Rules.Aggregate aggregate = rules.aggregates().get(index);
             boolean isRead = applyCondition(aggregate.where(), entry, start);
-            Condition expression = aggregate.value();
+            SqlExpression expression = aggregate.value();
             long value = isRead ? 1 : NO_VALUE;
             if (isRead && expression != null) {
-                Condition.Result result = expression.evaluateCondition(decoder::getValue);
+                SqlExpression.Result result = expression.evaluateExpression(decoder::getValue);
                 value = encodeValue(aggregate, result.value(), timeMs);
                 entry[start + PROBLEMS] |=
                         result.hasUnusableValue() || (value == NO_VALUE && result.value() != null) ? bit : 0;
@@ -167,8 +167,8 @@ final class RuleInput {
         if (!havingFields.isEmpty()) {
             List<@Nullable Object> values = readIncludedFields(decoder, havingFields);
             entry[start + HAVING_HASH] = valueTable.addValues(values, timeMs);
-            Condition.Result result = rules.having()
-                    .evaluateCondition(name -> havingFields.contains(name)
+            SqlExpression.Result result = rules.having()
+                    .evaluateExpression(name -> havingFields.contains(name)
                             ? values.get(havingFields.indexOf(name))
                             : textResultNames.contains(name) ? "1" : BigDecimal.ONE);
             entry[start + PROBLEMS] |= result.readsUnusableValue() ? conditionBit : 0;
@@ -176,8 +176,8 @@ final class RuleInput {
         return hashKey(keyParts);
     }
 
-    private boolean applyCondition(Condition condition, long[] entry, int start) {
-        Condition.Result result = condition.evaluateCondition(decoder::getValue);
+    private boolean applyCondition(SqlExpression condition, long[] entry, int start) {
+        SqlExpression.Result result = condition.evaluateExpression(decoder::getValue);
         entry[start + PROBLEMS] |= result.hasUnusableValue() ? conditionBit : 0;
         return result.isSatisfied();
     }
@@ -187,9 +187,9 @@ final class RuleInput {
         long missingParts = 0;
         int byteCount = 0;
         for (int index = 0; index < keyParts.length; index++) {
-            Condition expression = window.rules().computedKeys().get(keyNames.get(index));
+            SqlExpression expression = window.rules().computedKeys().get(keyNames.get(index));
             if (expression != null) {
-                Condition.Result result = expression.evaluateCondition(decoder::getValue);
+                SqlExpression.Result result = expression.evaluateExpression(decoder::getValue);
                 keyParts[index].setFromResult(result.value());
                 entry[start + PROBLEMS] |= result.hasUnusableValue() ? 1L << index : 0;
             }

@@ -17,7 +17,7 @@ public final class Moments {
 
     /**
      * The root of an integer N that is no square differs from a fraction with the denominator k by more than 1 / (3 k^2 root). So with
-     * this many more fraction bits than it has integer bits, it compares as the exact root does, for every k below 2^63.
+     * this many more fraction bits than it has integer bits, it compares as the exact root does, for every k below 2^62.
      */
     private static final int GUARD_BITS = 128;
 

@@ -32,8 +32,8 @@ import net.sf.jsqlparser.schema.Column;
 import org.jspecify.annotations.Nullable;
 
 /** A SQL condition or value, evaluated exactly on {@link Scalars}. Null stands for unknown. Thread-safe. */
-public final class Condition {
-    public static final Condition ALWAYS = new Condition("TRUE", new Literal("true"), List.of());
+public final class SqlExpression {
+    public static final SqlExpression ALWAYS = new SqlExpression("TRUE", new Literal("true"), List.of());
 
     /** A truth value is the string {@code true} or {@code false}, like a boolean field. */
     private interface Term {
@@ -96,23 +96,23 @@ public final class Condition {
     private final Term root;
     private final List<String> fieldNames;
 
-    private Condition(String sql, Term root, List<String> fieldNames) {
+    private SqlExpression(String sql, Term root, List<String> fieldNames) {
         this.sql = sql;
         this.root = root;
         this.fieldNames = fieldNames;
     }
 
     /** Returns {@link #ALWAYS} for null. */
-    public static Condition parseSql(@Nullable String sql) {
+    public static SqlExpression parseCondition(@Nullable String sql) {
         List<String> fieldNames = new ArrayList<>();
-        return sql == null ? ALWAYS : new Condition(sql, compileTruth(parseNode(sql), fieldNames), fieldNames);
+        return sql == null ? ALWAYS : new SqlExpression(sql, compileTruth(parseNode(sql), fieldNames), fieldNames);
     }
 
     /** Parses the text of a key or of an aggregate's field. Without an operator, all of it is the name of a field. */
-    public static Condition parseValue(String sql) {
+    public static SqlExpression parseValue(String sql) {
         List<String> fieldNames = new ArrayList<>();
         boolean hasOperator = sql.matches("(?s)(-|.*\\s-|.*[+*/%(`]).*");
-        return new Condition(
+        return new SqlExpression(
                 sql, hasOperator ? compileTerm(parseNode(sql), fieldNames) : compileField(sql, fieldNames), fieldNames);
     }
 
@@ -139,10 +139,10 @@ public final class Condition {
     }
 
     public boolean isSatisfied(Function<String, @Nullable Object> fields) {
-        return evaluateCondition(fields).isSatisfied();
+        return evaluateExpression(fields).isSatisfied();
     }
 
-    public Result evaluateCondition(Function<String, @Nullable Object> fields) {
+    public Result evaluateExpression(Function<String, @Nullable Object> fields) {
         return root.evaluateTerm(fields);
     }
 
