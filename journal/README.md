@@ -152,6 +152,7 @@ The [manual](../README.md) describes the present.
 - [release-0.2.0-hosts](measurements/release-0.2.0-hosts.md): Measurements up to release 0.2.0: several hosts.
 - [release-0.2.0-one-host](measurements/release-0.2.0-one-host.md): Measurements up to release 0.2.0: one host and peers.
 - [release-0.2.0-operators](measurements/release-0.2.0-operators.md): Measurements up to release 0.2.0: the operators.
+- [weeks](measurements/weeks.md): Soak runs of release 0.6.0, and the counters that could overflow.
 - [release-0.2.0-soak](measurements/release-0.2.0-soak.md): Measurements up to release 0.2.0: soak runs.
 - [recovery-on-one-host](measurements/recovery-on-one-host.md): Stalls, restores and drains at 50 and 150 workers, and where their time goes.
 - [several-hosts](measurements/several-hosts.md): What several hosts showed.

@@ -8,11 +8,9 @@ import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulation.check.OutputCheck;
 import dev.gangway.simulation.client.ModelProducer;
 import dev.gangway.simulation.scenario.Choices;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /**
  * One job outlives every relative time of 32 bits: 2^31 ms are 25 days, and 2^32 ms are 50. Each round has traffic and a fault.
@@ -44,29 +42,10 @@ class WeeksTest {
             fixture.simulator.skipTime(Duration.ofDays(4));
             fixture.awaitJobProgress();
         }
-        checkRows();
-    }
 
-    /** It prints the heap and the disk of each day. Both include the state, and the heap includes the clients' history. */
-    @Test
-    @EnabledIfSystemProperty(named = "gangway.simulatedDays", matches = "\\d+")
-    void rowsAreExactAfterWeeksOfContinuousOperation() {
-        fixture.submitJob(spec);
-        for (int day = 1; day <= Integer.getInteger("gangway.simulatedDays"); day++) {
-            for (int round = 0; round < 4; round++) {
-                runRound();
-                fixture.simulator.runFor(Duration.ofHours(6));
-            }
-            System.gc();
-            System.out.printf(
-                    "day=%d epoch=%d restart_count=%d heap_bytes=%d log_disk_bytes=%d%n",
-                    day,
-                    fixture.getJob(RecoveryFixture.JOB).committedEpoch(),
-                    fixture.getJob(RecoveryFixture.JOB).restartCount(),
-                    ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed(),
-                    fixture.getLogNode(0).getDisk().getUsedBytes());
-        }
-        checkRows();
+        assertThat(fixture.getJob(RecoveryFixture.JOB).state()).isEqualTo(JobState.RUNNING);
+        assertThat(fixture.history.listRecords(COUNTS_TOPIC)).isNotEmpty();
+        new OutputCheck(spec, fixture.history).checkRecount();
     }
 
     private void runRound() {
@@ -88,11 +67,5 @@ class WeeksTest {
         fixture.awaitReplication();
         // The topics retain their records for one day.
         fixture.verifyRecords();
-    }
-
-    private void checkRows() {
-        assertThat(fixture.getJob(RecoveryFixture.JOB).state()).isEqualTo(JobState.RUNNING);
-        assertThat(fixture.history.listRecords(COUNTS_TOPIC)).isNotEmpty();
-        new OutputCheck(spec, fixture.history).checkRecount();
     }
 }

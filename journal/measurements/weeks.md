@@ -1,0 +1,38 @@
+# Running for weeks
+
+## Problem
+
+In a steady run of 23 minutes, the heap after young collections grew linearly: from 200 to 324 MiB in a worker, and from 31 to 104 in the active coordinator. No run had been longer than two hours,
+and none had crossed a limit of 32 bits.
+
+SOAK
+
+## Counters
+
+The source was searched for narrowing casts, packed fields, and `int` fields that only grow. Rates are for 2M events/s in 150 partitions. No counter overflows in four weeks.
+
+| counter | width | reaches its limit after | then | checked by |
+|---|---|---|---|---|
+| offsets | 64 bits; 50 in the canonical order, 46 in the verifier | 2^31 in 1.9 days; 2^50 in 17 years and 2^46 in 407 days, if one partition has all events | the verifier reports an error | the seeds below |
+| a producer's sequence | 31 bits | 1.9 days for a single producer | wraps, as in Kafka | `ProducerTest` |
+| positions in a shard | 64 bits | 2^32 in 90 s at 50 MB/s | | the soak |
+| positions of ids | 35 bits, relative | hours to days, by the number of key groups | the index takes a new base | `IdSetTest` |
+| relative times of window entries and step counts | 32 bits | 25 days | a new chunk or base | `WeeksTest`, `LongStateTest` |
+| a silence in a fault report | 27 bits | 37 hours | saturates, far above every timeout | reading only |
+| epochs | 64 bits | 2^31 in 248 days at 100/s | | reading only: 0 means "none", so they cannot start high |
+| attempts, leader epochs, topology versions | 64 bits; 35 for a leader epoch in a term; 31 in Kafka's metadata | 68 years at 1/s | Kafka's value saturates | the seeds below |
+| elections within a leader epoch | 28 bits | 8 years at 1/s | | reading only |
+| evicted producers of a shard | a Bloom filter of 2^18 bits that is never cleared | 19% false positives after 56,000 producers | such a producer may start at any sequence, as in Kafka | reading only |
+
+In a temporary copy, every partition began at offset 2^31 - 40 through the offset floor, and attempts, topology versions and leader epochs began at most 8 below 2^31.
+Seeds 1 to 40 passed, with 797 faults and 858,899 records.
+
+## Simulated weeks
+
+`WeeksTest` runs 15 rounds of traffic with a kill, and advances all clocks by four days after each. Its ids and window last 26 days, and its first nodes never restart. The rows equal the recount.
+
+| way to pass the time | outcome |
+|---|---|
+| simulate every second of an idle job | abandoned: 13 minutes of CPU did not finish the first day |
+| pause all hosts | 376 s for 60 days, since the models of Raft and of the consumers keep ticking |
+| **skip the time** | 16 s. It crosses 2^31 and 2^32 ms, but shows no growth that depends on the number of epochs |
