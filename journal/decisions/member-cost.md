@@ -34,7 +34,7 @@ After the changes a data loop of 150 had these shares, in percent: operators 41,
 | the first round's relays read the input | no. The busiest loop of 150 went from 75 to 128 ms/s at 100 ms barriers, and the median from 38 to 32 |
 | common ticks, 20 ms barriers under load, changelogs on the same barriers | no |
 | sections by destination; fewer lambdas, streams and timers; waits reported only in a stall | together, 25 workers with C1: 1.96 to 1.39 times the operators' time outside them |
-| half as many data loops in a local cluster | the third and fourth rows. Restores and backlogs were not timed |
+| half as many data loops in a local cluster | the third and fourth rows. [Reverted](../measurements/main-job-on-one-host.md#data-loops), since it lengthened the P99 |
 | coordinators without C2 | their compilers had taken 0.12 to 0.27 cores. The steady state after many minutes was not compared |
 | standbys read every 4 s instead of 2 | no |
 

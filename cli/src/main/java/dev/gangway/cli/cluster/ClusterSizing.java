@@ -31,15 +31,15 @@ record ClusterSizing(ClusterSettings settings, HostResources host) {
     private static final String C1_ONLY_OPTION = "-XX:TieredStopAtLevel=1";
 
     /**
-     * Data loops get a quarter of the cores; the log, the coordinators and the clients need the rest. Each further loop adds
-     * messages to every barrier.
+     * Data loops get half of the cores; the log, the coordinators and the clients need the rest. Fewer loops would save
+     * messages, but lengthen the P99. See journal/measurements/main-job-on-one-host.md.
      */
     int countDataLoops() {
         if (settings.dataLoopCount() != null) {
             return settings.dataLoopCount();
         }
         int maximum = Math.min(settings.slotsPerWorker(), ClusterLayout.countPortsPerWorker(settings) - 1);
-        return (int) clampValue(host.coreCount() / 4 / settings.workerCount(), 1, maximum);
+        return (int) clampValue(host.coreCount() / 2 / settings.workerCount(), 1, maximum);
     }
 
     long computeHeapBytes(NodeRole role) {

@@ -1,0 +1,97 @@
+# The main job on one host
+
+All runs are on otherwise idle 32-core AMD EPYC guests with 128 GiB, whose memory was touched beforehand. Three log nodes share one virtual disk, or `/dev/shm`:
+
+```sh
+benchmarks/run --checkout CHECKOUT --workers N --rate RATE --seconds 36 --warm-up 16 --drain 3 --recount none [--data-parent /dev/shm] [--ramp 6]
+```
+
+Rates above 1M/s have a ramp of 5 or 6 s. Latencies are in ms, for the slowest topic. CPU is in µs per event, of workers, log and coordinators.
+Unless a section says otherwise, a figure is **one run** without a recount, of a development version between 0.5.0 and 0.6.0. Guests differ by about 10% in CPU time.
+
+## The disk limits the rate to 1M/s
+
+Single runs had suggested that the 20 ms barriers and their simultaneous syncs had raised the P99 from 227 to 1,242 ms. **That guess was wrong.**
+Both versions are fast for 20 to 28 s, and then their syncs take 100 to 470 ms. These four runs were recounted: exact, with no late record.
+
+| 1M/s on the disk | P99 | highest one-second P99 in each 5 s, after the first | MB/s |
+|---|---|---|---|
+| 8 workers, 0.5.0 | 422 | 120, 120, 122, 114, 226, 482 | 486 |
+| 8 workers | 418 | 151, 130, 126, 435, 469, 461 | 458 |
+| 150 workers, 0.5.0 | 2,269 | 220, 191, 189, 517, 1,580, 2,757 | 458 |
+| 150 workers, with 2 cores of steal | 1,488 | 415, 242, 275, 253, 1,075, 1,709 | 448 |
+
+Nine writers that append and sync reach 2 GB/s for the first 10 to 16 GB, and then 450 to 490 MB/s. Overwrites of 2 GB reach 2.4 GB/s again, so the burst is probably the host's page cache.
+Three replicas write about 465 bytes per event, so this disk cannot carry 2M/s at any CPU cost. At 0.65M/s for 60 s, the P99 was 133, and the input floor's 79.
+
+## Rates in memory
+
+| workers, events/s | version | P50 | P99 | floor's P99 | CPU |
+|---|---|---|---|---|---|
+| 8, 1.5M | 0.5.0 | 95 | 116 | 69 | 3.60, 2.56, 0.36 |
+| 8, 2M | 0.5.0 | 113 | 156 | 79 | 3.28, 2.11, 0.28 |
+| 8, 2M | two loops each; two runs | 118, 120 | 171, 187 | 88 | 2.72, 1.59, 0.12 |
+| 150, 1.5M | 0.5.0 | 169 | 230 | 92 | 7.05, 2.62, 0.33 |
+| 150, 2M | default | 251 | 440 | 148 | 4.99, 1.71, 0.15 |
+| 150, 2M | 100 ms barriers | 262 | 425 | 139 | 4.74, 1.63, 0.15 |
+| 150, 2M | workers kept off 8 CPUs | 264 | 473 | 150 | 4.98, 1.70, 0.16 |
+| 150, 2M | workers under `SCHED_BATCH` | 247 | 363 | 140 | 4.97, 1.65, 0.15 |
+| 150, 2M | an I/O thread in each log node | 217 | 362 | 130 | 5.12, 1.86, 0.15 |
+
+So the highest rate with a P99 under 250 ms has **not doubled**: 0.5.0 already has 2M/s on 8 workers, and 1.5M/s on 150.
+At 2M/s on 150 workers, each log node's loop runs for 70% of the time and waits for a CPU for 23%, although nine cores idle. The clients take nine cores.
+Those runs still improve at their end, to 347 to 368 ms by default and 274 to 321 with the I/O thread. Two others fell behind, with 1.4 and 2.7 cores of steal.
+**Wrong guess:** that the workers' wake-ups displace the log's loops. Neither scheduling change halved that wait.
+
+## Data loops
+
+A local cluster had given its loops a quarter of the cores. It gives them half again, since latency comes before CPU.
+
+| 8 workers in memory | P99, one loop each | two loops | workers' CPU, one loop | two loops |
+|---|---|---|---|---|
+| 1M/s | 123, 129, 134, 144, 152 | 117 | 2.5 to 3.0 | 3.08 |
+| 2M/s | 229, 234 | 171, 171, 187 | 2.5, 2.6 | 2.7 to 2.8 |
+
+## The path of a row
+
+`--trace` on 8 workers with one loop each, at 1M/s in memory:
+
+| barriers | paths | disorder | barrier | hold | input | decode to windows | append | total |
+|---|---|---|---|---|---|---|---|---|
+| 20 ms | median | 50 | 10 | 20 | 5 | 9 | 5 | 99 |
+| 20 ms | slowest 1% | 50 | 15 | 23 | 16 | 19 | 11 | 132 |
+| 10 ms | median | 50 | 5 | 20 | 4 | 5 | 3 | 87 |
+| 10 ms | slowest 1% | 50 | 6 | 22 | 10 | 16 | 8 | 112 |
+
+Barriers of 10 ms gain 12 to 20 ms, of which 11 are also in the floor, and cost 0.43 µs. The interval stays at 20 ms. Overlapping the input's commit with the first shuffle would gain at most 5 ms in the median.
+At 375K events/s per loop, the slowest paths are in deduplication: 40 to 55 ms every 7 s, and once 157 ms. The cause is not known.
+
+A `--topic-retention` of seconds distorts the P99 of a short run. The log then erases records in its segments, and the first erasure stopped a loop for 130 ms, with 66 class loads and 14 deoptimizations.
+
+## Low rates
+
+| 20K/s | storage | P50 | P99 | the tail |
+|---|---|---|---|---|
+| `--append-time`, 3 workers, 12 partitions | memory | 13 | 54 | 21 to 24 before one stall of the log |
+| the same, for 60 s | disk | 17 | 75 | the erasure, and syncs of 44 ms |
+| `--append-time`, 3 workers, 150 partitions | disk | 15 | 84 | 23 to 28 before one stall |
+| with `event_time`, 8 workers, 150 partitions | memory | 93 | 265 | the hold of a steady producer, up to 200 ms |
+
+These four had such a retention. In the last, a producer has a record for a partition every 30 ms, so a position that falls back to the median of its latest records would explain the hold.
+
+## Peers on 8 cores
+
+The engine and one log node or broker have 8 cores, with the data in memory:
+
+```sh
+benchmarks/run --engine-cores 0-7 --tool-cores 8-19 --parallelism 4 --partitions 8 --log-nodes 1 --coordinators 1 --seconds 50 --ramp 12 --warm-up 30 --drain 2 --data-parent /dev/shm ...
+```
+
+| engine and its options | events/s | P99 | workers' CPU |
+|---|---|---|---|
+| `--engine jet-incremental --workers 2` | 250K, 450K, 700K | 185, 193, 185 | 14.8, 9.5, 7.3 |
+| `--engine spark-real-time --workers 1 --partitions 4 --load-options='--hot-merchant-share 0'` | 60K | 112 | 73.9 |
+| `--workers 1 --cluster-options='--data-loops 4 --worker-heap 16g --jvm-option=-XX:+AlwaysPreTouch'` | 1.5M; two runs | 302, 210 | 1.9, 1.8 |
+| the same | 2.4M | falls behind at 2.08M/s | 1.5 |
+
+Neither peer's limit was reached. Gangway's four loops sustain at most about twice Jet's rate, at a quarter of its CPU time per event.
