@@ -1,0 +1,50 @@
+# What a restart of a large group waits for
+
+## Problem
+
+A killed worker stalled rows for 1.5 s on 50 and on 150 workers of one host, and a paused one for 1.6 s. The targets are 0.5 s and 1 s. After all workers were killed, rows took 10.7 s from their registration, against 5 s.
+The coordinator's phases added up to 0.7 s less than the stall, since `first commit` can end before any new row.
+
+## Roofline
+
+With no computation and links of 1 to 3 ms, the simulated group of 24 members commits again 72 ms after the decision to restart. A pause adds its timeout of 600 ms.
+At 2M events/s on 150 workers, a member replays about 0.3 s of its 13K events/s, which is 12 ms of CPU time. A promoted standby indexes 1M ids in about 30 ms, or counts 200K window entries in about 30 ms.
+So a kill needs about 200 ms, and a pause 800.
+
+## The trace
+
+Each member printed the time of each step of its first barriers. Cells are the median and the last member, in ms after the fault. These are single runs at 667K events/s on 32 quiet cores, with the log in memory, before any change below.
+
+| | base epoch | prepared | started | ids restored | first shuffle | deduplicated | windows | past the fault | durable | stall |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 50 workers, first kill | -300 | 125, 185 | 192, 205 | 150, 168 | **396, 416** | 404, 532 | 557, 606 | 657, 705 | 760, 851 | 949 |
+| second kill | -320 | 74, 104 | 120, 137 | 108, 138 | 185, 204 | 193, 225 | 240, 252 | 299, 337 | 329, 367 | 392 |
+| pause | -320 | 588, 636 | 642, 648 | 621, 632 | 716, 729 | 719, 749 | 798, 825 | 858, 904 | 884, 929 | 962 |
+| 8 workers, kill | -217 | 60, 66 | 82, 84 | 66, 80 | 115, 117 | 120, 130 | 174, 191 | 252, 254 | 269, 282 | 298 |
+| all 8 killed, with about 17M ids | -220 | 1,816, 1,833 | 1,847, 1,871 | 2,663, 2,889 | 2,635, 2,677 | 3,111, 3,466 | 3,858, 3,920 | 4,289, 4,311 | 4,326, 4,363 | 4,625 |
+
+The same group takes 949 ms or 392 ms. The first kill also changed the cell size from 8 to 7. Relays were chosen by index, so nearly all input went to members whose source code had only run in the warm-up.
+That run does not separate new relays from the restart's own cold code.
+
+## Decisions
+
+| change | reason | gain by itself |
+|---|---|---|
+| relays are [ranked by a hash of their address](member-cost.md) | a loss shifts the cells, but few relays | not measured by itself |
+| standbys build their index when the owner has been silent for two thirds of its timeout (`PrepareTakeover`) | the group is stalled then, and its loops are idle | the promotion's 30 to 140 ms, after a pause or a cut (computed from [standby-state](standby-state.md)) |
+| a member that restores all its ids releases one barrier until that is committed (`BarrierPacer.deferBacklog`) | decoding has priority, so the backlog ran ahead of the restore. A reader of 12 members could decode 384 MiB first | decoding was 0.9 of the data loops' 4.6 s until the first rows, in one profile of 4 workers |
+| the coordinator logs how a restart caught up (`CatchUpTrace`) | the phases end too early, and name no worker | |
+
+A false suspicion costs the memory of those indexes until the copies are dropped. So nothing is indexed if most workers are suspect.
+
+## Wrong guesses
+
+- **That the base epoch was 640 ms old.** It is 300 ms behind the fault, of which 100 are the usual latency. The replay is one barrier, about 100 ms.
+- **That standbys which follow every 4 s delay a restart.** Their ids are restored before the last member has started.
+- **That the first restart loads many classes.** A worker loads 3. The coordinator loads about 30 before it sends the new attempt, in 30 ms on a busy host.
+
+## Not built
+
+- **Members in a fixed order**, so that no cell shifts. With ranked relays on 150 hosts, about 40% of the losses change no other reader, and with that order about 70% would (computed).
+- **A handover of a log leader without `retry_timeout`.** Steady producers already need none. For others, the hold could end once every refused batch has reached the new leader, which needs evidence from all nodes.
+  The drained node's end would still count as refusing batches for 10 s, so a rolling restart would gain nothing until that has evidence too.
