@@ -21,7 +21,7 @@ Each member printed the time of each step of its first barriers. Cells are the m
 | second kill | -320 | 74, 104 | 120, 137 | 108, 138 | 185, 204 | 193, 225 | 240, 252 | 299, 337 | 329, 367 | 392 |
 | pause | -320 | 588, 636 | 642, 648 | 621, 632 | 716, 729 | 719, 749 | 798, 825 | 858, 904 | 884, 929 | 962 |
 | 8 workers, kill | -217 | 60, 66 | 82, 84 | 66, 80 | 115, 117 | 120, 130 | 174, 191 | 252, 254 | 269, 282 | 298 |
-| all 8 killed, with about 17M ids | -220 | 1,816, 1,833 | 1,847, 1,871 | 2,663, 2,889 | 2,635, 2,677 | 3,111, 3,466 | 3,858, 3,920 | 4,289, 4,311 | 4,326, 4,363 | 4,625 |
+| all 8 killed, with about 16M ids | -220 | 1,816, 1,833 | 1,847, 1,871 | 2,663, 2,889 | 2,635, 2,677 | 3,111, 3,466 | 3,858, 3,920 | 4,289, 4,311 | 4,326, 4,363 | 4,625 |
 
 The same group takes 949 ms or 392 ms. The first kill also changed the cell size from 8 to 7. Relays were chosen by index, so nearly all input went to members whose source code had only run in the warm-up.
 That run does not separate new relays from the restart's own cold code.
