@@ -67,6 +67,11 @@ final class BarrierPass {
         return isStarted && coldIds.areLookupsFinished();
     }
 
+    /** Whether a barrier has arrived that no pass has finished, and no read of cold ids is awaited. */
+    boolean isDue() {
+        return newestBarrier.isAfter(position) && !awaitsColdIds();
+    }
+
     boolean awaitsColdIds() {
         return isStarted ? !coldIds.areLookupsFinished() : !coldIds.mayStartPass();
     }

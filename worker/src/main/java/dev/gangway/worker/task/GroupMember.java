@@ -49,6 +49,9 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         CLOSED
     }
 
+    /** About a barrier's input of a reader at 2M events/s on 150 members. */
+    private static final int MAX_OVERTAKING_SLICES = 8;
+
     private final LoopServices services;
     private final MemoryAccount memory;
     private final Deployment deployment;
@@ -77,6 +80,9 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     private long advanceTimeNs;
     private long quantumNs;
     private boolean hasWork;
+
+    /** The slices of input that were decoded in a row while a pass was due. */
+    private int overtakingSliceCount;
 
     /** {@code reports} receives the messages for the coordinator. */
     public GroupMember(
@@ -400,8 +406,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         long nowNs = startNs;
         try {
             while (nowNs - startNs < quantumNs && state != State.CLOSED) {
-                // A barrier, and so the whole group, may be waiting for the input.
-                boolean decoded = source.decodeSlice();
+                boolean decoded = decodeSlice();
                 if (!decoded && !runOperatorSlice()) {
                     break;
                 }
@@ -413,6 +418,18 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         }
         meter.addBusyTime(nowNs - startNs);
         hasWork = nowNs - startNs >= quantumNs;
+    }
+
+    /**
+     * A barrier, and so the whole group, may be waiting for the input. But the group also waits for this member's passes, so
+     * a backlog delays them by only a few slices.
+     */
+    private boolean decodeSlice() {
+        if ((overtakingSliceCount >= MAX_OVERTAKING_SLICES && stages.hasDuePass()) || !source.decodeSlice()) {
+            return false;
+        }
+        overtakingSliceCount = stages.hasDuePass() ? overtakingSliceCount + 1 : 0;
+        return true;
     }
 
     /** Returns false if the quantum ends. */

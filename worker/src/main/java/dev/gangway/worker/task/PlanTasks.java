@@ -251,11 +251,8 @@ final class PlanTasks {
         if (corrections.hasGrantedTime() && corrections.runSlice()) {
             return Progress.CORRECTIONS;
         }
-        for (int round = rounds.size() - 1;
-                round >= 0 && !isRestoring() && context.getAppender().isWritable();
-                round--) {
-            if ((!hasNextRound(round) || context.getShuffle().isWritable(round + 1))
-                    && rounds.get(round).pass.prepareSlice()) {
+        for (int round = rounds.size() - 1; round >= 0; round--) {
+            if (canRunRound(round) && rounds.get(round).pass.prepareSlice()) {
                 return advanceRound(round);
             }
         }
@@ -266,6 +263,22 @@ final class PlanTasks {
             }
         }
         return corrections.runSlice() ? Progress.CORRECTIONS : Progress.NONE;
+    }
+
+    /** Whether {@link #runSlice} would work on a barrier. */
+    boolean hasDuePass() {
+        for (int round = 0; round < rounds.size(); round++) {
+            if (rounds.get(round).pass.isDue() && canRunRound(round)) {
+                return context.getAppender().canWriteRows();
+            }
+        }
+        return false;
+    }
+
+    private boolean canRunRound(int round) {
+        return !isRestoring()
+                && context.getAppender().isWritable()
+                && (!hasNextRound(round) || context.getShuffle().isWritable(round + 1));
     }
 
     private Progress advanceRound(int roundIndex) {
