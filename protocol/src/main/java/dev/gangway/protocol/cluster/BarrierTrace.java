@@ -1,5 +1,7 @@
 package dev.gangway.protocol.cluster;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+
 /**
  * The way of one barrier through one member.
  *
@@ -7,6 +9,7 @@ package dev.gangway.protocol.cluster;
  * @param stepDurationsUs one for each {@link EpochStep}
  */
 public record BarrierTrace(long watermarkLagMs, int[] stepDurationsUs) {
+    @JsonIgnore
     public long getFirstShuffleUs() {
         return stepDurationsUs[0];
     }

@@ -2,6 +2,7 @@ package dev.gangway.protocol.job;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.gangway.protocol.avro.AvroNames;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +34,7 @@ public record RowLayout(List<InputField> keyFields, List<Result> results, List<I
 
     /** {@code scale} is that of the aggregated values. */
     public record Result(String name, WindowRules.Function function, int scale, boolean isText) {
+        @JsonIgnore
         public boolean isNullable() {
             return function != WindowRules.Function.COUNT
                     && function != WindowRules.Function.COUNT_DISTINCT
@@ -40,15 +42,18 @@ public record RowLayout(List<InputField> keyFields, List<Result> results, List<I
         }
 
         /** Whether it has 128 bits, and not 64. */
+        @JsonIgnore
         public boolean isWide() {
             return function == WindowRules.Function.SUM || function.readsMoments();
         }
 
         /** Whether its Avro type is a decimal, and not a long or a string. */
+        @JsonIgnore
         public boolean isDecimal() {
             return isWide() || scale > 0;
         }
 
+        @JsonIgnore
         public int getRowScale() {
             return function.readsMoments() ? scale + EXTRA_SCALE : scale;
         }

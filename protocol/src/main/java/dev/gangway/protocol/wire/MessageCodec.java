@@ -72,6 +72,11 @@ public final class MessageCodec<M> {
         cborTypes.forEach(type -> cborWriters.put(type, new VersionedWriter(MAPPER.writerFor(type))));
     }
 
+    /** In the order of their type indexes. */
+    public List<Class<? extends M>> listTypes() {
+        return formats.stream().<Class<? extends M>>map(BinaryFormat::type).toList();
+    }
+
     /** Returns a new buffer, to which the caller may append a payload. */
     public ByteBuf encodeMessage(ByteBufAllocator allocator, M message) {
         return encodeMessage(allocator, message, 0);
