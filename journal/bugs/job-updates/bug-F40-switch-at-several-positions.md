@@ -14,3 +14,5 @@ previous definition until the fill has reached the time of the update, and is th
 the whole fill. A failed job must run its previous definition up to the switch, so removing a stage does not replace more memory.
 
 **Remaining.** Removing the stage is the documented remedy for a fill that has failed, so such a fill is not awaited. Its partitions end where it failed.
+
+**Superseded in 0.6.0.** No switch waits for a bootstrap any more: the stage stays in the definition as a [former stage](../../decisions/stage-definitions.md). The tests remain.

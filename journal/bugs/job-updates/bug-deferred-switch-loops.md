@@ -8,3 +8,5 @@ of the job's commit. With rows far ahead of the commit, both held, and no attemp
 **Fix.** Both decisions compare the fill with the commit, which cannot change between a fence and its confirmation.
 
 **Test.** `PendingRowsTest.resizeDuringAFillCompletesIfRowsAreFarAheadOfTheCommit`.
+
+**Superseded in 0.6.0.** No switch waits for a bootstrap any more: the stage stays in the definition as a [former stage](../../decisions/stage-definitions.md). The tests remain.

@@ -14,3 +14,5 @@ a position counts the rows of one time, so a replay must not add exception rows.
 **Cost.** The additional fill has its own copy of the ids until the switch, and the update takes effect only after its read-back.
 
 **Tests.** `PendingRowsTest.stageThatIsRemovedWhileItWaitsForAnotherFillWritesItsRowsUpToTheSwitch`, `RandomUpdatesTest`.
+
+**Superseded in 0.6.0.** No switch waits for a bootstrap any more: the stage stays in the definition as a [former stage](../../decisions/stage-definitions.md). The tests remain.

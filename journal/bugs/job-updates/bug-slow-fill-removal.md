@@ -11,3 +11,5 @@ otherwise unused fence, so the stored format is unchanged.
 
 **Tests.** `PendingRowsTest.removalOfAFillThatIsSlowerThanItsInputStallsNoOtherStage`. `secondRemovalDuringAFillKeepsTheRowsUpToItsOwnTime` and
 `stageThatSharesTheFillOfARemovedOneHasAllRows` guard the rows.
+
+**Superseded in 0.6.0.** No switch waits for a bootstrap any more: the stage stays in the definition as a [former stage](../../decisions/stage-definitions.md). The tests remain.

@@ -281,6 +281,6 @@ class RuleUpdateTest {
             base.simulator.runFor(Duration.ofMillis(200));
         }
 
-        assertThat(listFormerWindows()).hasSize(64);
+        assertThat(listFormerWindows()).hasSize(64).allMatch(former -> former.afterMs() > former.throughMs() - 1_000);
     }
 }

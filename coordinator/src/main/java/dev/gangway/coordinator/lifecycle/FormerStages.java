@@ -42,13 +42,16 @@ public final class FormerStages {
         for (JobSpec.Window window : running.spec().windows()) {
             Stage stage = requireNonNull(running.findStage(window.stageId()));
             JobSpec.Window update = next.spec().findWindow(window.stageId());
-            if (update == null && isReplacedWithoutRows(job, bootstraps, stage)) {
+            if (update == null && isReplacedWithoutRows(job, bootstraps, stage, window)) {
                 formerWindows.removeAll(next.spec().listFormerWindows(stage.stageId()));
             } else if (!window.equals(update)) {
                 // A job that has started again has the rows up to its start.
                 long endMs = stage.bootstrapping() ? watermark : Math.max(watermark, running.startMs());
-                formerWindows.add(
-                        new FormerWindow(window, window.findRowTime(stage.correctionsStart()), endMs, update == null));
+                long startMs = formerWindows.stream()
+                        .filter(former -> former.window().outputTopic().equals(window.outputTopic()))
+                        .mapToLong(FormerWindow::endMs)
+                        .reduce(window.findRowTime(stage.correctionsStart()), Math::max);
+                formerWindows.add(new FormerWindow(window, startMs, endMs, update == null));
                 if (update == null) {
                     stages.add(stage);
                 }
@@ -61,12 +64,11 @@ public final class FormerStages {
     }
 
     /** The next stage of the topic then writes its range. A rebuild deletes a bootstrap that may have written rows. */
-    private static boolean isReplacedWithoutRows(Job job, List<Job> bootstraps, Stage stage) {
+    private static boolean isReplacedWithoutRows(Job job, List<Job> bootstraps, Stage stage, JobSpec.Window window) {
         return stage.bootstrapping()
                 && BootstrapProgress.findBootstrap(bootstraps, stage) == null
                 && !job.definition().rebuilt()
-                && job.definition().listCurrentStages().stream()
-                        .anyMatch(other -> other.outputTopicId() == stage.outputTopicId());
+                && job.spec().findWindow(window.outputTopic()) != null;
     }
 
     /** Whether the pending switch ends a stage that answers lookups. */
@@ -141,7 +143,7 @@ public final class FormerStages {
                     return window.findRowTime(stage.correctionsStart()) >= endMs
                             || (bootstrap != null
                                     && bootstrap.state() == JobState.FAILED
-                                    && !job.spec().hasWindowTopic(window.outputTopic()))
+                                    && job.spec().findWindow(window.outputTopic()) == null)
                             || (stage.isRetired() && !mayBeCorrected(job.spec(), window, endMs, watermark));
                 })
                 .toList();

@@ -70,9 +70,7 @@ public final class JobSwitches {
         JobSpec spec = CorrectionTopics.defineTopic(
                 transaction, job.firstCopyId(), job.spec(), job.definition().outputShardIds());
         transaction.addChange(new Change.DefineJob(
-                job.id(),
-                job.definition().replaceStages(spec.retainMaxLateness(job.spec()), stage -> stage),
-                job.submittedAtMs()));
+                job.id(), job.definition().replaceSpec(spec.retainMaxLateness(job.spec())), job.submittedAtMs()));
         fenceJob(transaction, job, job.fence().pendingSwitch(), "adding the corrections topic");
     }
 
@@ -133,12 +131,11 @@ public final class JobSwitches {
         Decoding decoding = old.spec().source().decoding();
         long maxLeadMs = mayHaveAnswered(transaction.getMetadata(), job) ? LookupRoute.MAX_LEAD_MS : 0;
 
-        JobDefinition definition =
-                old.replaceStages(old.spec().completeSwitch(watermark, timeMs, maxLeadMs), stage -> stage);
+        JobDefinition definition = old.replaceSpec(old.spec().completeSwitch(watermark, timeMs, maxLeadMs));
         if (decoding.updates().awaitsLiveStart()) {
             long startMs = Math.max(watermark, old.startMs());
             definition = resolveFinalSwitch(definition, startMs)
-                    .replaceStages(suspendExpiry(definition.spec(), watermark, job.submittedAtMs()), stage -> stage)
+                    .replaceSpec(suspendExpiry(definition.spec(), watermark, job.submittedAtMs()))
                     .restartAt(startMs, old.mapChangelogIds());
         }
         if (!definition.equals(old)) {

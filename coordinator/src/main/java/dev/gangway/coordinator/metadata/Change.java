@@ -284,7 +284,7 @@ public sealed interface Change {
             SchemaRegistry registry =
                     requireNonNull(job.spec().source().decoding().registry());
             JobSpec spec = job.spec().replaceRegistry(registry.mergeAnswers(entries, removedIds, outputIds));
-            metadata.putJob(job.replaceDefinition(job.definition().replaceStages(spec, stage -> stage)));
+            metadata.putJob(job.replaceDefinition(job.definition().replaceSpec(spec)));
             if (!outputIds.isEmpty()
                     || entries.stream().anyMatch(entry -> registry.findWriterSchema(entry.id()) == null)) {
                 // Starts the attempts that wait for an output id, and renews the log nodes' backups of the job.
@@ -299,7 +299,7 @@ public sealed interface Change {
         public void applyTo(Metadata metadata) {
             Job job = metadata.getJob(jobId);
             metadata.putJob(job.replaceDefinition(
-                    job.definition().replaceStages(job.spec().replaceDecoding(decoding), stage -> stage)));
+                    job.definition().replaceSpec(job.spec().replaceDecoding(decoding))));
             // Starts the attempts that wait for the rules, and renews the log nodes' backups of the job.
             metadata.advanceTopologyVersion();
         }

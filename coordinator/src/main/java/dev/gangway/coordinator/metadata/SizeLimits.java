@@ -107,8 +107,7 @@ public final class SizeLimits {
         SchemaRegistry registry = definition.spec().source().decoding().registry();
         return registry == null
                 ? definition
-                : definition.replaceStages(
-                        definition.spec().replaceRegistry(registry.removeMissingIds()), stage -> stage);
+                : definition.replaceSpec(definition.spec().replaceRegistry(registry.removeMissingIds()));
     }
 
     private static long countMissingIdBytes(Metadata metadata) {

@@ -237,14 +237,7 @@ public final class Successors {
     /** A late record from the start on also corrects the earlier rows, which only the old topics have. */
     private static JobDefinition.Stage inheritCorrections(JobDefinition.Stage stage, Job predecessor) {
         JobDefinition.Stage old = requireNonNull(predecessor.definition().findStage(stage.stageId()));
-        return new JobDefinition.Stage(
-                stage.stageId(),
-                stage.outputTopicId(),
-                stage.changelogTopicId(),
-                stage.historyStart(),
-                Math.min(stage.historyStart(), old.correctionsStart()),
-                stage.historyMs(),
-                false);
+        return stage.replaceCorrectionsStart(old.correctionsStart());
     }
 
     private String chooseTopicName(String topic, int minNumber, Map<String, String> chosenNames) {

@@ -318,8 +318,8 @@ public final class SwitchSupervisor {
         List<Job> copies = store.getProposed().listCopies(job);
 
         if (bootstrap.state() == JobState.FAILED
-                && !bootstrap.spec().windows().stream()
-                        .allMatch(window -> job.spec().hasWindowTopic(window.outputTopic()))) {
+                && bootstrap.spec().windows().stream()
+                        .anyMatch(window -> job.spec().findWindow(window.outputTopic()) == null)) {
             // It continues once the removed stages are deleted.
             return null;
         }

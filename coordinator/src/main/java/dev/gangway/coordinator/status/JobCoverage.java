@@ -16,7 +16,6 @@ import dev.gangway.protocol.job.UpdateHistory;
 import dev.gangway.protocol.job.Watermarks;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -157,21 +156,14 @@ final class JobCoverage {
 
     /** Omits a definition that an update has replaced before its first window end. */
     private static List<JobStatus.FormerWindow> describeFormerWindows(JobSpec spec) {
-        List<JobStatus.FormerWindow> formerWindows = new ArrayList<>();
-        Map<String, Long> endsMsByTopic = new HashMap<>();
-        for (FormerWindow former : spec.formerWindows()) {
-            String topic = former.window().outputTopic();
-            long afterMs = Math.max(former.startMs(), endsMsByTopic.getOrDefault(topic, Watermarks.MIN));
-            if (afterMs < former.endMs()) {
-                formerWindows.add(
-                        new JobStatus.FormerWindow(afterMs, former.endMs(), WindowEntry.createEntry(former.window())));
-                endsMsByTopic.put(topic, former.endMs());
-            }
-        }
-        return formerWindows;
+        return spec.formerWindows().stream()
+                .filter(former -> former.startMs() < former.endMs())
+                .map(former -> new JobStatus.FormerWindow(
+                        former.startMs(), former.endMs(), WindowEntry.createEntry(former.window())))
+                .toList();
     }
 
-    /** Every stage that an update has added or resized has a higher id. A topic that was deleted since may be left out. */
+    /** Every stage that an update has added or replaced has a higher id. A topic that was deleted since may be left out. */
     private static long countSubmittedWindows(JobDefinition definition) {
         return Stream.concat(
                         definition.listCurrentStages().stream()

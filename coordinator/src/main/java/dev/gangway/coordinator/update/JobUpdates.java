@@ -102,13 +102,12 @@ public final class JobUpdates {
         List<JobSpec.Window> windows = new ArrayList<>();
         int lastStageId = job.lastStageId();
         for (JobSpec.Window update : updates) {
-            Optional<JobSpec.Window> old = job.spec().windows().stream()
-                    .filter(window -> window.outputTopic().equals(update.outputTopic()))
-                    .findFirst();
-            String prefix = "windows[" + windows.size() + "].";
-            old.ifPresent(window -> requireSameRowIdentity(prefix, window, update));
-            if (old.isPresent() && old.get().sharesStateWith(update)) {
-                windows.add(update.replaceStageId(old.get().stageId()));
+            JobSpec.Window old = job.spec().findWindow(update.outputTopic());
+            if (old != null) {
+                requireSameRowIdentity("windows[" + windows.size() + "].", old, update);
+            }
+            if (old != null && old.sharesStateWith(update)) {
+                windows.add(update.replaceStageId(old.stageId()));
             } else if (++lastStageId > JobSpec.MAX_STAGE_ID) {
                 throw new AdminException(
                         AdminError.Kind.INVALID,

@@ -132,7 +132,7 @@ public final class LiveContinuation {
     }
 
     private static Job replaceSpec(Job job, JobSpec spec) {
-        return job.replaceDefinition(job.definition().replaceStages(spec, stage -> stage));
+        return job.replaceDefinition(job.definition().replaceSpec(spec));
     }
 
     private static void requireContinuable(Metadata metadata, Job job, JobSpec spec) {

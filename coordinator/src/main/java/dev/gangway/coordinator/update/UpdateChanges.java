@@ -66,12 +66,12 @@ public final class UpdateChanges {
             changes.add("replace source.schema");
         }
         for (JobSpec.Window window : old.spec().windows()) {
-            if (!update.spec().hasWindowTopic(window.outputTopic())) {
+            if (update.spec().findWindow(window.outputTopic()) == null) {
                 changes.add("remove " + describeWindow(window) + "; the topic and its rows stay");
             }
         }
         for (JobSpec.Window window : update.spec().windows()) {
-            JobSpec.Window former = findWindow(old, window.outputTopic());
+            JobSpec.Window former = old.spec().findWindow(window.outputTopic());
             JobDefinition.Stage stage = requireNonNull(update.findStage(window.stageId()));
             if (former == null) {
                 changes.add("add " + describeWindow(window) + "; " + describeStart(old, stage));
@@ -109,13 +109,6 @@ public final class UpdateChanges {
     private static List<Schema.Field> listFields(JobSpec spec) {
         String schema = spec.source().schema();
         return schema == null ? List.of() : AvroSchemas.parseSchema(schema).getFields();
-    }
-
-    private static JobSpec.@Nullable Window findWindow(JobDefinition definition, String outputTopic) {
-        return definition.spec().windows().stream()
-                .filter(window -> window.outputTopic().equals(outputTopic))
-                .findFirst()
-                .orElse(null);
     }
 
     private static String describeDifference(JobSpec.Window old, JobSpec.Window update) {

@@ -6,7 +6,7 @@ import java.util.List;
  * A definition of a window stage that an update has replaced or removed. It defines the rows of its topic that follow those of
  * the previous definition, and their corrections. Definitions that differ only in {@code having} share a stage and its state.
  *
- * @param startMs its stage has no row up to this window end
+ * @param startMs it defines only later window ends
  * @param endMs the last window end that it defines
  * @param endsStage whether no later definition has its stage id
  */

@@ -342,8 +342,11 @@ public record JobSpec(
                 .orElse(null);
     }
 
-    public boolean hasWindowTopic(String topic) {
-        return windows.stream().anyMatch(window -> window.outputTopic().equals(topic));
+    public @Nullable Window findWindow(String outputTopic) {
+        return windows.stream()
+                .filter(window -> window.outputTopic().equals(outputTopic))
+                .findFirst()
+                .orElse(null);
     }
 
     /** The former definitions of one stage, oldest first. */
