@@ -7,6 +7,7 @@ import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.EventLoop;
+import dev.gangway.runtime.Network;
 import dev.gangway.runtime.inmemory.InMemoryNetwork;
 import dev.gangway.shuffle.Cells;
 import dev.gangway.shuffle.ShuffleTransport;
@@ -51,7 +52,6 @@ public final class SampleWarmUp {
     private @Nullable WarmUpRun run;
     private long deadlineNs;
     private long recordCount;
-    private long lookupAnswerCount;
     private boolean hasRealJob;
     private volatile boolean stopped;
 
@@ -104,11 +104,6 @@ public final class SampleWarmUp {
         return completion;
     }
 
-    /** Of the finished runs. Call it on the loop. */
-    long getLookupAnswerCount() {
-        return lookupAnswerCount;
-    }
-
     public boolean isStopped() {
         return stopped;
     }
@@ -124,32 +119,27 @@ public final class SampleWarmUp {
     }
 
     private void startNextRun() {
-        lookupAnswerCount += run == null ? 0 : run.countLookupAnswers();
         run = null;
         long remainingNs = deadlineNs - loop.getNanoTime();
         if (!stopped && remainingNs > 0) {
             Deployment deployment = SampleJobs.createDeployment(
                     job, new Deployment.CommittedEpoch(0, 0, Watermarks.MIN, List.of(), List.of()));
-            Environment environment = new Environment(loop, new InMemoryNetwork(loop, allocator));
-            run = new WarmUpRun(
-                    environment, createServices(environment, deployment), deployment, remainingNs, runRecordCount -> {
-                        recordCount += runRecordCount;
-                        startNextRun();
-                    });
+            run = new WarmUpRun(createServices(deployment), deployment, remainingNs, runRecordCount -> {
+                recordCount += runRecordCount;
+                startNextRun();
+            });
         } else if (stopped || hasRealJob) {
             stopped = true;
             completion.complete(recordCount);
         }
     }
 
-    private List<LoopServices> createServices(Environment environment, Deployment deployment) {
+    private List<LoopServices> createServices(Deployment deployment) {
+        Network network = new InMemoryNetwork(loop, allocator);
+        Environment environment = new Environment(loop, network);
         SampleInput input = new SampleInput(job, loop.getRandom(), loop.getCurrentTimeMs());
         SampleOutput output = new SampleOutput();
-        environment
-                .network()
-                .listen(
-                        SampleJobs.LOG_ADDRESS,
-                        connection -> new SampleLog(loop, connection, allocator, input, output));
+        network.listen(SampleJobs.LOG_ADDRESS, connection -> new SampleLog(loop, connection, allocator, input, output));
         long memberBytes = Math.min(memoryLimitBytes / deployment.members().size(), MAX_MEMBER_MEMORY_BYTES);
         return deployment.members().stream()
                 .map(member -> {

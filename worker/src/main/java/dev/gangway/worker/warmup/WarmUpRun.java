@@ -7,10 +7,7 @@ import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
-import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.EventLoop;
-import dev.gangway.worker.lookup.LookupFrames;
-import dev.gangway.worker.lookup.LookupResponder;
 import dev.gangway.worker.state.KeyGroupStore;
 import dev.gangway.worker.state.VersionedKeyGroup;
 import dev.gangway.worker.task.GroupMember;
@@ -38,7 +35,6 @@ final class WarmUpRun {
     private final EventLoop loop;
     private final List<Member> members = new ArrayList<>();
     private final JobSpec job;
-    private final SampleLookups lookups;
     private final Map<Integer, SourceCheckpoint> checkpointsByPartition = new TreeMap<>();
     private final List<EmitPosition> emitPositions = new ArrayList<>();
     private final LongConsumer completionListener;
@@ -59,23 +55,13 @@ final class WarmUpRun {
 
     /** Starts the run. {@code memberServices} has one element for each member of {@code deployment}. */
     WarmUpRun(
-            Environment environment,
-            List<LoopServices> memberServices,
-            Deployment deployment,
-            long timeoutNs,
-            LongConsumer completionListener) {
+            List<LoopServices> memberServices, Deployment deployment, long timeoutNs, LongConsumer completionListener) {
         this.completionListener = completionListener;
-        loop = environment.loop();
-        lookups = new SampleLookups(environment);
+        loop = memberServices.get(0).loop();
         job = deployment.spec();
         watermark = deployment.base().watermark();
         for (LoopServices services : memberServices) {
-            KeyGroupStore state = new KeyGroupStore(services.memory());
-            members.add(prepareMember(services, state, deployment, members.size()));
-            LookupResponder responder =
-                    new LookupResponder(environment, (jobId, id) -> finished ? null : state.findKeyGroup(id), () -> {});
-            services.transport().addProtocol(LookupFrames.PROTOCOL_ID, responder::acceptConnection);
-            services.scheduler().setQuantumListener(responder::answerWaitingQueries);
+            members.add(prepareMember(services, new KeyGroupStore(services.memory()), deployment, members.size()));
         }
         timeoutTimer = loop.scheduleTask(timeoutNs, this::finishRun);
         startAttempt(deployment);
@@ -92,7 +78,6 @@ final class WarmUpRun {
         attempt = deployment.attempt();
         durableWatermark = watermark;
         members.forEach(member -> member.tasks().start());
-        lookups.updateRoutes(deployment);
         prepareNextEpoch();
     }
 
@@ -123,15 +108,10 @@ final class WarmUpRun {
                         .sum();
     }
 
-    long countLookupAnswers() {
-        return lookups.getAnswerCount();
-    }
-
     void finishRun() {
         if (!finished) {
             finished = true;
             timeoutTimer.cancel();
-            lookups.close();
             for (Member member : members) {
                 member.tasks().close();
                 member.state().close();
@@ -177,6 +157,5 @@ final class WarmUpRun {
         durableWatermark = Watermarks.MAX;
         pendingReportCount = members.size();
         members.forEach(member -> member.tasks().prepareEpoch(request));
-        lookups.sendRequests();
     }
 }
