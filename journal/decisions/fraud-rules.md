@@ -81,6 +81,7 @@ took 1.2 to 1.6 s for 2,000 events, and 4.5 to 11.4 s for 2M. The slowest is the
 Relative to deduplication, the main job and the former rules are no slower. A comparison with a deviation costs about four times a plain `stddev`.
 
 The fifteen rules also ran as one job on three workers, with librdkafka, 1% late records and a worker's kill. The rows, 7,003 corrections and 18,173 lookup answers equalled the recount.
+An Avro job with the new aggregates, computed keys and a composite id took 1.56M events on two workers of 128 MiB. Its state fell from 133 to 52 MiB when it spilled, both workers were then killed, and its 357,809 rows were exact.
 
 ## Size
 

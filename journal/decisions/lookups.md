@@ -103,6 +103,25 @@ runs, but each of those had more waiting, so their gain by itself is not establi
 Produce, then read, at 20K events/s without `event_time`, 320 times a second on 3 workers: P50 17 ms, and P99 75, 40 and 68 ms against a target of 30. The rows' own P99 was 38 to 61 ms in those phases, and 26 ms before them.
 The cause is not known; the topics' retention of 10 s began to delete at that time. Two runs without it, on three busy cores, gave 35 and 40 ms. Every answer included its event once.
 
+### Pauses
+
+One worker ran the main job at 62,500 events/s, its share in the runs above, beside 1,000 lookups/s on one connection. Each lookup was compared with the worker's safepoint log, in three phases of 15 s:
+
+| share of the time in pauses | median and longest pause, ms | P99, ms | P99 without the lookups that met a pause | of the slowest 150, met a pause |
+|---|---|---|---|---|
+| 1.1% | 3.4, 7.2 | 17.2 | 12.3 | 86 |
+| 1.3% | 3.1, 14.3 | 11.5 | 9.0 | 93 |
+| 0.7% | 3.3, 6.5 | 7.1 | 6.4 | 44 |
+
+So one worker pauses for about 1% of the time with hardly any lookups, and a lookup passes two. That alone puts the P99 at about a pause's length, whatever a lookup allocates. The rest of the tail is not attributed: all
+processes shared two cores that were 97% busy. The deciding run is `benchmarks/lookups` on a quiet host with a young generation that no phase fills.
+
+### Warm-up
+
+The commit "Add lookups to the worker's warm-up" ran a private router and responders in the warm-up, without the Redis handlers, and the next commit removed it. `redis-benchmark` with 4 connections measured a new
+worker's first 3,000 lookups, twice for each build, on two busy cores. Their P99 was 6.6 and 6.1 ms with it, and 7.5 and 5.1 without; the slowest took 37 and 23 ms, and 32 and 23. Both builds then doubled their rate.
+So the router and the responder are not the cold code that matters. The 82 to 112 ms above also include a Java client's own first seconds. A warm-up through the socket and the Redis handlers was not tried.
+
 ## Checks
 
 Every simulation seed looks up keys at all workers, also at those that are cut off, and the recount compares each answer. `LookupTest` has a test for each trap above. Each failed with its mechanism disabled: the
