@@ -31,12 +31,14 @@ The [manual](../README.md) describes the present.
 - [operator-cpu](decisions/operator-cpu.md): The changes that cut the operators' CPU time by 23%, and those that did not. **Partly superseded** by [window-state](decisions/window-state.md): entries hold keys again.
 - [window-state](decisions/window-state.md): Window counts are in hash slots, and entries are copies of changelog batches. It gained less than its prototype.
 - [event-path](decisions/event-path.md): One store of held records for each stage, an id index without rebuilds, and why the path to a unique row still takes three to four times its floor.
+- [operator-batches](decisions/operator-batches.md): Expiry by address, joined changelog batches, bulk restores of ids, and why columns from decoding to rows were not built.
 - [memory-accounting](decisions/memory-accounting.md): A tree of accounts per data loop counts memory at each allocation.
 - [job-isolation](decisions/job-isolation.md): Scheduling keeps one job's backlog from delaying another on the same data loop.
 - [idle-jobs](decisions/idle-jobs.md): An idle job makes long fetches, and the coordinator wakes its members.
 - [window-rules](decisions/window-rules.md): `JobPlan` alone connects stages, and window stages have rules and aggregates.
 - [fraud-rules](decisions/fraud-rules.md): Expressions are exact fractions, and an event is compared with the events before its millisecond.
 - [corrections](decisions/corrections.md): Rows stay final, and a corrections topic makes them exact after late records.
+- [correction-cost](decisions/correction-cost.md): A run reads only the edges of its windows, and keeps them for the next one.
 - [corrections-checks](decisions/corrections-checks.md): The life of the corrections topic, and the checks that share no code with the engine.
 - [lookups](decisions/lookups.md): Lookups read the owner's window state, and stay exact and in order through restarts and updates.
 

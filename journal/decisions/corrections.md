@@ -55,6 +55,8 @@ later rounds' events in a replay, a history scan that ends early, a shorter scan
 
 ## Measurements
 
+These precede [the cache and the edges](correction-cost.md).
+
 The example job with 2 workers, 1 log node, 32 key groups for each stage and `max_out_of_orderness: 200ms`, under `gangway load` at 40,000 events/s. After 65 s a librdkafka producer added
 1,000 events/s that were 10 s old, a fifth of them for the hot merchant. So every key group read 70 s of changelog in every round. A librdkafka consumer read 2 of the 32 partitions.
 **Nodes and clients shared 4 cores of a busy VM, and used about 3.3 of them.** Each line is one run; the cells are the ranges over its periods of 5 s, in ms.

@@ -71,7 +71,9 @@ A backfill writes large batches, so the estimate's 140 bytes per batch are compu
 earlier, and restores slow. And ids are kept as long as the window, since all changelogs share their shards. Rewriting old window entries into large chunks, as ids are, and giving ids their own
 shards would leave about 0.5 TB per replica.
 
-The second limit is corrections: a run reads the key group's whole window, 80M entries here. A run now covers all lagging rounds, so the lag is bounded, but it would be hours.
+Since [batches are joined](operator-batches.md#changelog-batches), their headers take about 40% less at this rate (computed).
+
+The second limit was corrections, and [remains](correction-cost.md) for aggregates that are no sums: a run reads the key group's whole window, 80M entries here. A run now covers all lagging rounds, so the lag is bounded, but it would be hours.
 
 ## Wrong guesses
 

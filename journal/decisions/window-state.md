@@ -1,5 +1,7 @@
 # Window state: totals in slots, entries as changelog bytes
 
+Status: keys with a record now [expire by address](operator-batches.md#expiry-by-address), and changelog batches are joined.
+
 ## Problem
 
 The window stages were half of the operators' CPU time. Their entries held record addresses, so an event took an index slot, a record, a reference count, two expiries and a
