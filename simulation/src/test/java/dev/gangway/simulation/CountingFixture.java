@@ -1,5 +1,7 @@
 package dev.gangway.simulation;
 
+import dev.gangway.runtime.Permissions;
+import dev.gangway.worker.lookup.LookupRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -103,6 +105,16 @@ final class CountingFixture {
 
     JobStatus updateJob(JobSpec spec) {
         return base.callAdmin((service, requestId) -> service.updateJob(new AdminRequest.UpdateJob(requestId, spec)));
+    }
+
+    /** Makes the cluster one that has served a lookup. */
+    void requestLookup() {
+        var server = base.cluster.getLookupEndpoint(base.cluster.getWorkers().get(0));
+        var request = new LookupRequest(List.of(new LookupRequest.StageKey("unknown", new byte[] {'1'})));
+        server.loop()
+                .executeTask(() ->
+                        server.service().openSession(Permissions.ALL).submitRequest(request, answers -> {}, error -> {}));
+        base.runForSeconds(1);
     }
 
     List<String> planUpdate(JobSpec spec) {

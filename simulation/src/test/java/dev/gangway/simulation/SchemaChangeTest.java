@@ -1,5 +1,6 @@
 package dev.gangway.simulation;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static dev.gangway.simulation.CountingFixture.createWindow;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -115,9 +116,12 @@ class SchemaChangeTest {
 
     /** Every second record has the field, also before the change, when it is malformed. A replay must agree. */
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void appendedFieldGivesEachRecordOneRow(boolean altersTopic) {
+    @CsvSource({"true,false", "false,false", "true,true", "false,true"})
+    void appendedFieldGivesEachRecordOneRow(boolean altersTopic, boolean servesLookups) {
         fixture.submitJob(createJob(SCHEMA));
+        if (servesLookups) {
+            fixture.requestLookup();
+        }
         AtomicLong eventCount = new AtomicLong();
         fixture.startSending(() -> sendEvent(eventCount.get(), eventCount.getAndIncrement() % 2 == 1));
         base.runForSeconds(3);

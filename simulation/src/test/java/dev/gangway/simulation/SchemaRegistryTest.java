@@ -641,6 +641,34 @@ class SchemaRegistryTest {
         assertThat(readField("chained", "id")).isEqualTo(sentIds);
     }
 
+    /** The commands then wait for the records that keep the former schemas, also while the writer is suspended. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void updatesOfAClusterWithLookupsApplyToRecordsAfterTheirCommands(boolean suspendsWriter) {
+        JobSpec writer = createWriter(createEnumSchema("POS"));
+        fixture.submitJob(writer);
+        fixture.submitJob(createReader(createEnumSchema("POS")));
+        sendEvent(createEnumSchema("POS"));
+        base.runForSeconds(15);
+        fixture.requestLookup();
+        if (suspendsWriter) {
+            base.callAdmin((service, id) -> service.suspendJob(new AdminRequest.ChangeJob(id, writer.name())));
+        }
+        String extended = createEnumSchema("POS", "ATM");
+        fixture.updateJob(createReader(extended));
+        long startMs = fixture.getTimeMs();
+        fixture.updateJob(createWriter(extended));
+        assertThat(fixture.getTimeMs() - startMs).isBetween(6_000L, 7_000L);
+        eventAgeMs = 8_000;
+        sendEvent(extended);
+        if (suspendsWriter) {
+            base.callAdmin((service, id) -> service.resumeJob(new AdminRequest.ChangeJob(id, writer.name())));
+        }
+        base.runForSeconds(15);
+
+        assertThat(readField("chained", "id")).isEqualTo(sentIds);
+    }
+
     @Test
     void readerRepeatsADeniedRequestForARowWithAnOldTimestamp() {
         fixture.submitJob(createWriter(VERSION_1));

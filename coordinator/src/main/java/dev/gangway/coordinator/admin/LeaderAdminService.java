@@ -249,8 +249,11 @@ public final class LeaderAdminService implements AdminService {
     }
 
     private boolean awaitsSchema(Job job) {
-        return !SchemaDelays.hasDelayEnded(
-                store.getCommitted(), job, membership.estimateLogTimeMs().orElse(0));
+        // The wall clock may be wrong, so it ends only the delays of earlier commands.
+        long timeMs = membership
+                .estimateLogTimeMs()
+                .orElse(membership.estimateLogTimeOrWallClockMs() - PendingResults.TIMEOUT_MS);
+        return !SchemaDelays.hasDelayEnded(store.getCommitted(), job, timeMs);
     }
 
     @Override

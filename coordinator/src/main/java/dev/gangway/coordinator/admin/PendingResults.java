@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 /** The administrative commands that wait for a commit, or for a job or topic to become ready. */
 final class PendingResults {
     private static final int MAX_PENDING_COUNT = 256;
-    private static final long TIMEOUT_MS = 120_000;
+    static final long TIMEOUT_MS = 120_000;
 
     private record Pending<T>(CompletableFuture<T> future, Supplier<Optional<T>> result, long deadlineMs) {}
 

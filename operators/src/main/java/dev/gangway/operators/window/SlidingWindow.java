@@ -137,7 +137,7 @@ final class SlidingWindow {
                 } else {
                     cursor.loadBlock(prefetchTime);
                 }
-                totals.prefetchExpiry(cursor.block, cursor.getArray(), sizeIndex);
+                totals.prefetcher.prefetchExpiry(cursor.block, cursor.getArray(), sizeIndex);
             }
             expireBlock(cursor, toTime, 1 << sizeIndex);
         }
@@ -147,7 +147,7 @@ final class SlidingWindow {
     private void loadBlock(WindowLog.Cursor cursor, long toTime) {
         if (cursor.isBlockConsumed()) {
             cursor.loadBlock(toTime);
-            totals.prefetchAddition(cursor.block, cursor.getArray());
+            totals.prefetcher.prefetchAddition(cursor.block, cursor.getArray());
         }
     }
 
@@ -165,7 +165,7 @@ final class SlidingWindow {
     private void expireLateEntries(int sizeIndex) {
         long windowStart = horizon - sizes.sizesMs[sizeIndex];
         lateEntries.visitSums(earliestLateTimes[sizeIndex], windowStart, (block, array, eventTime) -> {
-            totals.prefetchExpiry(block, array, sizeIndex);
+            totals.prefetcher.prefetchExpiry(block, array, sizeIndex);
             for (int index = 0; index < block.entryCount; index++) {
                 long count = block.increments[index];
                 totals.removeEntry(

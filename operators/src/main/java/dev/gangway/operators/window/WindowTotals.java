@@ -27,6 +27,8 @@ final class WindowTotals {
     /** See {@link Accumulator.Change#valueAddresses}. */
     final int[] valueAddresses;
 
+    final TotalsPrefetcher prefetcher;
+
     private final WindowScratch scratch = WindowScratch.getCurrent();
     private final int sizeCount;
     private final int largestCountField;
@@ -47,6 +49,7 @@ final class WindowTotals {
         valueAddresses = aggregates == null ? new int[0] : aggregates.change.valueAddresses;
         inlineTable = new KeyTable(sizeCount, records, memory);
         recordIndex = new KeyTable(0, records, memory);
+        prefetcher = new TotalsPrefetcher(inlineTable, recordIndex, records, aggregates, largestCountField);
     }
 
     boolean inlinesKeys() {
@@ -77,92 +80,6 @@ final class WindowTotals {
         if (aggregates != null) {
             aggregates.change.minEventTime = eventTime;
         }
-    }
-
-    /** Loads what adding or undoing the entries of {@code block} will update. */
-    void prefetchAddition(EntryBlock block, byte[] array) {
-        prefetchInlineKeys(block);
-        if (block.recordCount > 0) {
-            int addressCount = findAddresses(block);
-            records.prefetchRecords(scratch.prefetchTargets, addressCount);
-            if (aggregates != null) {
-                aggregates.prefetchWords(scratch.prefetchTargets, addressCount);
-                aggregates.prefetchValues(block, array, false);
-            }
-        }
-    }
-
-    /** Loads what removing the entries of {@code block} from one size will update. */
-    void prefetchExpiry(EntryBlock block, byte[] array, int sizeIndex) {
-        prefetchInlineKeys(block);
-        if (block.recordCount == 0) {
-            return;
-        }
-        int[] addresses = scratch.prefetchTargets;
-        int addressCount = findAddresses(block);
-        boolean isLargest = 1 + sizeIndex == largestCountField;
-        records.prefetchFields(addresses, addressCount, 0, Math.max(1 + sizeIndex, largestCountField));
-        if (aggregates != null) {
-            aggregates.prefetchExpiry(addresses, addressCount, sizeIndex, isLargest);
-        }
-        if (block.hasAddresses) {
-            int emptiedCount = readSlotWords(block);
-            recordIndex.prefetchSlots(scratch.prefetchWords, isLargest ? emptiedCount : 0);
-        }
-        if (aggregates != null) {
-            aggregates.prefetchValues(block, array, isLargest);
-        }
-    }
-
-    private void prefetchInlineKeys(EntryBlock block) {
-        if (block.recordCount == 0) {
-            inlineTable.prefetchSlots(block.keyWords, block.entryCount);
-        } else if (block.recordCount < block.entryCount) {
-            inlineTable.prefetchSlots(scratch.prefetchWords, selectWords(block, true));
-        }
-    }
-
-    /** Copies the inline words of {@code block}, or the others, to {@link WindowScratch#prefetchWords}. Returns their number. */
-    private int selectWords(EntryBlock block, boolean selectsInline) {
-        int count = 0;
-        for (int index = 0; index < block.entryCount; index++) {
-            scratch.prefetchWords[count] = block.keyWords[index];
-            count += KeyWords.isInline(block.keyWords[index]) == selectsInline ? 1 : 0;
-        }
-        return count;
-    }
-
-    /** Leaves the likely addresses of the records of {@code block} in {@link WindowScratch#prefetchTargets}. Returns their number. */
-    private int findAddresses(EntryBlock block) {
-        long[] words = scratch.prefetchWords;
-        int count = selectWords(block, false);
-        if (!block.hasAddresses) {
-            recordIndex.prefetchSlots(words, count);
-            return recordIndex.findCandidates(words, count);
-        }
-        for (int index = 0; index < count; index++) {
-            scratch.prefetchTargets[index] = KeyWords.getAddress(words[index]);
-        }
-        return count;
-    }
-
-    /**
-     * Completes the words of {@code block} that have only an address. Copies those of the keys with one event to {@link
-     * WindowScratch#prefetchWords}, and returns their number.
-     */
-    private int readSlotWords(EntryBlock block) {
-        int count = 0;
-        for (int index = 0; index < block.entryCount; index++) {
-            if (!KeyWords.isInline(block.keyWords[index])) {
-                int address = KeyWords.getAddress(block.keyWords[index]);
-                long[] words = records.getWords(address);
-                int offset = RecordPages.getOffset(address);
-                block.keyWords[index] = words[offset];
-                scratch.prefetchWords[count] = words[offset];
-                count += (int) ((words[offset + largestCountField] - 2) >>> (Long.SIZE - 1));
-            }
-        }
-        return count;
     }
 
     /**
@@ -224,7 +141,7 @@ final class WindowTotals {
         }
     }
 
-    /** Like {@link #removeEntry}, for an on-time entry of a block that {@link #prefetchExpiry} has had. */
+    /** Like {@link #removeEntry}, for an on-time entry of a block that {@link TotalsPrefetcher#prefetchExpiry} has had. */
     void expireEntry(EntryBlock block, int index, byte[] array, int sizeMask) {
         long word = block.keyWords[index];
         long eventCount = Increments.getOnTimeCount(block.increments[index]);
