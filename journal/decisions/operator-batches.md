@@ -87,3 +87,22 @@ A value's id of 16 bytes is left out, and put back in place before its row is wr
 ## Malformed records
 
 Reusing the encoded reason and detail of an exception row took a malformed record from 982, 987, 947 to 816, 830, 804.
+
+## Expiry in one loop
+
+A block with only inline keys now expires in one loop of the table, without size masks. The two window stages took 567, 570, 568 and then 545, 548, 539 with C2; with C1 there was no change.
+Writing the home slot's formula and the probe into that loop by hand gained nothing more.
+
+A barrier's CPU time has no spike from a resize. At 250K and 300K events/s on one loop, the slowest of 3,500 barriers after the first 10 s took 12.5 ms, against a median of 5 to 6. It includes the end of a merchant slide, which takes 3 to 4 ms.
+
+## `job run`
+
+10M rows of `card-velocity` as JSON Lines, on three shared cores. Its CPU time, 31 to 40 s, varied more between runs than any change gained, so these are shares of the profile. DuckDB took 33 s of CPU time in one run, with its output in memory-backed files.
+
+| change | share before and after |
+|---|---|
+| an integer is converted while it is scanned, not parsed again | JSON to Avro: 9.2% and 6.6% |
+| each field of a row keeps its last text; not kept | Avro to JSON: 9.9% and 9.7% |
+| line feeds are counted in words; not kept | 1.6% and 1.1% |
+
+The window state has 26% and the compiler 12%, and no method has over 4%. Writing count rows as JSON at once would save up to a tenth, and was not built.

@@ -1,7 +1,5 @@
 package dev.gangway.simulation;
 
-import dev.gangway.runtime.Permissions;
-import dev.gangway.worker.lookup.LookupRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,10 +10,12 @@ import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
+import dev.gangway.runtime.Permissions;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulation.client.History;
 import dev.gangway.simulation.client.ModelConsumers;
 import dev.gangway.verifier.recount.LogRecord;
+import dev.gangway.worker.lookup.LookupRequest;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -112,8 +112,9 @@ final class CountingFixture {
         var server = base.cluster.getLookupEndpoint(base.cluster.getWorkers().get(0));
         var request = new LookupRequest(List.of(new LookupRequest.StageKey("unknown", new byte[] {'1'})));
         server.loop()
-                .executeTask(() ->
-                        server.service().openSession(Permissions.ALL).submitRequest(request, answers -> {}, error -> {}));
+                .executeTask(() -> server.service()
+                        .openSession(Permissions.ALL)
+                        .submitRequest(request, answers -> {}, error -> {}));
         base.runForSeconds(1);
     }
 

@@ -1,6 +1,5 @@
 package dev.gangway.simulation;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static dev.gangway.simulation.CountingFixture.createWindow;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +18,7 @@ import java.util.stream.LongStream;
 import org.apache.avro.SchemaBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job and its input topic must agree on the Avro schema, which may gain optional fields. */

@@ -41,6 +41,7 @@ public final class JsonAvroEncoder {
         /** The index of the branch that is not null, in a union of it and null; otherwise -1. */
         final int branchIndex;
 
+        final boolean isLong;
         final AvroScalarWriter scalarWriter;
 
         /** Null unless the type is a record, and this is its first use or on a required path. */
@@ -57,6 +58,9 @@ public final class JsonAvroEncoder {
         int end;
         boolean hasEscapes;
 
+        /** The result of {@link JsonScanner#scanShortInteger} for a field that {@link #isLong}, and otherwise -1. */
+        long integer;
+
         Member(Schema.Field field, String pathPrefix) {
             this.field = field;
             path = pathPrefix + field.name();
@@ -66,6 +70,7 @@ public final class JsonAvroEncoder {
             boolean isOptional = type.isUnion() && type.getTypes().size() == 2 && type.isNullable();
             branchIndex = isOptional ? 1 - type.getIndexNamed("null") : -1;
             type = isOptional ? type.getTypes().get(branchIndex) : type;
+            isLong = type.getType() == Schema.Type.LONG;
             scalarWriter = AvroScalarWriter.createWriter(type);
             boolean isRequired = requiredPaths.stream().anyMatch(required -> (required + ".").startsWith(path + "."));
             children = type.getType() == Schema.Type.RECORD
@@ -179,7 +184,10 @@ public final class JsonAvroEncoder {
             Member member = fields[index];
             expectedIndex = index + 1;
             member.start = scanner.findNextOffset();
-            if (member.children == null || !scanner.consumeIfPresent('{')) {
+            member.integer = member.isLong ? scanner.scanShortInteger() : -1;
+            if (member.integer >= 0) {
+                member.hasEscapes = false;
+            } else if (member.children == null || !scanner.consumeIfPresent('{')) {
                 member.hasEscapes = scanner.scanValue(depth) == JsonScanner.Token.ESCAPED_STRING;
             } else if (!scanMembers(text, member.children, depth + 1)) {
                 return false;
@@ -226,6 +234,10 @@ public final class JsonAvroEncoder {
     private boolean tryWriteValue(byte[] text, Member member) {
         if (member.branchIndex >= 0) {
             output.writeZigzag(member.branchIndex);
+        }
+        if (member.integer >= 0) {
+            output.writeZigzag(member.integer);
+            return true;
         }
         return switch (text[member.start]) {
             case '{' -> member.children != null && writeMembers(text, member.children);

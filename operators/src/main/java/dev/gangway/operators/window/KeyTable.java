@@ -148,6 +148,25 @@ final class KeyTable {
         return index;
     }
 
+    /**
+     * Subtracts the on-time entries of {@code block} from {@code index} up to {@code toTime} from one field of their inline keys, and
+     * returns the index after them. With {@code removesEmpty}, a key is removed when that field is 0.
+     */
+    int subtractEntries(EntryBlock block, int index, long toTime, int field, boolean removesEmpty) {
+        long[] words = block.keyWords;
+        long[] increments = block.increments;
+        long[] times = block.times;
+        do {
+            long[] segment = getSegment(words[index]);
+            int slot = findExistingWord(segment, words[index]);
+            segment[slot + field] -= Increments.getOnTimeCount(increments[index]);
+            if (removesEmpty && segment[slot + field] == 0) {
+                removeSlot(segment, slot);
+            }
+        } while (times[++index] < toTime);
+        return index;
+    }
+
     /** See {@link #removeSlot}. */
     void removeWord(long slotWord) {
         long[] segment = getSegment(slotWord);

@@ -139,7 +139,9 @@ final class SlidingWindow {
                 }
                 totals.prefetcher.prefetchExpiry(cursor.block, cursor.getArray(), sizeIndex);
             }
-            expireBlock(cursor, toTime, 1 << sizeIndex);
+            int index = totals.expireEntries(cursor.block, cursor.index, cursor.getArray(), toTime, sizeIndex);
+            work += index - cursor.index;
+            cursor.index = index;
         }
     }
 
@@ -149,17 +151,6 @@ final class SlidingWindow {
             cursor.loadBlock(toTime);
             totals.prefetcher.prefetchAddition(cursor.block, cursor.getArray());
         }
-    }
-
-    private void expireBlock(WindowLog.Cursor cursor, long toTime, int sizeMask) {
-        EntryBlock block = cursor.block;
-        byte[] array = cursor.getArray();
-        int index = cursor.index;
-        do {
-            totals.expireEntry(block, index, array, sizeMask);
-        } while (block.times[++index] < toTime);
-        work += index - cursor.index;
-        cursor.index = index;
     }
 
     private void expireLateEntries(int sizeIndex) {

@@ -11,7 +11,12 @@ final class TotalsPrefetcher {
     private final @Nullable AggregateTable aggregates;
     private final int largestCountField;
 
-    TotalsPrefetcher(KeyTable inlineTable, KeyTable recordIndex, KeyRecords records, @Nullable AggregateTable aggregates, int largestCountField) {
+    TotalsPrefetcher(
+            KeyTable inlineTable,
+            KeyTable recordIndex,
+            KeyRecords records,
+            @Nullable AggregateTable aggregates,
+            int largestCountField) {
         this.inlineTable = inlineTable;
         this.recordIndex = recordIndex;
         this.records = records;

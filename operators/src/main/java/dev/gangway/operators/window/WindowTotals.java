@@ -141,8 +141,21 @@ final class WindowTotals {
         }
     }
 
-    /** Like {@link #removeEntry}, for an on-time entry of a block that {@link TotalsPrefetcher#prefetchExpiry} has had. */
-    void expireEntry(EntryBlock block, int index, byte[] array, int sizeMask) {
+    /**
+     * Removes the on-time entries of {@code block} from {@code index} up to {@code toTime} from one size, and returns the index after
+     * them. The block has had {@link TotalsPrefetcher#prefetchExpiry}.
+     */
+    int expireEntries(EntryBlock block, int index, byte[] array, long toTime, int sizeIndex) {
+        if (block.recordCount == 0) {
+            return inlineTable.subtractEntries(block, index, toTime, 1 + sizeIndex, 1 + sizeIndex == largestCountField);
+        }
+        do {
+            expireEntry(block, index, array, 1 << sizeIndex);
+        } while (block.times[++index] < toTime);
+        return index;
+    }
+
+    private void expireEntry(EntryBlock block, int index, byte[] array, int sizeMask) {
         long word = block.keyWords[index];
         long eventCount = Increments.getOnTimeCount(block.increments[index]);
         if (KeyWords.isInline(word)) {
