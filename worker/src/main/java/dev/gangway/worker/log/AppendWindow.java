@@ -42,6 +42,10 @@ final class AppendWindow {
         return inFlightBytes < getSizeBytes();
     }
 
+    boolean isHalfFull() {
+        return inFlightBytes >= getSizeBytes() / 2;
+    }
+
     void recordRequest(int byteCount) {
         inFlightBytes += byteCount;
     }

@@ -123,8 +123,29 @@ public final class LogClient {
         }
     }
 
+    /**
+     * Stops reading the connections on which only {@code owner} awaits answers, so that these do not wake the loop. Another
+     * owner's request on such a connection resumes it.
+     */
+    void pauseAnswers(Object owner) {
+        for (NodeConnection node : connectionsByRoute.values()) {
+            if (node.pausingOwner == null && node.hasOnlyRequestsOf(owner)) {
+                node.setPausingOwner(owner);
+            }
+        }
+    }
+
+    void resumeAnswers(Object owner) {
+        for (NodeConnection node : connectionsByRoute.values()) {
+            if (owner.equals(node.pausingOwner)) {
+                node.setPausingOwner(null);
+            }
+        }
+    }
+
     /** Their callbacks will not run. A request that was already sent may still take effect. */
     public void cancelRequests(Object owner) {
+        resumeAnswers(owner);
         for (ShardQueue queue : queuesByShardId.values()) {
             List.copyOf(queue.requests).stream()
                     .filter(request -> request.owner.equals(owner))
@@ -264,6 +285,10 @@ public final class LogClient {
         long lastActivityNs;
         boolean closed;
 
+        /** Null while the connection is read. */
+        @Nullable
+        Object pausingOwner;
+
         NodeConnection(Route route, String nodeId) {
             this.route = route;
             connection = environment.network().connect(route.address, this);
@@ -271,7 +296,24 @@ public final class LogClient {
                     getAllocator(), new LogRequest.Hello(clusterId, nodeId, incarnationsByNodeId.get(nodeId))));
         }
 
+        boolean hasOnlyRequestsOf(Object owner) {
+            for (Request request : requestsById.values()) {
+                if (!request.owner.equals(owner)) {
+                    return false;
+                }
+            }
+            return !requestsById.isEmpty();
+        }
+
+        void setPausingOwner(@Nullable Object owner) {
+            pausingOwner = owner;
+            connection.setReadEnabled(owner == null);
+        }
+
         void sendRequest(Request request, LogRequest message) {
+            if (pausingOwner != null && !pausingOwner.equals(request.owner)) {
+                setPausingOwner(null);
+            }
             if (requestsById.isEmpty()) {
                 lastActivityNs = environment.loop().getNanoTime();
             }

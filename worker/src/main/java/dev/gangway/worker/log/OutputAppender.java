@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class OutputAppender {
     private static final int MAX_REQUEST_BYTES = 1 << 20;
 
+    /** After a refusal the next ranges wait for an answer, as they often do if the job has two copies. */
+    private static final long REFUSAL_MEMORY_NS = TimeUnit.SECONDS.toNanos(1);
+
     private final EventLoop loop;
     private final LogClient log;
     private final long fence;
@@ -54,6 +57,12 @@ public final class OutputAppender {
     /** Sends the changelog if no further pass does. */
     private EventLoop.@Nullable Timer changelogTimer;
 
+    private int unansweredCount;
+    private long refusalTimeNs;
+
+    /** Whether every unanswered request has only rows that follow the last changelog. No commit waits for those. */
+    private boolean hasOnlyEarlyRows;
+
     /** {@code progressListener} runs after each answer of the log; {@code dataLossListener} receives a reason. */
     public OutputAppender(
             EventLoop loop,
@@ -76,6 +85,7 @@ public final class OutputAppender {
         this.loopMemory = loopMemory;
         this.progressListener = progressListener;
         this.dataLossListener = dataLossListener;
+        refusalTimeNs = loop.getNanoTime();
     }
 
     /**
@@ -126,6 +136,7 @@ public final class OutputAppender {
      * interval, so that all members send theirs together, and a shard syncs once.
      */
     public void flushRanges(long watermark) {
+        hasOnlyEarlyRows |= unansweredCount == 0;
         boolean hasChangelog = false;
         for (ShardAppender shard : shardsById.values()) {
             if (shard.isChangelog) {
@@ -143,7 +154,30 @@ public final class OutputAppender {
         }
     }
 
+    /**
+     * Follows {@link #flushRanges}. Unless a commit or a writer waits for the log's answers, leaves them unread until the
+     * next changelog is sent, which saves a wake-up for each barrier. Returns whether it does.
+     */
+    public boolean deferAnswers() {
+        boolean defers = hasOnlyEarlyRows
+                && changelogTimer != null
+                && pendingBytes < maxPendingBytes / 2
+                && loop.getNanoTime() - refusalTimeNs > REFUSAL_MEMORY_NS;
+        if (defers) {
+            log.pauseAnswers(this);
+        } else {
+            resumeAnswers();
+        }
+        return defers;
+    }
+
+    private void resumeAnswers() {
+        hasOnlyEarlyRows = false;
+        log.resumeAnswers(this);
+    }
+
     private void flushChangelogs() {
+        resumeAnswers();
         if (changelogTimer != null) {
             changelogTimer.cancel();
             changelogTimer = null;
@@ -277,6 +311,10 @@ public final class OutputAppender {
                 payload.writeBytes(batches.get(index));
             }
             window.recordRequest(byteCount);
+            unansweredCount++;
+            if (isChangelog || window.isHalfFull() || !isWritable()) {
+                resumeAnswers();
+            }
             AppendRequest request = new AppendRequest(sent, byteCount);
             log.submitRequest(OutputAppender.this, shardId, request, payload, request);
         }
@@ -310,6 +348,7 @@ public final class OutputAppender {
 
             @Override
             public void run() {
+                unansweredCount--;
                 window.recordAnswer(byteCount, loop.getNanoTime() - sendTimeNs);
                 // Fenced ranges never become durable; the coordinator ends the attempt.
                 if (answer instanceof LogResponse.Appended appended) {
@@ -326,6 +365,7 @@ public final class OutputAppender {
             OutputPosition[] positions = new OutputPosition[sent.size()];
             for (LogResponse.Refusal refusal : refusals) {
                 positions[refusal.rangeIndex()] = refusal.position();
+                refusalTimeNs = loop.getNanoTime();
             }
             boolean resends = false;
             for (int index = 0; index < positions.length; index++) {

@@ -42,6 +42,10 @@ final class BarrierStopwatch {
         this.memberIndex = memberIndex;
     }
 
+    static boolean isRecording() {
+        return new TraceEvents.StepFinished().isEnabled();
+    }
+
     /** Returns the event for {@link #finishInput}. */
     static TraceEvents.InputRead startInput(int shardId, long requestedClockMs) {
         var event = new TraceEvents.InputRead();

@@ -437,8 +437,8 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         PlanTasks.Progress progress = stages.runSlice();
         if (state == State.RUNNING && progress == PlanTasks.Progress.ROWS) {
             appender.flushRanges(stages.getWatermark());
-            if (!appender.hasPendingRows()) {
-                timeDurableRows();
+            if (!appender.hasPendingRows() || (mayDeferAnswers() && appender.deferAnswers())) {
+                stopwatch.finishStep(EpochStep.APPEND, stages.getWatermark());
             }
         } else if (state == State.RUNNING && progress == PlanTasks.Progress.CORRECTIONS) {
             appender.flushRanges(stages.getWatermark());
@@ -451,18 +451,19 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         return progress != PlanTasks.Progress.NONE;
     }
 
+    /** The members that read input time each append. A flight recording needs the times of all. */
+    private boolean mayDeferAnswers() {
+        return source.getPartitions().isEmpty() && !stages.awaitsAppends() && !BarrierStopwatch.isRecording();
+    }
+
     private void handleAppended() {
-        timeDurableRows();
+        stopwatch.finishStep(
+                EpochStep.APPEND, appender.hasPendingRows() ? stages.findVisibleTime() : stages.getWatermark());
         if (stages.awaitsAppends()) {
             schedulePoll();
         } else {
             lastProgressNs = services.loop().getNanoTime();
         }
-    }
-
-    private void timeDurableRows() {
-        stopwatch.finishStep(
-                EpochStep.APPEND, appender.hasPendingRows() ? stages.findVisibleTime() : stages.getWatermark());
     }
 
     /** Whether a backfill's last barrier is durable, but not all rows below it. */
