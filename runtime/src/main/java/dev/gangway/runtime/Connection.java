@@ -21,6 +21,11 @@ public interface Connection {
         }
     }
 
+    /** Like {@link #sendFrame(ByteBuf)}, but the write does not wait for the end of the current task. */
+    default void sendFrameNow(ByteBuf frame) {
+        sendFrame(frame);
+    }
+
     /** Bytes passed to {@link #sendFrame} that the operating system has not yet accepted. */
     long getPendingBytes();
 

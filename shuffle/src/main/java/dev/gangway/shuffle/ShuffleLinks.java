@@ -55,7 +55,8 @@ final class ShuffleLinks {
             connection = transport.getOrConnect(config.addresses().get(peer));
             connections[peer] = connection;
         }
-        connection.sendFrame(frame);
+        // The member that sends a round's last barrier continues with its next pass in the same task.
+        connection.sendFrameNow(frame);
     }
 
     /** The member that this attempt sends to over {@code connection}, or -1. */

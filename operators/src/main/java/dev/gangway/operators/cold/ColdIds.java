@@ -220,11 +220,14 @@ public final class ColdIds implements ColdTier {
 
     /** Returns the lookup of a pass that starts at {@code watermark}, or null if no run has a retained id. */
     public @Nullable IdLookup beginLookup(long watermark) {
+        isInPass = true;
+        if (runs.isEmpty()) {
+            return null;
+        }
         // A commit that this replica has not heard of may have released the other runs.
         long historyStart = hotSet.findHistoryStart(watermark);
         IdRun[] retained =
                 runs.stream().filter(run -> run.toTime > historyStart).toArray(IdRun[]::new);
-        isInPass = true;
         lookup = retained.length == 0 ? null : new IdLookup(getStore(), retained);
         return lookup;
     }

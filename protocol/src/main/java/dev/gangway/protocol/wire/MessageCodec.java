@@ -38,7 +38,7 @@ public final class MessageCodec<M> {
     private static final int HEADER_BYTES = 2;
 
     /** Fits most messages; the buffer grows for the others. */
-    private static final int INITIAL_MESSAGE_BYTES = 256;
+    private static final int INITIAL_MESSAGE_BYTES = 1 << 10;
 
     /** A restart waits while the coordinator sends a topology and a deployment to every worker. */
     private static final int MIN_COMPRESSED_BYTES = 2 << 10;

@@ -77,6 +77,10 @@ final class FrameDecoder {
     }
 
     private boolean readPrefix(ByteBuf input) {
+        if (prefixByteCount == 0 && input.readableBytes() >= Integer.BYTES) {
+            prefixByteCount = Integer.BYTES;
+            frameLength = input.readInt();
+        }
         for (; prefixByteCount < Integer.BYTES; prefixByteCount++) {
             if (!input.isReadable()) {
                 return false;

@@ -64,13 +64,23 @@ final class NettyConnection implements Connection {
 
     @Override
     public void sendFrame(ByteBuf header, ByteBuf payload) {
+        if (!closed && socket != null && encoder.isEmpty() && (directWriter == null || directWriter.isEmpty())) {
+            loop.executeTask(flushTask);
+        }
+        addFrame(header, payload);
+    }
+
+    @Override
+    public void sendFrameNow(ByteBuf frame) {
+        addFrame(frame, Unpooled.EMPTY_BUFFER);
+        flushFrames();
+    }
+
+    private void addFrame(ByteBuf header, ByteBuf payload) {
         if (closed) {
             header.release();
             payload.release();
             return;
-        }
-        if (socket != null && encoder.isEmpty() && (directWriter == null || directWriter.isEmpty())) {
-            loop.executeTask(flushTask);
         }
         int frameBytes = header.readableBytes() + payload.readableBytes();
         if (probeSent && socket != null) {
