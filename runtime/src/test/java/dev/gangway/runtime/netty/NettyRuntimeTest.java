@@ -98,6 +98,27 @@ class NettyRuntimeTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 2})
+    void sendFrameNowWritesAllFramesBeforeItsTaskEnds(int ioThreadCount) throws Exception {
+        RecordingListener server = new RecordingListener();
+        Address address = startListener(runtime.createEnvironment("server", 0), connection -> server);
+        Environment environment = runtime.createEnvironment("test", ioThreadCount);
+        Connection connection =
+                callOnLoop(environment, () -> environment.network().connect(address, new RecordingListener()));
+        environment.loop().executeTask(() -> connection.sendFrameNow(Unpooled.wrappedBuffer(new byte[] {1})));
+        assertThat(server.frames.take()).containsExactly(1);
+
+        callOnLoop(environment, () -> {
+            connection.sendFrame(Unpooled.wrappedBuffer(new byte[] {2}));
+            connection.sendFrameNow(Unpooled.wrappedBuffer(new byte[] {3}));
+            await().until(() -> server.frames.size() == 2);
+            return connection;
+        });
+
+        assertThat(server.frames).containsExactly(new byte[] {2}, new byte[] {3});
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
     void probeIsAcknowledgedAndLeavesTheFramesIntact(int ioThreadCount) throws Exception {
         Environment environment = runtime.createEnvironment("test", ioThreadCount);
         RecordingListener server = new RecordingListener();
