@@ -55,8 +55,8 @@ public final class DeduplicateKeyGroup implements KeyGroupState {
     }
 
     @Override
-    public void followAsCopy(long watermark, int maxWork) {
-        ids.extendIndex(maxWork / WORK_PER_ID);
+    public boolean followAsCopy(long watermark, int maxWork) {
+        return ids.extendIndex(maxWork / WORK_PER_ID);
     }
 
     @Override

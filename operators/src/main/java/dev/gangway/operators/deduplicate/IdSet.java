@@ -77,8 +77,8 @@ final class IdSet {
         lastRestoredTime = log.getLastTime();
     }
 
-    /** Indexes about {@code maxIdCount} more of the restored ids. */
-    void extendIndex(long maxIdCount) {
+    /** Indexes about {@code maxIdCount} more of the restored ids. Returns whether all are indexed. */
+    boolean extendIndex(long maxIdCount) {
         if (unindexedPosition != ALL_INDEXED && maxIdCount > 0) {
             indexIds(maxIdCount, (batch, positions) -> {
                 index.prepareForIds(batch.idCount);
@@ -88,6 +88,7 @@ final class IdSet {
                 }
             });
         }
+        return unindexedPosition == ALL_INDEXED;
     }
 
     /** Passes the hashes and positions of about {@code maxIdCount} unindexed ids to {@code indexer}. */

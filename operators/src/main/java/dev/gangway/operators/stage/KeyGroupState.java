@@ -20,8 +20,9 @@ public interface KeyGroupState {
      * Indexes or counts the stored entries of a copy, which has all entries below {@code watermark}. It writes no rows.
      *
      * @param maxWork about the number of visits of an entry; may be 0
+     * @return false if a further call has work
      */
-    void followAsCopy(long watermark, int maxWork);
+    boolean followAsCopy(long watermark, int maxWork);
 
     /** Builds now what the first barrier would otherwise build from the stored entries. */
     default void completeIndex() {}

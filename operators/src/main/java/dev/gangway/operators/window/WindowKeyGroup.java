@@ -138,16 +138,15 @@ public final class WindowKeyGroup implements DeferredState {
      * entry, but still lets those expire that it counted earlier, so that {@link #releaseUndoHistory} frees them.
      */
     @Override
-    public void followAsCopy(long watermark, int maxWork) {
+    public boolean followAsCopy(long watermark, int maxWork) {
         emittedThrough = Math.max(emittedThrough, watermark);
         followedThrough = watermark;
         if (cold != null && cold.hasColdState()) {
-            emitRows(watermark, Math.max(maxWork, COPY_SLICE_WORK), NO_ROWS);
-        } else if (maxWork == 0) {
-            expireThrough(slide.findStart(watermark), Long.MAX_VALUE);
-        } else {
-            emitRows(watermark, maxWork, NO_ROWS);
+            return emitRows(watermark, Math.max(maxWork, COPY_SLICE_WORK), NO_ROWS);
         }
+        return maxWork == 0
+                ? expireThrough(slide.findStart(watermark), Long.MAX_VALUE)
+                : emitRows(watermark, maxWork, NO_ROWS);
     }
 
     @Override

@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ChangelogFollower {
     private static final long SLICE_NS = TimeUnit.MICROSECONDS.toNanos(500);
-    private static final int MIN_SLICE_BYTES = 4 << 10;
-    private static final int MAX_SLICE_BYTES = 128 << 10;
+
+    /** Storing this much takes less than a slice. */
+    private static final int STORE_BYTES = 32 << 10;
 
     private final EventLoop loop;
     private final KeyGroupStore store;
@@ -32,11 +33,6 @@ public final class ChangelogFollower {
 
     private EventLoop.@Nullable Timer timer;
     private int nextIndex;
-
-    /**
-     * What took {@link #SLICE_NS} last time. Most of a slice's work follows its batches, so a clock could not end it.
-     */
-    private long sliceBytes = MIN_SLICE_BYTES;
 
     /** What distinguishes the kinds of copies. */
     public interface Policy {
@@ -121,28 +117,43 @@ public final class ChangelogFollower {
 
     /** A copy takes at most half of the time of a loop with tasks; more raised their latency (journal/decisions/recovery.md). */
     private void applySlice(VersionedKeyGroup replica, Iterator<byte[]> batches, boolean continues) {
-        if (!batches.hasNext()) {
+        if (!hasWork(replica, batches)) {
             endResponse(replica, continues);
             return;
         }
         long startNs = loop.getNanoTime();
-        List<byte[]> slice = new ArrayList<>();
-        int byteCount = 0;
-        while (batches.hasNext()
-                && (byteCount < sliceBytes || ChangelogBatches.isContinued(slice.get(slice.size() - 1)))) {
-            byte[] batch = batches.next();
-            slice.add(batch);
-            byteCount += batch.length;
-        }
-        replica.followBatches(slice, policy.getMaxStoredBytes(replica));
-        long workNs = loop.getNanoTime() - startNs;
-        sliceBytes = Math.max(MIN_SLICE_BYTES, Math.min(MAX_SLICE_BYTES, byteCount * SLICE_NS / Math.max(1, workNs)));
-        if (batches.hasNext() || continues) {
+        long workNs;
+        do {
+            if (replica.hasCopyWork()) {
+                replica.continueCopyWork();
+            } else {
+                replica.followBatches(takeSteps(batches), policy.getMaxStoredBytes(replica));
+            }
+            workNs = loop.getNanoTime() - startNs;
+        } while (workNs < SLICE_NS && hasWork(replica, batches));
+        if (continues || hasWork(replica, batches)) {
             long pauseNs = policy.sharesLoop() ? workNs : 0;
             timer = loop.scheduleTask(pauseNs, () -> applySlice(replica, batches, continues));
         } else {
             endResponse(replica, false);
         }
+    }
+
+    private static boolean hasWork(VersionedKeyGroup replica, Iterator<byte[]> batches) {
+        return batches.hasNext() || replica.hasCopyWork();
+    }
+
+    /** Returns the batches of whole steps, of about {@link #STORE_BYTES}. */
+    private static List<byte[]> takeSteps(Iterator<byte[]> batches) {
+        List<byte[]> taken = new ArrayList<>();
+        int byteCount = 0;
+        while (batches.hasNext()
+                && (byteCount < STORE_BYTES || ChangelogBatches.isContinued(taken.get(taken.size() - 1)))) {
+            byte[] batch = batches.next();
+            taken.add(batch);
+            byteCount += batch.length;
+        }
+        return taken;
     }
 
     private void endResponse(VersionedKeyGroup replica, boolean continues) {

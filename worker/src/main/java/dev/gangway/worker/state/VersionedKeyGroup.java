@@ -25,6 +25,9 @@ public final class VersionedKeyGroup {
 
     private static final long MIN_COPY_WORK = 1 << 14;
 
+    /** A few hundred microseconds. */
+    private static final int COPY_SLICE_WORK = 1 << 11;
+
     private final KeyGroupId id;
     private final KeyGroupState state;
     private final int changelogTopicId;
@@ -40,6 +43,7 @@ public final class VersionedKeyGroup {
     private long startPosition = Watermarks.MIN;
 
     private boolean storesOnly = true;
+    private long copyWork;
 
     /** Whether {@link #followBatches} has run since the last undo. */
     private boolean hasFollowed;
@@ -128,10 +132,18 @@ public final class VersionedKeyGroup {
             addBatch(batch, true);
             byteCount += batch.length;
         }
+        copyWork = storesOnly ? 0 : MIN_COPY_WORK + COPY_WORK_PER_BYTE * byteCount;
+        continueCopyWork();
+    }
 
-        state.followAsCopy(
-                appliedThrough,
-                storesOnly ? 0 : (int) Math.min(Integer.MAX_VALUE, MIN_COPY_WORK + COPY_WORK_PER_BYTE * byteCount));
+    /** Whether the last {@link #followBatches} has left work for {@link #continueCopyWork}. */
+    boolean hasCopyWork() {
+        return copyWork > 0;
+    }
+
+    void continueCopyWork() {
+        int sliceWork = (int) Math.min(copyWork, COPY_SLICE_WORK);
+        copyWork = state.followAsCopy(appliedThrough, sliceWork) ? 0 : copyWork - sliceWork;
         markCommitted(appliedThrough, appliedThrough);
     }
 
@@ -224,6 +236,7 @@ public final class VersionedKeyGroup {
         state.undoToWatermark(watermark, position);
         hasIncompleteStep = false;
         hasFollowed = false;
+        copyWork = 0;
         appliedThrough = watermark;
         committedThrough = watermark;
     }

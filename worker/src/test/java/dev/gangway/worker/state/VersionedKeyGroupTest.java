@@ -10,6 +10,8 @@ import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.operators.stage.DeferredState;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -63,6 +65,33 @@ class VersionedKeyGroupTest {
         }
 
         assertThat(memory.getUsedBytes()).isBetween(minBytes, maxBytes);
+    }
+
+    @Test
+    void copyCountsItsStoredEntriesInSmallSlices() {
+        VersionedKeyGroup replica = createReplica(MemoryAccount.createUnlimited().createChild());
+        replica.startAt(0);
+        List<byte[]> batches = new ArrayList<>();
+        ChangelogWriter writer = new ChangelogWriter();
+        writer.start(
+                (partition, batch, offset, length) -> batches.add(Arrays.copyOfRange(batch, offset, offset + length)),
+                0);
+        Key key = new Key();
+        for (long index = 0; index < 10_000; index++) {
+            writer.appendEntry(index / 20, 0, key.setLong(index).getBytes(), 0, key.getLength());
+        }
+        writer.finishBatch();
+        DeferredState state = (DeferredState) replica.getState();
+
+        replica.followBatches(batches, 0);
+        assertThat(state.countWork()).isBetween(1L, 4_000L);
+
+        while (replica.hasCopyWork()) {
+            long previousWork = state.countWork();
+            replica.continueCopyWork();
+            assertThat(state.countWork() - previousWork).as("two slides").isLessThanOrEqualTo(4_000);
+        }
+        assertThat(state.countWork()).isEqualTo(10_000);
     }
 
     @Test
