@@ -1,7 +1,90 @@
 # The cost of a member
 
-**Problem.** At 1M events/s, 150 workers on one host spent two thirds of their CPU outside the operators. The goal for that part was 2.5 µs per event, and 1.3 on 8 workers.
-**Both were missed:** it is at least 4.3 on 150 workers, and about 1.9 on 8 with the compiler.
+**Problem.** At 1M events/s, 150 workers on one host spent two thirds of their CPU outside the operators. The goal for workers was 4.0 µs per event on 150 of them, and 1.7 on 8. **Both were missed.**
+
+RESULTS
+
+## Method
+
+Unless a figure says "quiet host", it compares workers **within one cluster**: every second or fifth worker ran another build or other JVM options. That ranks variants even on a busy host, which this was.
+The clusters had 35 to 48 workers with C1 on six cores, or 4 to 5 workers with C2. A figure is the CPU time of a member that is no relay, in one run of 12 to 20 s. Cache counters were not available.
+
+## What one barrier costs
+
+COUNTS
+
+With 20 events per barrier a data loop took 1.15 ms, with 150 events 1.4 ms, and with 400 events 2.2 ms, in separate runs. So about 1.1 ms is fixed, which is 2.8 µs per event on 150 workers at 60 ms.
+
+| share of the fixed cost | % |
+|---|---|
+| operators and their key groups' tasks, of which a sixth is the lookup of cold ids | 31 |
+| Netty's loop, pipeline and buffers, outside the handlers | 24 |
+| sending, receiving and sleeping in the kernel | 13 |
+| building appends and handling their answers | 12 |
+| shuffle frames | 9 |
+| progress reports, epochs and standbys | 7 |
+
+No method has 2%. The same code takes a fraction of that time in a loop, so the cost is cache misses: each wake-up finds the caches filled by other JVMs. A wake-up costs 100 to 200 µs even if it does nothing.
+**The floor of this design** is two wake-ups, four socket calls and the operators' fixed part: about 0.7 ms. With the operators' 2.5 to 3 µs per event under C1, 150 workers at 60 ms cannot go below about 4.5 µs.
+
+## Changes
+
+| change | by itself |
+|---|---|
+| C1 inlines methods of up to 60 bytes, with a stack of 20 | data loop -7%; 1 ms/s more compiling at second 25 |
+| a heartbeat accompanies an epoch request; an append's answer runs no quantum | control loop 5.6 to 4.6 ms/s, and 42 to 31 context switches per second. The data loop's gain was within that of the row above |
+| the answers to rows stay unread until the next changelog is sent | data loop -5%, and 156 to 134 context switches per second, at 3.3 barriers per epoch |
+| shuffle frames are written at once; no stream for an empty cold tier; a larger first message buffer | data loop -3%. The last member's barrier no longer waits up to 2 ms for its own next pass; that was not timed |
+| a standby copy is indexed in slices of 0.5 ms | SLICES |
+| relays are ranked by a hash of their addresses | at least 9 of 12 relays remain when the first of 150 members is lost. The restart was not timed |
+
+### The compiler
+
+CPU in ms/s of five workers at 80K events/s each, as compiler + data loop. Their compilers had taken 13 to 21 s before second 16.
+
+| options | seconds 16 to 36 | 36 to 56 | 76 to 96 |
+|---|---|---|---|
+| the JVM's defaults | 161 + 230 | 71 + 261 | 22 + 265 |
+| **`InlineSmallCode=1000`, `LoopUnrollLimit=0`** | 63 + 232 | 38 + 264 | 18 + 267 |
+| those, and no loop predication, unswitching or peeling | 90 + 236 | 28 + 269 | 13 + 271 |
+| no uncommon traps (`PerMethodTrapLimit=0`, `PerBytecodeTrapLimit=0`) | 81 + 241 | 49 + 277 | 15 + 278 |
+| all of them | 28 + 244 | 27 + 277 | 8 + 285 |
+
+Lower thresholds for C2 compiled more, not sooner: 287 against 248 ms/s in another run.
+
+### Readers
+
+A reader took 0.95 µs more per event that it read, with C1, the relaying included. On a quiet host with 150 workers at 2M/s, the busiest data loop had 0.20 cores, while each log loop had 0.7.
+So the readers are not the limit there, and the P99 of 1,242 ms in an earlier run was the disk's. By these figures twelve readers saturate at about 12M events/s.
+
+A group of 17 members had only four readers, and so a lower limit than a mesh of 16. Cells now have several readers until the group has about twelve. That limit was computed, not measured.
+
+### Standbys that only store window entries
+
+STANDBY
+
+### Collections
+
+A young collection copies the state that has grown since the last one. Its median pause was 3 ms, and its P99 14 ms on the busy host. Collections took 6 to 16 ms/s at 80K events/s, and 0.8 ms/s at 7K.
+The serial collector changed nothing (1.0 ms/s, and the same data loop). Only pages of at least half a region would avoid the copy, and every state structure assumes arrays of its own. The options are unchanged.
+
+## What failed
+
+- **Wrong guess: address translation.** Collapsing the metaspace and the native heap into huge pages, with or without the class data archive, changed nothing: 44.8 against 44.6 ms/s.
+- **Netty without its recycler and its access checks** gained 2%, which is the noise.
+- **C1 inlining up to 100 bytes** gained no more than 60, and took five times the compile time.
+- **No flush timer in the shuffle** would save about 0.4%, but a record must reach its receiver before its barrier does (`PipelinedShuffleTest`).
+
+Only reasoned about:
+
+| option | estimate | why not |
+|---|---|---|
+| window stages on a quarter of the members | a fifth less CPU on 150 workers, since the others wake once per barrier | a job with long windows would not fit their memory, and a backlog drains slower |
+| sockets without Netty's pipeline | 3% | a second implementation of connections, beside that for TLS |
+| shared memory between the workers of a host | 4%; a wake-up remains | the same |
+| C2 for 150 workers on one host | a third less CPU in the end | 13 s of compiling in each JVM is repaid after more than ten minutes |
+
+## The first attempt
 
 Each figure is one run of 32 s on a 32-core guest, measured from second 16, without a recount. "Before" and "after" ran on different guests, and "after" includes a new
 store of pending records. So they show a direction, not a gain. The log's flush schedule and the new window state are in neither.
@@ -20,14 +103,14 @@ store of pending records. So they show a direction, not a gain. The log's flush 
 
 At 2M/s, 150 workers delivered 1.41M/s. **No gain has been shown on 150 workers**, and 8 workers have a higher P99.
 
-## Roofline
+### Its roofline
 
 The two intervals give 2 ms per member and barrier. The minimum is about 12 socket calls, the relay's share included, and five wake-ups: 0.7 ms, or 1.8 cores at 60 ms.
 The control loops add 0.65 cores in 36 wake-ups per worker and second. One key group per member instead of four saved 0.4 ms per barrier.
 
 After the changes a data loop of 150 had these shares, in percent: operators 41, socket calls and sleeping 17, Netty 13, shuffle 10, log client 7, tasks 6, standbys 3, progress 2, epochs 2.
 
-## Changes
+### Its changes
 
 | change | measured by itself |
 |---|---|
@@ -38,7 +121,7 @@ After the changes a data loop of 150 had these shares, in percent: operators 41,
 | coordinators without C2 | their compilers had taken 0.12 to 0.27 cores. The steady state after many minutes was not compared |
 | standbys read every 4 s instead of 2 | no |
 
-## What failed
+### What failed then
 
 - **Wrong guess:** messages and wake-ups are most of a barrier. The kernel has a sixth of a data loop. The rest is a flat profile of cold code, so fewer frames gained little.
 - **Reading on the relays concentrates the work** on 13 loops, each pinned to a pair of CPUs with eight other workers. It may lengthen the first shuffle; no quiet run has compared both.
