@@ -71,8 +71,8 @@ class DeferredAnswersTest {
             @Override
             public void onFrame(ByteBuf frame) {
                 if (LogRequest.CODEC.decodeMessage(frame) instanceof LogRequest.Append append) {
-                    connection.sendFrame(
-                            LogResponse.CODEC.encodeMessage(environment.network().getAllocator(), answerAppend(append)));
+                    connection.sendFrame(LogResponse.CODEC.encodeMessage(
+                            environment.network().getAllocator(), answerAppend(append)));
                 }
             }
 
@@ -143,7 +143,8 @@ class DeferredAnswersTest {
         return new LogResponse.Appended(
                 append.requestId(),
                 refusesRanges
-                        ? List.of(new LogResponse.Refusal(0, append.ranges().get(0).end()))
+                        ? List.of(new LogResponse.Refusal(
+                                0, append.ranges().get(0).end()))
                         : List.of());
     }
 

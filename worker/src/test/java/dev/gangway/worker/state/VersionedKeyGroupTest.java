@@ -3,6 +3,7 @@ package dev.gangway.worker.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.operators.format.value.Key;
+import dev.gangway.operators.stage.DeferredState;
 import dev.gangway.operators.state.ChangelogWriter;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.window.WindowStage;
@@ -10,7 +11,6 @@ import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.protocol.job.Watermarks;
-import dev.gangway.operators.stage.DeferredState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -69,7 +69,8 @@ class VersionedKeyGroupTest {
 
     @Test
     void copyCountsItsStoredEntriesInSmallSlices() {
-        VersionedKeyGroup replica = createReplica(MemoryAccount.createUnlimited().createChild());
+        VersionedKeyGroup replica =
+                createReplica(MemoryAccount.createUnlimited().createChild());
         replica.startAt(0);
         List<byte[]> batches = new ArrayList<>();
         ChangelogWriter writer = new ChangelogWriter();

@@ -11,6 +11,7 @@ import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.runtime.Connection;
 import dev.gangway.simulatedruntime.Simulator;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +38,26 @@ final class SaturatedMemberTest {
         assertThat(maxRangeMs)
                 .as("a pass, whose time the slow-worker rule judges, does not grow with the input")
                 .isLessThan(300);
+    }
+
+    @Test
+    void rowsOfABacklogLeaveBeforeTheRestOfTheirResponseIsDecoded() {
+        List<Long> rowLagsMs = new ArrayList<>();
+        fixture.startLog((request, connection) -> {
+            if (request instanceof LogRequest.FetchInput fetch) {
+                rowLagsMs.add(fetch.positions().get(0).clockMs() - rowTime);
+            }
+            answerRequest(request, connection);
+        });
+        GroupMember member = fixture.prepareMember(MemberFixture.buildWindowDeployment(MemberFixture.NO_COMMIT), 0);
+        member.start();
+        long watermark = member.getCommittedWatermark();
+        member.prepareEpoch(new CoordinatorMessage.PrepareEpoch(1, 2, watermark, 1, watermark, false));
+        fixture.simulator.runFor(Duration.ofMillis(500));
+
+        assertThat(rowLagsMs.subList(3, 8))
+                .as("at the end of a response, which has 200 ms")
+                .allSatisfy(lagMs -> assertThat(lagMs).isLessThan(200));
     }
 
     @Test
