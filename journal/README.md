@@ -21,7 +21,7 @@ The [manual](../README.md) describes the present.
 - [epoch-length](decisions/epoch-length.md): The epoch interval grew from 10 ms at 16 members to 25 ms at 150, and stretched under load. **Partly superseded** by [positions](decisions/positions.md): rows no longer wait for an epoch.
 - [epoch-cost](decisions/epoch-cost.md): An epoch's cost on a worker is mostly cache misses after each wake-up; what reduced it. **Partly superseded** by [message-cost](decisions/message-cost.md): pinning, rejected here, was adopted.
 - [message-cost](decisions/message-cost.md): `cluster start` pins each worker of a crowded host to a pair of CPUs.
-- [member-cost](decisions/member-cost.md): Relays read the input, and barriers follow the load. No gain has been shown on 150 workers.
+- [member-cost](decisions/member-cost.md): A barrier costs a member 1.1 ms of cache misses. Fewer wake-ups, compiler options, readers, and why standbys stay indexed.
 - [shuffle-routing](decisions/shuffle-routing.md): A mesh up to 16 members, and relays in cells above that; a grid was tried first.
 - [hot-keys](decisions/hot-keys.md): Counts are combined before the second shuffle, and a lagging window key group delays no commit.
 - [held-records](decisions/held-records.md): Records wait for the watermark in time buckets, and are copied once. **Partly superseded** by [large-steps](decisions/large-steps.md): deduplication sorts the records of each millisecond. [event-path](decisions/event-path.md) replaced the buckets.

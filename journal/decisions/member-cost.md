@@ -2,7 +2,13 @@
 
 **Problem.** At 1M events/s, 150 workers on one host spent two thirds of their CPU outside the operators. The goal for workers was 4.0 µs per event on 150 of them, and 1.7 on 8. **Both were missed.**
 
-RESULTS
+| workers at 1M/s, quiet host, log in memory | release 0.5.0 | after the [first attempt](#the-first-attempt) | with the options and the first two changes below |
+|---|---|---|---|
+| 150: µs per event, P99 in ms | 9.07, 177 | 7.84, 183 | 7.01, 177 |
+| 8 | 4.31, 111 | 2.70, 129 | 2.51 and 3.03; 123 and 152 |
+
+Each is one run of 36 s without a recount, measured from second 16. The last column includes changes of the operators, and its row of 150 lacks the options for C2, which those workers do not use.
+The later changes below were not run on a quiet host. At 2M/s, 150 workers took 5.0 µs and delivered the rate with a P99 of 440 ms; the log's loops were the limit.
 
 ## Method
 
@@ -11,13 +17,22 @@ The clusters had 35 to 48 workers with C1 on six cores, or 4 to 5 workers with C
 
 ## What one barrier costs
 
-COUNTS
+System calls per second, counted with strace, of 48 workers in seven cells, at 33 barriers and 10 epochs per second:
+
+| thread | sends | receives | polls | others |
+|---|---|---|---|---|
+| data loop | 72 | 97 | 105 | 20 to pause and resume reading, 10 to wake the control loop |
+| data loop of a relay | 400 to 475 | 340 to 430 | 170 to 210 | |
+| control loop | 24 | 14 | 20 to 30 | 18 to wake the data loop |
+
+So a member sends two frames per barrier, its counts and its rows, and receives two. Appends for one log node share a write. An event crosses five shuffle hops in series, and two in a mesh.
+
 
 With 20 events per barrier a data loop took 1.15 ms, with 150 events 1.4 ms, and with 400 events 2.2 ms, in separate runs. So about 1.1 ms is fixed, which is 2.8 µs per event on 150 workers at 60 ms.
 
 | share of the fixed cost | % |
 |---|---|
-| operators and their key groups' tasks, of which a sixth is the lookup of cold ids | 31 |
+| operators and their key groups' tasks, of which a tenth was the lookup of cold ids | 31 |
 | Netty's loop, pipeline and buffers, outside the handlers | 24 |
 | sending, receiving and sleeping in the kernel | 13 |
 | building appends and handling their answers | 12 |
@@ -35,7 +50,7 @@ No method has 2%. The same code takes a fraction of that time in a loop, so the 
 | a heartbeat accompanies an epoch request; an append's answer runs no quantum | control loop 5.6 to 4.6 ms/s, and 42 to 31 context switches per second. The data loop's gain was within that of the row above |
 | the answers to rows stay unread until the next changelog is sent | data loop -5%, and 156 to 134 context switches per second, at 3.3 barriers per epoch |
 | shuffle frames are written at once; no stream for an empty cold tier; a larger first message buffer | data loop -3%. The last member's barrier no longer waits up to 2 ms for its own next pass; that was not timed |
-| a standby copy is indexed in slices of 0.5 ms | SLICES |
+| a standby copy is indexed in slices of 0.5 ms | it took 10 to 14 ms at a time, for 4 s after a copy of 250K events/s had crossed its limit. |
 | relays are ranked by a hash of their addresses | at least 9 of 12 relays remain when the first of 150 members is lost. The restart was not timed |
 
 ### The compiler
@@ -59,9 +74,18 @@ So the readers are not the limit there, and the P99 of 1,242 ms in an earlier ru
 
 A group of 17 members had only four readers, and so a lower limit than a mesh of 16. Cells now have several readers until the group has about twelve. That limit was computed, not measured.
 
+**What was missed.** On 150 hosts, no row appeared in the first 2 to 5 s of a drain. Decoding had priority over a member's passes, and a reader's lead is that of twelve members. A pass now waits for at most eight slices of input.
+
 ### Standbys that only store window entries
 
-STANDBY
+A window copy is indexed [above 4 MiB](standby-state.md). With full 60 s windows and a kill, one run each:
+
+| limit | 8 workers at 1M/s, quiet host: µs per event; highest one-second P99 before the kill; stall | 4 workers at 300K/s, busy host: data loop, ms/s; stall |
+|---|---|---|
+| **4 MiB** | 2.69; 174 ms; 406 ms | 252; 979 ms |
+| 32 MiB | 2.29; 122 ms; 882 ms | 195; 1,650 ms |
+
+The limit stays: 15% less CPU would double the stall, and still miss the goal. The P99 was measured before the copies' slices were shortened. 150 workers are below either limit.
 
 ### Collections
 
