@@ -6,12 +6,14 @@ import io.netty.channel.IoEventLoop;
 import io.netty.util.concurrent.Future;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,16 +26,22 @@ final class NettyEventLoop implements EventLoop {
     private final StallLogger stallLogger =
             new StallLogger(StallLogger::readUsage, message -> LOG.warn("This loop {}", message));
     private final IoEventLoop thread;
-    private final List<IoEventLoop> ioThreads;
+    private final @Nullable IoEventLoop bulkThread;
     private final Consumer<Throwable> fatalErrorHandler;
 
     /** Incarnation ids and producer ids come from here, so processes that start together must not share a seed. */
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
 
+    /** The threads that have a socket of this loop. */
+    private List<IoEventLoop> ioThreads;
+
+    private long startedMoveCount;
+    private long finishedMoveCount;
     private volatile boolean stopped;
 
     /** {@code ioThreads} read this loop's sockets, and may be just {@code thread}. */
-    NettyEventLoop(IoEventLoop thread, List<IoEventLoop> ioThreads, Consumer<Throwable> fatalErrorHandler) {
+    NettyEventLoop(IoEventLoop thread, List<IoEventLoop> ioThreads, @Nullable IoEventLoop bulkThread, Consumer<Throwable> fatalErrorHandler) {
+        this.bulkThread = bulkThread;
         this.thread = thread;
         this.ioThreads = ioThreads;
         this.fatalErrorHandler = fatalErrorHandler;
@@ -56,7 +64,7 @@ final class NettyEventLoop implements EventLoop {
 
     @Override
     public long getNetworkNamespaceId() {
-        return NetworkNamespace.readCookie();
+        return NetworkNamespace.COOKIE;
     }
 
     @Override
@@ -80,9 +88,18 @@ final class NettyEventLoop implements EventLoop {
     @SuppressWarnings("FutureReturnValueIgnored") // executeTask handles errors.
     public void executeAfterReads(Runnable task) {
         AtomicInteger remainingCount = new AtomicInteger(ioThreads.size());
+        long previousMoveCount = finishedMoveCount;
+        // Both polls may have missed a socket that was between two threads.
+        Runnable finish = () -> {
+            if (startedMoveCount == previousMoveCount) {
+                task.run();
+            } else {
+                executeAfterReads(task);
+            }
+        };
         Runnable countPoll = () -> {
             if (remainingCount.decrementAndGet() == 0) {
-                executeTask(task);
+                executeTask(finish);
             }
         };
         for (IoEventLoop ioThread : ioThreads) {
@@ -97,6 +114,22 @@ final class NettyEventLoop implements EventLoop {
 
     IoEventLoop getThread() {
         return thread;
+    }
+
+    boolean hasBulkThread() {
+        return bulkThread != null;
+    }
+
+    /** Returns the thread that the socket moves to. The caller then calls {@link #finishSocketMove}. */
+    IoEventLoop startSocketMove() {
+        IoEventLoop target = Objects.requireNonNull(bulkThread);
+        ioThreads = List.of(thread, target);
+        startedMoveCount++;
+        return target;
+    }
+
+    void finishSocketMove() {
+        finishedMoveCount++;
     }
 
     /** Enqueues {@code task} on {@code executor}, with this loop's handling of errors and of shutdown. */

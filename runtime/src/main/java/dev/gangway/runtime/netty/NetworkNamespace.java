@@ -14,10 +14,13 @@ final class NetworkNamespace {
     /** Since Linux 5.14. */
     private static final int SO_NETNS_COOKIE = 71;
 
+    /** A process keeps its namespace. */
+    static final long COOKIE = readCookie();
+
     private NetworkNamespace() {}
 
     /** 0 on a system without {@code SO_NETNS_COOKIE}. */
-    static long readCookie() {
+    private static long readCookie() {
         if (!Epoll.isAvailable()) {
             return 0;
         }
