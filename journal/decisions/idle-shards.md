@@ -1,0 +1,28 @@
+# Idle shards
+
+## Problem
+
+With 1,000 idle topics of 6 partitions, each of three log nodes holds 3,000 replicas. Every tick (50 ms) and every heartbeat (100 ms) visited all of them, several times.
+In a profile of such a node, the shards' ticks were 31% of the CPU, the disk budget 13%, the heartbeat 12%, and the fault detector and pings 15%. The active coordinator spent 27% on decoding heartbeats.
+
+An idle shard has nothing to do but to check its retention, so the floor is one visit in a few seconds.
+
+## Options
+
+| option | outcome |
+|---|---|
+| several topics in one shard | rejected: a topic's space, faults and deletion would concern its neighbors, and it needs a new placement |
+| a timer for each duty of a shard | rejected: a missed timer is a shard that hangs |
+| **explicit wake-ups, and one tick per second without them** | chosen. A missed wake-up costs a second |
+
+A shard that a job uses is never dormant, so the main job's timing is unchanged.
+
+## What failed
+
+- A new leader got its cache limit with its first tick, which it used to get from the assignment. Until then it evicted everything, and the warm-up, whose disk stores nothing, hung. The limit now follows each change of role.
+- Erasure advances by one segment for each tick, so a dormant output shard freed its disk too slowly. Output shards belong to a job, and now stay awake.
+- With one update of the disk budget per second, a removal was accepted for a disk that had just shrunk (`ReplicaMoveTest`). A jump of the free space now updates it at once.
+
+## Measured
+
+MEASURED
