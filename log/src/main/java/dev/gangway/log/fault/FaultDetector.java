@@ -41,6 +41,7 @@ public final class FaultDetector {
     static final long UNSEEN_REFUSAL_PERIOD_MS = 10_000;
 
     private static final long UNSEEN_REFUSAL_INTERVAL_MS = 500;
+    private static final long LEADER_RECORD_INTERVAL_MS = 1_000;
     private static final long RELAY_PERIOD_MS = 150;
 
     /** A shard that is without a leader for longer is not about to get one. */
@@ -69,6 +70,7 @@ public final class FaultDetector {
 
     private Runnable rejoinListener = () -> {};
     private long rejoinDeadlineMs = Long.MIN_VALUE;
+    private long leadersRecordedMs;
     private long producerStartMs = Long.MIN_VALUE;
 
     private static final class InputShard {
@@ -120,6 +122,7 @@ public final class FaultDetector {
     public void updateTopology() {
         networkUptime.storeNamespace();
         failovers.updateTopology();
+        recordLeaders();
         long nowMs = getTimeMs();
         formerAddresses.updateTopology(
                 peerId -> {
@@ -164,7 +167,18 @@ public final class FaultDetector {
                     getTopic(shard.topicId).recordFault(Fault.LEADER_CHANGE, nowMs);
                 }
                 shard.leader = info.leader();
+                getTopic(shard.topicId).leadingTimesMs.put(shard.leader, leadersRecordedMs);
             }
+        }
+    }
+
+    /** Also precedes each change of the leaders. */
+    private void recordLeaders() {
+        leadersRecordedMs = pauses.getRunningTimeMs();
+        Long timeMs = leadersRecordedMs;
+        shardsById.values().forEach(shard -> getTopic(shard.topicId).leadingTimesMs.put(shard.leader, timeMs));
+        for (TopicFaults topic : topicsById.values()) {
+            topic.leadingTimesMs.values().removeIf(leadingMs -> timeMs - leadingMs > UNREACHABLE_HISTORY_MS);
         }
     }
 
@@ -186,6 +200,9 @@ public final class FaultDetector {
                 .filter(topicId -> getUnavailableMs(topicId) > 0)
                 .collect(Collectors.toSet());
         long runningMs = pauses.getRunningTimeMs();
+        if (runningMs - leadersRecordedMs >= LEADER_RECORD_INTERVAL_MS) {
+            recordLeaders();
+        }
         protectStartingProducer();
         recordUnseenRefusals(runningMs);
         topicsById.forEach((topicId, topic) -> failovers.updateTopic(
@@ -221,12 +238,11 @@ public final class FaultDetector {
      * Only an irregular producer can go for long without a request to that host.
      */
     private void recordUnseenRefusals(long runningMs) {
-        long nowMs = getTimeMs();
-        for (InputShard shard : shardsById.values()) {
-            getTopic(shard.topicId).leadingTimesMs.put(shard.leader, runningMs);
+        if (peersById.values().stream().noneMatch(peer -> peer.hasEndedWithin(UNSEEN_REFUSAL_PERIOD_MS, runningMs))) {
+            return;
         }
+        long nowMs = getTimeMs();
         for (TopicFaults topic : topicsById.values()) {
-            topic.leadingTimesMs.values().removeIf(timeMs -> runningMs - timeMs > UNREACHABLE_HISTORY_MS);
             boolean refuses = topic.leadingTimesMs.keySet().stream()
                     .map(peersById::get)
                     .anyMatch(peer -> peer != null && peer.hasEndedWithin(UNSEEN_REFUSAL_PERIOD_MS, runningMs));
