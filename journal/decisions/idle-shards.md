@@ -20,7 +20,7 @@ A shard that a job uses is never dormant, so the main job's timing is unchanged.
 ## What failed
 
 - A new leader got its cache limit with its first tick, which it used to get from the assignment. Until then it evicted everything, and the warm-up, whose disk stores nothing, hung. The limit now follows each change of role.
-- Erasure advances by one segment for each tick, so a dormant output shard freed its disk too slowly. Output shards belong to a job, and now stay awake.
+- A dormant output shard freed its disk too slowly (`TopicRetentionTest`), probably because erasure advances by one segment for each tick. Output shards belong to a job, and now stay awake.
 - With one update of the disk budget per second, a removal was accepted for a disk that had just shrunk (`ReplicaMoveTest`). A jump of the free space now updates it at once.
 
 ## Measured

@@ -33,8 +33,17 @@ With `linger.ms=5`, a Java producer sends four requests for each flush. Commit c
 So it saved the log about 5%, and the producers a fifth. But reviews found four ways in which a throttled record waits without a hold: a burst above `batch.size`, a first record for another topic, a request that crosses
 the response, and a client that is 50 ms slow. The simulation's producers ignore throttles, and one run had unexplained late records. No gain is worth a late record, so it was removed.
 
-Whether the 20 ms runs' P99 comes from the disk or from the simultaneous flushes is not known.
+The 20 ms runs' P99 was [the disk's limit](log-disk.md#the-sustained-rate), which release 0.5.0 meets too.
 
-## Not finished
+## The slowest writer
 
-Ticking and reporting idle shards only once a second was built, and left out: with it, a replica kept 3 MB where `TopicRetentionTest` allows 400 KB.
+A round was complete when the appends since the last flush equalled the number of writers. With 50 writers whose appends are spread over more than 8 ms, the timer flushed first and reset that count.
+The remaining writers could then never complete a round, so the slowest member, for which every row waits, paid another 8 ms. A trace of 150 workers showed 22 ms for the append, without a disk.
+
+Counting the writers since one of them repeats would stay out of phase once a member is a whole barrier behind. So the log compares row positions: an append waits only for the writers that have not reached its own.
+
+## New segments
+
+All replicas start a segment at the same position, so no majority hides that. A group that crossed the boundary took one sync for the old file, and three for the new file and its two directories.
+At 1M events/s, about 1.8 input and output segments start per second, which is 4% of the barriers. The leader now starts the segment right after a flush, in the idle time before the next barrier.
+In `InputScheduleTest`, whose disk charges one sync for a new file, the longest wait of a fetch fell from 6 to 5 ms, with 4 for an ordinary group. It was not measured on a real disk.

@@ -25,4 +25,13 @@ One case remains: a producer that wrote steadily to the live node only, for 10 s
 
 **Cost.** Steady producers wait 2 s longer. A topic with a new, slow or sporadic producer without an id waits for 75 s, as in 0.5.0, and the fleet load has such producers. `enable.idempotence=true` avoids that, since each such producer is awaited by its id.
 
+`tools/fault-matrix/run librdkafka partition-permanent --rate 600 --workers 1 --source max_out_of_orderness=150ms`, with librdkafka 2.13.2 on four shared cores, one run each:
+
+| producers | stall, s | late records |
+|---|---|---|
+| 4, all steady | 7.3 | 0 |
+| 40, of which 4 are sporadic and 4 restart | 75 | 0 |
+
+An earlier pair of runs shared those cores, and a disk test that stalled syncs for up to 25 s. They stalled for 14.8 and 75 s, with 25 and 12 unexplained late records, whose cause was not examined.
+
 **Not a fault of the log:** the first records of a new idempotent librdkafka producer can wait about 510 ms. They [do so with librdkafka's own mock broker](../../measurements/promise-check-0.6.0.md#what-it-found), so they would not have reached an idle, healthy log in time.

@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Detects a <em>bulk</em> connection: one with so many large frames that copying them takes the event loop much longer than
- * passing them to another thread would. See journal/decisions/log-loop.md.
+ * passing them to another thread would. See journal/decisions/log-cpu.md.
  */
 final class BulkMeter {
     static final int MIN_FRAME_BYTES = 64 << 10;
