@@ -39,6 +39,7 @@ final class DataDirectory {
     private final ByteBufAllocator allocator;
     private final FileChannel lock;
     private final DeletionQueue deletions;
+    private final boolean supportsDirectWrites;
     private final FileHandleCache handles = new FileHandleCache(MAX_OPEN_FILES);
 
     /** Directories whose own entry, and whose ancestors' entries, are known to be durable, by {@link #toPrefix}. */
@@ -56,6 +57,7 @@ final class DataDirectory {
         lock = acquireLock(root);
         PrivateFiles.restrictDirectory(root);
         deletions = new DeletionQueue(root.resolve(TRASH_DIRECTORY));
+        supportsDirectWrites = DirectAppender.isSupported(deletions.createUniquePath());
     }
 
     Path resolvePath(String path) {
@@ -113,12 +115,22 @@ final class DataDirectory {
 
     void writeFile(Path file, long position, ByteBuf data) throws IOException {
         try (Handle handle = handles.acquireHandle(file, true)) {
+            handle.closeDirectAppender();
             writeFully(handle.channel.position(position), data);
         }
     }
 
-    void syncFile(Path file) throws IOException {
+    void writeUncached(Path file, long position, ByteBuf data) throws IOException {
+        if (!supportsDirectWrites) {
+            writeFile(file, position, data);
+            return;
+        }
+        try (Handle handle = handles.acquireHandle(file, true)) {
+            handle.openDirectAppender(file).writeData(handle.channel, position, data, allocator);
+        }
+    }
 
+    void syncFile(Path file) throws IOException {
         try (Handle handle = handles.acquireHandle(file, false)) {
             handle.channel.force(false);
             if (!handle.entrySynced) {
@@ -130,6 +142,7 @@ final class DataDirectory {
 
     void truncateFile(Path file, long size) throws IOException {
         try (Handle handle = handles.acquireHandle(file, false)) {
+            handle.closeDirectAppender();
             handle.channel.truncate(size);
         }
 
