@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  * callback has run.
  */
 public interface Disk {
-    int PAGE_BYTES = 4096;
-
     /** Names of the entries of {@code directory}, sorted; empty if it does not exist. Blocks: for startup only. */
     List<String> listDirectory(String directory) throws IOException;
 
@@ -45,14 +43,6 @@ public interface Disk {
         AtomicReference<@Nullable IOException> writeError = new AtomicReference<>();
         writeFile(path, position, data, writeError::set);
         syncFile(path, error -> callback.onComplete(writeError.get() == null ? error : writeError.get()));
-    }
-
-    /**
-     * Like {@link #writeDurably}, but may bypass the page cache, which takes a third of the CPU and makes later reads slower.
-     * {@code position} is at most the file's size, and {@code data} ends at a multiple of {@link #PAGE_BYTES}.
-     */
-    default void writeUncached(String path, long position, ByteBuf data, Callback callback) {
-        writeDurably(path, position, data, callback);
     }
 
     /**

@@ -11,7 +11,6 @@ import dev.gangway.protocol.cluster.RecoveryReport;
 import dev.gangway.protocol.cluster.ReplicaProgress;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.ShardReport;
-import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.log.LogPosition;
 import java.io.IOException;
 import java.util.List;
@@ -87,13 +86,7 @@ public final class Replica implements ShardLog.Listener {
 
     public void start() {
         files.setErrorHandler(this::handleDiskError);
-        updateCaching();
         reloadStore(Long.MAX_VALUE);
-    }
-
-    /** Only a leader is read. A restore needs its changelog at once, even from a leader that has just taken over. */
-    private void updateCaching() {
-        files.setExpectsReads(shard.leader().equals(node.getId()) || shard.kind() == TopicKind.CHANGELOG);
     }
 
     /** Precedes the assignment that it arrived with. */
@@ -163,7 +156,6 @@ public final class Replica implements ShardLog.Listener {
     private void setShard(ShardInfo newShard) {
         boolean newEpoch = newShard.leaderEpoch() > shard.leaderEpoch();
         shard = newShard;
-        updateCaching();
         if (newEpoch) {
             promiseTerm(shard.leaderEpoch() << ELECTION_COUNT_BITS);
             startElection();

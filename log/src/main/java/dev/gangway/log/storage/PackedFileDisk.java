@@ -240,11 +240,6 @@ public final class PackedFileDisk implements Disk {
     }
 
     @Override
-    public void writeUncached(String path, long position, ByteBuf data, Callback callback) {
-        changeContent(path, () -> disk.writeUncached(path, position, data, callback), releaseBefore(data, callback));
-    }
-
-    @Override
     public void truncateFile(String path, long size, Callback callback) {
         changeContent(path, () -> disk.truncateFile(path, size, callback), callback);
     }

@@ -1,7 +1,5 @@
 package dev.gangway.log.storage;
 
-import static dev.gangway.runtime.Disk.PAGE_BYTES;
-
 import dev.gangway.runtime.Disk;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -33,10 +31,7 @@ public final class ShardFiles {
     private static final String REPAIR_FILE = "repair";
     private static final String TAIL_FILE = "tail";
     private static final int TAIL_FILE_BYTES = Envelope.HEADER_BYTES + Long.BYTES;
-
-    /** Smaller appends gain nothing from direct I/O, and a closed file would have to read its last page for each. */
-    private static final int MIN_UNCACHED_BYTES = 32 << 10;
-
+    private static final int PAGE_BYTES = 4096;
     private static final ByteBuf PADDING =
             Unpooled.unreleasableBuffer(Unpooled.directBuffer(2 * PAGE_BYTES).writeZero(2 * PAGE_BYTES));
 
@@ -55,9 +50,6 @@ public final class ShardFiles {
     private int pendingMutationCount;
     private long generation;
     private long tailPosition;
-    private boolean expectsReads = true;
-    /** The base of the last segment that had a large append. */
-    private long busySegmentBase = -1;
 
     public ShardFiles(Disk disk, int shardId) {
         this.disk = new PackedFileDisk(disk);
@@ -169,27 +161,14 @@ public final class ShardFiles {
         if (!sizeByBase.containsKey(base)) {
             createSegment(base);
         }
-        long byteCount = Buffers.countBytes(parts);
-        busySegmentBase = byteCount >= MIN_UNCACHED_BYTES ? base : busySegmentBase;
-        boolean isUncached = !expectsReads && base == busySegmentBase;
-        long endOffset = position - base + byteCount;
+        long endOffset = position - base + Buffers.countBytes(parts);
         // Zeros mark the end of the entries. They fill the page, which the kernel would otherwise have to read first.
-        long pageEndOffset = (endOffset + Integer.BYTES + PAGE_BYTES - 1) & -PAGE_BYTES;
-        long paddedOffset = isUncached ? pageEndOffset : Math.min(sizeByBase.getOrDefault(base, 0L), pageEndOffset);
+        long paddedOffset =
+                Math.min(sizeByBase.getOrDefault(base, 0L), (endOffset + Integer.BYTES + PAGE_BYTES - 1) & -PAGE_BYTES);
         if (paddedOffset > endOffset) {
             parts.add(PADDING.slice(0, (int) (paddedOffset - endOffset)));
         }
-        ByteBuf data = Buffers.concatenateBuffers(allocator, parts);
-        if (isUncached) {
-            disk.writeUncached(getLogPath(base), position - base, data, trackWrite(base, base + paddedOffset, callback));
-        } else {
-            writeDurably(base, position, data, callback);
-        }
-    }
-
-    /** Unless reads are expected, the appends of a busy shard bypass the page cache. */
-    public void setExpectsReads(boolean expectsReads) {
-        this.expectsReads = expectsReads;
+        writeDurably(base, position, Buffers.concatenateBuffers(allocator, parts), callback);
     }
 
     private void createSegment(long base) {

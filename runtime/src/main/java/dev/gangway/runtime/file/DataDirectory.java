@@ -39,7 +39,6 @@ final class DataDirectory {
     private final ByteBufAllocator allocator;
     private final FileChannel lock;
     private final DeletionQueue deletions;
-    private final boolean supportsDirectWrites;
     private final FileHandleCache handles = new FileHandleCache(MAX_OPEN_FILES);
 
     /** Directories whose own entry, and whose ancestors' entries, are known to be durable, by {@link #toPrefix}. */
@@ -57,7 +56,6 @@ final class DataDirectory {
         lock = acquireLock(root);
         PrivateFiles.restrictDirectory(root);
         deletions = new DeletionQueue(root.resolve(TRASH_DIRECTORY));
-        supportsDirectWrites = DirectAppender.isSupported(deletions.createUniquePath());
     }
 
     Path resolvePath(String path) {
@@ -115,22 +113,12 @@ final class DataDirectory {
 
     void writeFile(Path file, long position, ByteBuf data) throws IOException {
         try (Handle handle = handles.acquireHandle(file, true)) {
-            handle.closeDirectAppender();
             writeFully(handle.channel.position(position), data);
         }
     }
 
-    void writeUncached(Path file, long position, ByteBuf data) throws IOException {
-        if (!supportsDirectWrites) {
-            writeFile(file, position, data);
-            return;
-        }
-        try (Handle handle = handles.acquireHandle(file, true)) {
-            handle.openDirectAppender(file).writeData(handle.channel, position, data, allocator);
-        }
-    }
-
     void syncFile(Path file) throws IOException {
+
         try (Handle handle = handles.acquireHandle(file, false)) {
             handle.channel.force(false);
             if (!handle.entrySynced) {
@@ -142,7 +130,6 @@ final class DataDirectory {
 
     void truncateFile(Path file, long size) throws IOException {
         try (Handle handle = handles.acquireHandle(file, false)) {
-            handle.closeDirectAppender();
             handle.channel.truncate(size);
         }
 

@@ -120,17 +120,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     public void writeDurably(String path, long position, ByteBuf data, Callback callback) {
         Path file = directory.resolvePath(path);
         ByteBuf bytes = data.slice();
-        submitSyncedWrite(file, releaseAfter(bytes, () -> directory.writeFile(file, position, bytes)), callback);
-    }
-
-    @Override
-    public void writeUncached(String path, long position, ByteBuf data, Callback callback) {
-        Path file = directory.resolvePath(path);
-        ByteBuf bytes = data.slice();
-        submitSyncedWrite(file, releaseAfter(bytes, () -> directory.writeUncached(file, position, bytes)), callback);
-    }
-
-    private void submitSyncedWrite(Path file, Mutation write, Callback callback) {
+        Mutation write = releaseAfter(bytes, () -> directory.writeFile(file, position, bytes));
         mutations.submitMutation(
                 file,
                 createTask(

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
 
 /** Keeps the most recently used files open. Thread-safe; no system call runs under the lock. */
 final class FileHandleCache {
@@ -86,28 +85,10 @@ final class FileHandleCache {
         /** Whether the directory entry is known to be durable. Only mutations, which are ordered, access it. */
         boolean entrySynced;
 
-        private @Nullable DirectAppender directAppender;
-
         private final AtomicInteger referenceCount = new AtomicInteger(1);
 
         private Handle(FileChannel channel) {
             this.channel = channel;
-        }
-
-        DirectAppender openDirectAppender(Path file) throws IOException {
-            if (directAppender == null) {
-                directAppender = new DirectAppender(file);
-            }
-            return directAppender;
-        }
-
-        /** Precedes any other change of the file, which outdates the appender's pages. */
-        void closeDirectAppender() throws IOException {
-            DirectAppender appender = directAppender;
-            directAppender = null;
-            if (appender != null) {
-                appender.close();
-            }
         }
 
         private Handle retain() {
@@ -118,9 +99,7 @@ final class FileHandleCache {
         @Override
         public void close() throws IOException {
             if (referenceCount.decrementAndGet() == 0) {
-                try (channel) {
-                    closeDirectAppender();
-                }
+                channel.close();
             }
         }
     }

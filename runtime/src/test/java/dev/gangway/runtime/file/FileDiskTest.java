@@ -17,7 +17,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
-import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -66,36 +65,6 @@ class FileDiskTest {
                 .isEqualTo("rw-------");
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(root.resolve("a"))))
                 .isEqualTo("rwx------");
-    }
-
-    /** Appends begin within a page, and follow uncached writes, cached writes, truncations and reads. */
-    @Test
-    void uncachedAppendsKeepTheEarlierBytesOfTheirPage() throws IOException {
-        Random random = new Random(1);
-        ByteBuf expected = Unpooled.buffer();
-        for (int round = 0; round < 100; round++) {
-            int position = expected.writerIndex();
-            byte[] content = new byte[round == 50 ? 5 << 20 : 1 + random.nextInt(3 * Disk.PAGE_BYTES)];
-            random.nextBytes(content);
-            int endPosition = expected.writeBytes(content).writerIndex();
-            if (round % 7 == 6) {
-                waitFor(callback -> disk.writeDurably("a/file", position, Unpooled.wrappedBuffer(content), callback));
-            } else {
-                byte[] padding = new byte[(-endPosition & (Disk.PAGE_BYTES - 1)) + random.nextInt(2) * Disk.PAGE_BYTES];
-                ByteBuf data = Unpooled.wrappedBuffer(content, padding);
-                waitFor(callback -> disk.writeUncached("a/file", position, data, callback));
-                assertThat(data.refCnt()).isZero();
-            }
-            if (round % 11 == 10) {
-                expected.writerIndex(position + random.nextInt(content.length));
-                waitFor(callback -> disk.truncateFile("a/file", expected.writerIndex(), callback));
-            }
-            if (round % 3 == 0) {
-                ByteBuf stored = disk.readBlocking("a/file", 0, expected.writerIndex());
-                assertThat(stored).as("round=%d", round).isEqualTo(expected);
-                stored.release();
-            }
-        }
     }
 
     @Test
