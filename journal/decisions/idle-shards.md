@@ -25,4 +25,16 @@ A shard that a job uses is never dormant, so the main job's timing is unchanged.
 
 ## Measured
 
-MEASURED
+Both builds ran at the same time, each with all nodes on two cores of an overloaded host, without a disk. One run each:
+
+| 1,000 topics | before | after |
+|---|---|---|
+| idle CPU of a log node; of the active coordinator | 48%; 50% | 33%; 55% |
+| append, P50 and P99, ms | 283, 562 | 24, 162 |
+| failover of 20 topics, s | 2.6 | 3.6 |
+| restart of the cluster, s | 77 | 93 |
+| file descriptors of a log node | 338 | 341 |
+
+An earlier pair of consecutive runs on four such cores had 65 and 41% of idle CPU, equal appends, failovers of 1.5 and 6.1 s, and restarts of 42 and 62 s. So failover and restart were slower in both pairs, and the cause is unknown.
+
+What remains on a log node is the fault detector, whose ticks and pings visit every topic, and the events that each pause of the host makes every shard write. The coordinator checks every shard every 100 ms.

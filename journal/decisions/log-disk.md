@@ -58,6 +58,28 @@ changelog is after the largest window.
 The device is then near its limit. An epoch's rows and changelogs, 24 MB over three replicas at 40 ms, arrive at once, and the append's P50 is about the time to write them.
 Delaying the third replica would shorten that on a shared disk, and lengthen the tail everywhere else; it was only reasoned about.
 
+## The sustained rate
+
+Runs at 1M events/s were good for 20 to 28 s, and then had syncs of 100 to 470 ms, in release 0.5.0 too. We first suspected the log: simultaneous flushes, segment creation, or the page cache. **It is the device.**
+Nine writers with direct, synced writes of 1 MiB got 1,910 to 2,050 MB/s for the first 16 GB, and 450 to 480 MB/s from then on. Overwrites of 2 GB returned to 2,000 MB/s, as if the hypervisor had a write-back cache.
+
+Three replicas write 450 to 465 MB/s at 1M events/s, so that is the limit of one such disk. At 650,000 events/s (327 MB/s) a run of 60 s had a P99 of 133 ms. A compact index and shared range headers
+would save about 3%, by arithmetic, and were not built. [The rest](log-bytes.md) is the input and the rows.
+
+## Direct writes, built and removed
+
+The commit "Write followers' segments with direct I/O" bypasses the page cache for the busy input and output shards of followers, which nobody reads.
+
+| measurement | page cache | direct |
+|---|---|---|
+| a C model of 27 replicas at 1M events/s: cores; P50 and P99 of two commits, ms | 0.38 to 0.40; 10 to 11 and 24 | 0.14 to 0.17; 7 and 12 to 13 |
+| the same in its first two runs, on a busy host, probably into memory that had never been touched: cores; P99, ms | 1.6 to 1.9; 2,000 and 25,000 | 0.15 to 0.52; 18 to 5,800 |
+| `FileDisk`, µs of CPU for a synced write of 400 KB | 460 and 560 | 360 to 400 |
+| 8 workers at 1M events/s, one run each, beyond the disk's sustained rate: log µs per event; cores of the disk threads | 1.84; 0.39 | 2.01; 0.44, with all replicas direct |
+
+So a cluster showed no gain, and a new leader would read its whole log from the device. The comparison that is missing is one below the disk's limit, and one on VMs whose memory is cold:
+on 21 such log nodes at 2M events/s, the disk threads took 8 to 9 cores, or about 1 ms for each write.
+
 ## Bytes
 
 One replica at 1M events/s, with 600 key groups and a batch per key group about every 80 to 115 ms, before one entry held a whole produce request:

@@ -116,7 +116,8 @@ public final class NodeAssembly {
         // Without TLS, a small frame costs more in wake-ups than an I/O thread takes from the event loop.
         Environment environment = credentials == null
                 ? registerEnvironment("log", runtime.createEnvironmentWithBulkThread("log"))
-                : createEnvironment("log", Math.min(Runtime.getRuntime().availableProcessors() / 2, MAX_LOG_TLS_THREADS));
+                : createEnvironment(
+                        "log", Math.min(Runtime.getRuntime().availableProcessors() / 2, MAX_LOG_TLS_THREADS));
         var logConfig = new LogNodeConfig(
                         config.id(),
                         config.address().host(),

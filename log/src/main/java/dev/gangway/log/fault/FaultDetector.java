@@ -176,7 +176,9 @@ public final class FaultDetector {
     private void recordLeaders() {
         leadersRecordedMs = pauses.getRunningTimeMs();
         Long timeMs = leadersRecordedMs;
-        shardsById.values().forEach(shard -> getTopic(shard.topicId).leadingTimesMs.put(shard.leader, timeMs));
+        shardsById
+                .values()
+                .forEach(shard -> getTopic(shard.topicId).leadingTimesMs.put(shard.leader, timeMs));
         for (TopicFaults topic : topicsById.values()) {
             topic.leadingTimesMs.values().removeIf(leadingMs -> timeMs - leadingMs > UNREACHABLE_HISTORY_MS);
         }

@@ -14,7 +14,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,7 +39,11 @@ final class NettyEventLoop implements EventLoop {
     private volatile boolean stopped;
 
     /** {@code ioThreads} read this loop's sockets, and may be just {@code thread}. */
-    NettyEventLoop(IoEventLoop thread, List<IoEventLoop> ioThreads, @Nullable IoEventLoop bulkThread, Consumer<Throwable> fatalErrorHandler) {
+    NettyEventLoop(
+            IoEventLoop thread,
+            List<IoEventLoop> ioThreads,
+            @Nullable IoEventLoop bulkThread,
+            Consumer<Throwable> fatalErrorHandler) {
         this.bulkThread = bulkThread;
         this.thread = thread;
         this.ioThreads = ioThreads;

@@ -79,7 +79,8 @@ public final class NettyRuntime implements AutoCloseable {
         return createEnvironment(thread, List.of(thread), createThread(name + "-io-bulk"));
     }
 
-    private Environment createEnvironment(IoEventLoop thread, List<IoEventLoop> ioThreads, @Nullable IoEventLoop bulkThread) {
+    private Environment createEnvironment(
+            IoEventLoop thread, List<IoEventLoop> ioThreads, @Nullable IoEventLoop bulkThread) {
         NettyEventLoop loop = new NettyEventLoop(thread, ioThreads, bulkThread, fatalErrorHandler);
         loops.add(loop);
         return new Environment(loop, new NettyNetwork(loop, ioThreads, transport, allocator, resolver, tls));

@@ -155,7 +155,7 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
         long startNs = System.nanoTime();
         writeBuffers(List.of(Unpooled.wrappedBuffer(new byte[1])));
         executeOnChannel(() -> AcknowledgementPoller.pollAcknowledgement(
-                        channel, startNs, () -> queuedWriteCount == 0, () -> loop.executeTask(onAcknowledged)));
+                channel, startNs, () -> queuedWriteCount == 0, () -> loop.executeTask(onAcknowledged)));
     }
 
     long getWrittenBytes() {

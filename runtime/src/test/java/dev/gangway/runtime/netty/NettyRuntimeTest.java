@@ -150,10 +150,12 @@ class NettyRuntimeTest {
         Environment environment = runtime.createEnvironmentWithBulkThread("moving");
         Address address = startListener(environment, EchoListener::new);
         RecordingListener client = new RecordingListener();
-        Connection connection = callOnLoop(environment, () -> environment.network().connect(address, client));
+        Connection connection =
+                callOnLoop(environment, () -> environment.network().connect(address, client));
         Random random = new Random(1);
         for (int round = 0; round < 200; round++) {
-            List<byte[]> frames = List.of(new byte[10], new byte[2 * BulkMeter.MIN_FRAME_BYTES], new byte[random.nextInt(5_000)]);
+            List<byte[]> frames =
+                    List.of(new byte[10], new byte[2 * BulkMeter.MIN_FRAME_BYTES], new byte[random.nextInt(5_000)]);
             for (byte[] frame : frames) {
                 random.nextBytes(frame);
                 environment.loop().executeTask(() -> connection.sendFrame(Unpooled.wrappedBuffer(frame)));
@@ -163,7 +165,9 @@ class NettyRuntimeTest {
             }
         }
 
-        assertThat(Thread.getAllStackTraces().keySet()).extracting(Thread::getName).contains("moving-io-bulk");
+        assertThat(Thread.getAllStackTraces().keySet())
+                .extracting(Thread::getName)
+                .contains("moving-io-bulk");
         await().until(() -> callOnLoop(environment, connection::getPendingBytes) == 0);
     }
 
@@ -183,7 +187,10 @@ class NettyRuntimeTest {
                 CompletableFuture<Integer> frameCount = new CompletableFuture<>();
                 socket.setTcpNoDelay(true);
                 output.write(new byte[] {0, 0, 0, 1, 7});
-                environment.loop().executeTask(() -> environment.loop().executeAfterReads(() -> frameCount.complete(server.frames.size())));
+                environment
+                        .loop()
+                        .executeTask(() ->
+                                environment.loop().executeAfterReads(() -> frameCount.complete(server.frames.size())));
                 assertThat(frameCount.get()).isEqualTo(count);
             }
         }
