@@ -56,7 +56,8 @@ Nodes and clients shared 3 cores of a busy VM. One run of each version, in perio
 | | its first period | 1.02 | 0.42 | 336 | 653; 1,517 |
 | | the next two | 0.43, 0.46 | 0.33, 0.29 | 257, 258 | 607, 602; 1,224 |
 
-`gangway verify` found no violation in another run of the new version. The first period is probably mostly compilation, as [before](corrections.md#measurements). A window of days was not run on a cluster:
+`gangway verify` found no violation in another run of the new version. The first period is probably mostly compilation, as [before](corrections.md#measurements). Rows plus 84,192 corrections also equalled the recount with sums, an average, a distinct count, a window of one day and a worker's kill.
+That window had only 85 s of events. A full one was not run on a cluster:
 `CorrectionLimitsTest` shows that a late event in a window of one day reads under 12 of its 8,640 entries.
 
 ## Limits

@@ -93,7 +93,18 @@ Reusing the encoded reason and detail of an exception row took a malformed recor
 A block with only inline keys now expires in one loop of the table, without size masks. The two window stages took 567, 570, 568 and then 545, 548, 539 with C2; with C1 there was no change.
 Writing the home slot's formula and the probe into that loop by hand gained nothing more.
 
-A barrier's CPU time has no spike from a resize. At 250K and 300K events/s on one loop, the slowest of 3,500 barriers after the first 10 s took 12.5 ms, against a median of 5 to 6. It includes the end of a merchant slide, which takes 3 to 4 ms.
+## Growth of the id index
+
+At 375K events/s on a loop, a cluster's deduplication step stalled for 40 to 55 ms every few seconds while the ids grew. We first saw no cause: the slowest barrier took 12.5 ms of the loop's own CPU time. But that leaves out
+the collector. A resize moved a page for each 512 ids, and so allocated 800 bytes per id, and key groups with equal rates all resized together. A resize now takes four times as many ids, and small tables grow by a varying factor,
+which staggers the later resizes.
+
+| in 200 ms, at 375K events/s in 16 key groups, one run of 60 s | before | after |
+|---|---|---|
+| CPU ms of deduplication: median, P99 | 28, 48 | 27, 36 |
+| allocated MB, with the input generator's: median, maximum | 11, 36 | 14, 20 |
+
+The two changes were timed together. **That they end the cluster's stalls was not measured.**
 
 ## `job run`
 

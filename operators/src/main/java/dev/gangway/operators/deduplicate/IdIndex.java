@@ -1,5 +1,6 @@
 package dev.gangway.operators.deduplicate;
 
+import java.util.SplittableRandom;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.StateLimitException;
 
@@ -21,7 +22,17 @@ final class IdIndex {
     private static final double GROWING_LOAD = 2.9;
 
     private static final int SPARE_BUCKET_COUNT = 2;
-    private static final int IDS_PER_MOVED_PAGE = 512;
+
+    /** A resize then lasts while the ids grow by a tenth, and allocates 200 bytes for each. */
+    private static final int IDS_PER_MOVED_PAGE = 2048;
+
+    /** Without new ids, a growing table moves a page in this many releases. */
+    private static final int RELEASES_PER_MOVED_PAGE = 16;
+
+    /** Below this size a table grows by a varying factor, so that key groups with equal rates later resize at different times. */
+    private static final int MAX_STAGGERED_ID_COUNT = 16_384;
+
+    private static final double MAX_STAGGERED_LOAD = 4.2;
 
     private final IdLog log;
     private final MemoryAccount memory;
@@ -108,7 +119,10 @@ final class IdIndex {
         table.setHeadPosition(log.getHeadPosition());
         formerTable.setHeadPosition(log.getHeadPosition());
         if (movedEndHash < HASH_COUNT) {
-            moveNextPage();
+            idsSinceMove += IDS_PER_MOVED_PAGE / RELEASES_PER_MOVED_PAGE;
+            if (idsSinceMove >= IDS_PER_MOVED_PAGE || table.countBuckets() < formerTable.countBuckets()) {
+                moveNextPage();
+            }
         } else if (hasExpiredIds() && log.getEntryCount() + IdBatch.CAPACITY < MIN_STEADY_LOAD * table.countBuckets()) {
             startResize(log.getEntryCount());
         }
@@ -119,9 +133,16 @@ final class IdIndex {
     }
 
     private void startResize(long idCount) {
-        table = createTable(idCount, hasExpiredIds() ? STEADY_LOAD : GROWING_LOAD);
+        table = createTable(idCount, hasExpiredIds() ? STEADY_LOAD : chooseGrowingLoad(idCount));
         movedPageCount = 0;
         moveNextPage();
+    }
+
+    private double chooseGrowingLoad(long idCount) {
+        return idCount >= MAX_STAGGERED_ID_COUNT
+                ? GROWING_LOAD
+                : new SplittableRandom(log.getTailPosition() ^ log.getLastTime() << Short.SIZE)
+                        .nextDouble(GROWING_LOAD, MAX_STAGGERED_LOAD);
     }
 
     private IdTable createTable(long idCount, double load) {
