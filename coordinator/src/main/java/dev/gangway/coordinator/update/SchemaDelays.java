@@ -1,5 +1,7 @@
 package dev.gangway.coordinator.update;
 
+import dev.gangway.coordinator.lifecycle.FormerStages;
+import dev.gangway.coordinator.lifecycle.JobSwitches;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.Topic;
@@ -7,6 +9,7 @@ import dev.gangway.protocol.cluster.LookupRoute;
 import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.UpdateHistory;
+import java.util.Objects;
 
 /**
  * Keeps a job's former schema for every record that a lookup may have been answered from. A worker that is cut off from the
@@ -37,6 +40,9 @@ public final class SchemaDelays {
 
     /** Whether a record that is sent now gets the current schema of {@code job}. {@code logTimeMs} is an estimate. */
     public static boolean hasDelayEnded(Metadata metadata, Job job, long logTimeMs) {
+        if (awaitsDeferredSwitch(metadata, job)) {
+            return false;
+        }
         Topic input = metadata.findTopic(job.definition().inputTopicId());
         Job writer = input == null ? null : metadata.findJob(input.jobId());
         long timeMs = logTimeMs - UpdateHistory.CLOCK_MARGIN_MS;
@@ -46,5 +52,15 @@ public final class SchemaDelays {
         return !metadata.servesLookups()
                 || job.spec().source().decoding().formerSchemas().stream()
                         .allMatch(former -> former.untilAppendMs() <= inputTimeMs);
+    }
+
+    /** A switch that also ends a stage may be at a watermark that is held for long. The former schema applies until then. */
+    private static boolean awaitsDeferredSwitch(Metadata metadata, Job job) {
+        return job.needsSlots()
+                && !Objects.equals(
+                        job.findRunningDefinition().spec().source().schema(),
+                        job.spec().source().schema())
+                && (job.fence().defersSwitch()
+                        || (JobSwitches.mayHaveAnswered(metadata, job) && FormerStages.endsRunningStage(job)));
     }
 }

@@ -1,8 +1,8 @@
 package dev.gangway.operators.deduplicate;
 
-import java.util.SplittableRandom;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.StateLimitException;
+import java.util.SplittableRandom;
 
 /**
  * Keeps an {@link IdTable} of the right size for an {@link IdLog}. A resize moves one page at a time to a new table, in
