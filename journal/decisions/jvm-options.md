@@ -26,7 +26,7 @@ Pauses of 2 workers with 2 GiB heaps and one GC thread per data loop, during 15 
 The runs did unequal work: several fell behind the load or restarted their group on the overloaded host. The young size and the threshold
 were changed together, so their separate gains are unknown.
 
-Workers use 8 MiB and threshold 0. `AlwaysPreTouch` helps further, but is not the default: the heaps of a local cluster are limits that add up
+Workers use threshold 0 and 8 MiB, which G1 [may now raise to 24](member-cost.md#collections). `AlwaysPreTouch` helps further, but is not the default: the heaps of a local cluster are limits that add up
 to most of the host's memory, and touching them would take all of it at the start.
 
 Shenandoah ran one such load without any collection, which says nothing about it. It would avoid the copying, but it cycles through the whole

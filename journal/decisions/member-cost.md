@@ -50,7 +50,7 @@ No method has 2%. The same code takes a fraction of that time in a loop, so the 
 | a heartbeat accompanies an epoch request; an append's answer runs no quantum | control loop 5.6 to 4.6 ms/s, and 42 to 31 context switches per second. The data loop's gain was within that of the row above |
 | the answers to rows stay unread until the next changelog is sent | data loop -5%, and 156 to 134 context switches per second, at 3.3 barriers per epoch |
 | shuffle frames are written at once; no stream for an empty cold tier; a larger first message buffer | data loop -3%. The last member's barrier no longer waits up to 2 ms for its own next pass; that was not timed |
-| a standby copy is indexed in slices of 0.5 ms | it took 10 to 14 ms at a time, for 4 s after a copy of 250K events/s had crossed its limit. |
+| a standby copy is indexed in slices of 0.5 ms | it took 10 to 14 ms at a time, for 4 s after a copy of 250K events/s had crossed its limit. In the next run, no task after the first seconds of load took 8 ms of CPU |
 | relays are ranked by a hash of their addresses | at least 9 of 12 relays remain when the first of 150 members is lost. The restart was not timed |
 
 ### The compiler
@@ -89,8 +89,19 @@ The limit stays: 15% less CPU would double the stall, and still miss the goal. T
 
 ### Collections
 
-A young collection copies the state that has grown since the last one. Its median pause was 3 ms, and its P99 14 ms on the busy host. Collections took 6 to 16 ms/s at 80K events/s, and 0.8 ms/s at 7K.
-The serial collector changed nothing (1.0 ms/s, and the same data loop). Only pages of at least half a region would avoid the copy, and every state structure assumes arrays of its own. The options are unchanged.
+A young collection copies the state that has grown since the last one. Three workers at 167K events/s each, in two runs:
+
+| young generation | pauses | median; P99, ms | collector, ms/s |
+|---|---|---|---|
+| 4 MiB | 872 | 2.5; 9.6 | 41 |
+| 8 MiB, as before | 416, 282 | 2.9; 10.6 and 2.7; 12.7 | 24, 24 |
+| 24 MiB | 124, about 100 | 4.0; 11.7 and 3.7; 10 or 17 | 10, 12 |
+| **8 to 24 MiB** | about 100 | 3.7; 10 or 17 | 10 |
+
+**Wrong guess:** a pause is proportional to the young generation. About 2 ms are fixed, so pauses are now a third as frequent and 1 ms longer. The last two rows' logs of the second run were not told apart.
+
+While state grew, 46% of the allocated bytes were state, and 44% copies of row and changelog batches. Only pages of at least half a region would avoid the collector's copy, and every state structure assumes arrays of its own.
+On workers with 7K events/s, collections took 0.8 ms/s, and the serial collector changed nothing.
 
 ## What failed
 
