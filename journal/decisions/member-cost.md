@@ -107,7 +107,7 @@ On workers with 7K events/s, collections took 0.8 ms/s, and the serial collector
 
 - **Wrong guess: address translation.** Collapsing the metaspace and the native heap into huge pages, with or without the class data archive, changed nothing: 44.8 against 44.6 ms/s.
 - **Netty without its recycler and its access checks** gained 2%, which is the noise.
-- **C1 inlining up to 100 bytes** gained no more than 60, and took five times the compile time.
+- **C1 inlining up to 100 bytes** gained no more than 60, and took five times the compile time. Even 60 filled a coordinator's code cache of 48 MiB within three minutes, which stops its compiler; `c1.jvm` now reserves 192 MiB.
 - **No flush timer in the shuffle** would save about 0.4%, but a record must reach its receiver before its barrier does (`PipelinedShuffleTest`).
 
 Only reasoned about:
