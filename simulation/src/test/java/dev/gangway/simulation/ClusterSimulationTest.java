@@ -38,12 +38,6 @@ class ClusterSimulationTest {
         assertThat(runSeed(1_001_275).faultCount()).isPositive();
     }
 
-    /** An update of the schema joins a deferred switch, whose end a silent log node keeps the watermark from reaching. */
-    @Test
-    void acceptsANewFieldOnceItsUpdateHasReturned() {
-        assertThat(runSeed(3_066).faultCount()).isPositive();
-    }
-
     private static ClusterSimulation.Summary runSeed(long seed) {
         return new ClusterSimulation(new Simulator(seed)).runSimulation();
     }

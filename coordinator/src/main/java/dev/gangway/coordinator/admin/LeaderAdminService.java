@@ -45,7 +45,6 @@ import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.runtime.Environment;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -250,15 +249,6 @@ public final class LeaderAdminService implements AdminService {
     }
 
     private boolean awaitsSchema(Job job) {
-        Fence.Switch pending = job.fence().pendingSwitch();
-        // A deferred switch may stand behind a held watermark, and the records below its end get the former schema.
-        if (pending != null
-                && job.state().occupiesSlots()
-                && !Objects.equals(
-                        pending.definition().spec().source().schema(),
-                        job.spec().source().schema())) {
-            return true;
-        }
         // The wall clock may be wrong, so it ends only the delays of earlier commands.
         long timeMs = membership
                 .estimateLogTimeMs()
