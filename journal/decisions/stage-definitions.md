@@ -41,6 +41,25 @@ Seeds change the rules of a stage up to six times during their faults. The recou
 
 My wrong guess was that failed bootstraps needed no thought, because the manual already excused their removal.
 
+After these fixes, seeds 401 to 1,400 passed.
+
+Release 0.5.0 was killed with one job in a switch without an end, and another in a bounded switch. This code continued both, and all 18,488 rows equalled a recount by the reported ranges.
+
+## Measurements
+
+Three runs with 10,000 events/s, two workers and a spare one, one log node and one coordinator. The updates used the HTTP API, and librdkafka consumed the rows. **Nodes and clients shared two cores of a
+host with a load average of 75**, so these are upper bounds for that rate. Times are from the request, in ms. `verify` found each run exact, across all eight definitions.
+
+| update | first row after the switch | longest time without a row: changed topic | other topic |
+|---|---|---|---|
+| none | | 27 to 53 | 27 to 53 |
+| `having`, 15 times | median 414; 187 to 1,314 | median 260; 178 to 1,046 | the same |
+| `having`, with a worker killed 20 ms later | 1,296; 1,503; 1,908 | 1,279 to 1,891 | the same |
+| `where`, with about 55 s of input to read back | 2,010; 2,376; 3,196 | 1,661 to 3,093 | 416 to 567 |
+
+The first update of each run was its slowest. `benchmarks/rule-update` uses the command line, whose JVM start is in its times. On those cores its first rows took 2.9 to 9.5 s at 10,000 events/s, and a run at 20,000 was
+overloaded, with 14.7 s. No run had idle cores or a high rate.
+
 ## Cost
 
 The mechanism deleted five special cases, but the production code grew by about 500 lines, and by 250 for the status and the verifier. The deleted cases were small, and the new code also has what had not
