@@ -38,10 +38,11 @@ Seeds change the rules of a stage up to six times during their faults. The recou
 |---|---|---|
 | 178 | a bootstrap failed for memory with rows in some partitions, and its stage was replaced. The next stage wrote the rest of that range, so one window end had two definitions. A change of `sizes` had the same fault in 0.5.0 | only a removal drops a failed stage. A replaced one waits for memory |
 | 204, 341, 343, 372 | that fix let a changed stage start at the last end in its topic. But a `having` had ended within a stage that never wrote a row, so those rows were skipped | only the end of a whole stage counts |
+| 3066 | a switch that was deferred for lookups also deferred a new schema. The watermark was held below its end, so 2,148 records with the new field were `malformed`, although the update had returned | settings switch at the fence's watermark, and only the stages wait. An update renews a deferred switch |
 
 My wrong guess was that failed bootstraps needed no thought, because the manual already excused their removal.
 
-After these fixes, seeds 401 to 1,400 passed.
+After the first two fixes, seeds 401 to 1,400 passed.
 
 Release 0.5.0 was killed with one job in a switch without an end, and another in a bounded switch. This code continued both, and all 18,488 rows equalled a recount by the reported ranges.
 

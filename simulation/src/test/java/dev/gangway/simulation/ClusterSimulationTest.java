@@ -26,6 +26,12 @@ class ClusterSimulationTest {
         assertThat(runSeed(seed).faultCount()).isPositive();
     }
 
+    /** A schema is extended while a held watermark stands below the end of a deferred switch. */
+    @Test
+    void deferredSwitchDefersNoSchema() {
+        assertThat(runSeed(3066).faultCount()).isPositive();
+    }
+
     @ParameterizedTest(name = "seed={0}")
     @ValueSource(longs = {81, 82, 83})
     void repeatsTheRunOfASeed(long seed) {

@@ -41,25 +41,57 @@ public final class JobSwitches {
         return hasStarted(job) || job.definition().rebuilt();
     }
 
-    /** Precedes the change of the definition, if there is one. A pending switch keeps its watermark. */
+    /** Precedes the change of the definition, if there is one. A pending switch keeps its watermark, unless it is deferred. */
     public static void beginSwitch(
             Transaction transaction, Job job, @Nullable JobState stopState, String reason, long timeMs) {
         Fence.Switch pending = job.fence().pendingSwitch();
         if (pending == null) {
             fenceJob(transaction, job, new Fence.Switch(job.definition(), stopState, timeMs, Watermarks.MIN), reason);
+        } else if (stopState == null && job.fence().defersSwitch()) {
+            // New settings must not wait for the deferred end, which the input may not have reached.
+            fenceJob(
+                    transaction,
+                    job,
+                    new Fence.Switch(pending.definition(), pending.stopState(), timeMs, Watermarks.MIN),
+                    reason);
         } else if (stopState != null && pending.stopState() != JobState.CANCELED) {
             transaction.addChange(new Change.UpdateFence(
                     job.id(), job.fence().endWatermark(), pending.replaceStopState(stopState, timeMs)));
         }
     }
 
-    /** Lets the previous definition run up to {@code watermark}, which is above the end of the pending switch. */
-    public static void deferSwitch(Transaction transaction, Job job, Fence.Switch pending, long watermark) {
+    /**
+     * Lets the previous stages run up to {@code watermark}, which is above the committed end of the pending switch. The new settings
+     * apply from that commit on: while the watermark is held, records below {@code watermark} can follow the update's return.
+     */
+    public static void deferSwitch(
+            Transaction transaction, Job job, Fence.Switch pending, long watermark, long timeMs) {
+        JobSpec spec = job.spec().completeSwitch(job.findCommittedEpoch().watermark(), timeMs, LookupRoute.MAX_LEAD_MS);
+        transaction.addChange(new Change.DefineJob(job.id(), job.definition().replaceSpec(spec), timeMs));
+        for (Job bootstrap : transaction.getMetadata().listBootstraps(job)) {
+            transaction.addChange(
+                    new Change.DefineJob(bootstrap.id(), adoptSettings(bootstrap.definition(), spec), timeMs));
+        }
         transaction.addChange(new Change.UpdateFence(
                 job.id(),
                 watermark,
-                new Fence.Switch(pending.definition(), pending.stopState(), pending.timeMs(), watermark)));
+                new Fence.Switch(
+                        adoptSettings(pending.definition(), spec), pending.stopState(), pending.timeMs(), watermark)));
         restartCopies(transaction, job, "updating");
+    }
+
+    /** Gives {@code definition} the source, the retention and the corrections of {@code settings}. */
+    private static JobDefinition adoptSettings(JobDefinition definition, JobSpec settings) {
+        JobSpec old = definition.spec();
+        JobSpec.Deduplicate ids = old.deduplicate();
+        return definition.replaceSpec(old.replaceStages(
+                        old.name(),
+                        ids == null
+                                ? null
+                                : ids.replaceRetention(settings.buildRetention().currentMs()),
+                        old.windows())
+                .replaceSource(settings.source())
+                .replaceCorrections(settings.corrections()));
     }
 
     /**

@@ -158,7 +158,8 @@ public final class SwitchSupervisor {
                 && !awaitsFormerLookups(job, pending);
         long answeredWatermark = committed ? findAnsweredWatermark(job, pending) : Watermarks.MIN;
         if (answeredWatermark > job.findCommittedEpoch().watermark()) {
-            return transaction -> JobSwitches.deferSwitch(transaction, job, pending, answeredWatermark);
+            return transaction ->
+                    JobSwitches.deferSwitch(transaction, job, pending, answeredWatermark, estimateLogTimeMs());
         }
         boolean running = store.getProposed().findActiveCopy(job) != null;
         JobState stopState = pending.stopState();
