@@ -9,6 +9,20 @@ benchmarks/run --checkout CHECKOUT --workers N --rate RATE --seconds 36 --warm-u
 Rates above 1M/s have a ramp of 5 or 6 s. Latencies are in ms, for the slowest topic. CPU is in µs per event, of workers, log and coordinators.
 Unless a section says otherwise, a figure is **one run** without a recount, of a development version between 0.5.0 and 0.6.0. Guests differ by about 10% in CPU time.
 
+## Against release 0.5.0 at 1M/s
+
+Commit 97e701ea, in three alternating runs in memory, with `--recount deferred --recount-heap 24g`. All twelve were exact, with no late record. One had 0.3 cores of steal, and the others none.
+
+| workers | version | P50 | P99 | floor's P99 | workers' CPU | log | coordinators | sum |
+|---|---|---|---|---|---|---|---|---|
+| 8 | 0.5.0 | 88, 90, 90 | 106, 104, 104 | 64, 64, 64 | 3.79, 3.82, 3.75 | 2.67, 2.71, 2.67 | 0.50, 0.52, 0.48 | 6.95, 7.04, 6.90 |
+| 8 | new | 96, 97, 97 | 115, 116, 117 | 76, 77, 76 | 2.82, 2.97, 3.13 | 1.61, 1.65, 1.72 | 0.21, 0.22, 0.23 | 4.63, 4.84, 5.08 |
+| 150 | 0.5.0 | 136, 137, 140 | 173, 173, 177 | 73, 73, 74 | 8.45, 8.61, 8.88 | 2.96, 3.00, 3.16 | 0.43, 0.44, 0.47 | 11.84, 12.05, 12.50 |
+| 150 | new | 136, 137, 138 | 175, 176, 178 | 90, 90, 92 | 6.94, 6.94, 7.18 | 1.90, 1.93, 1.98 | 0.26, 0.27, 0.27 | 9.09, 9.14, 9.43 |
+
+The engine takes 70% and 76% of 0.5.0's CPU time; **the target of 40% is missed.** On 8 workers the P99 is 39 to 41 ms above the floor, against a target of 40.
+But it is **11 ms higher than 0.5.0's**, as is the floor, because input is flushed every 20 ms. The first seconds of a load have a P99 of 1 s on 8 workers in both versions, and of 1.8 to 2.1 s on 150, against 1.5 to 1.7.
+
 ## The disk limits the rate to 1M/s
 
 Single runs had suggested that the 20 ms barriers and their simultaneous syncs had raised the P99 from 227 to 1,242 ms. **That guess was wrong.**
@@ -37,6 +51,7 @@ Three replicas write about 465 bytes per event, so this disk cannot carry 2M/s a
 | 150, 2M | workers kept off 8 CPUs | 264 | 473 | 150 | 4.98, 1.70, 0.16 |
 | 150, 2M | workers under `SCHED_BATCH` | 247 | 363 | 140 | 4.97, 1.65, 0.15 |
 | 150, 2M | an I/O thread in each log node | 217 | 362 | 130 | 5.12, 1.86, 0.15 |
+| 150, 2M | such a thread for replication and consumers only; 0.2 cores of steal | 360 | 1,181 | 246 | 5.34, 1.87, 0.18 |
 
 So the highest rate with a P99 under 250 ms has **not doubled**: 0.5.0 already has 2M/s on 8 workers, and 1.5M/s on 150.
 At 2M/s on 150 workers, each log node's loop runs for 70% of the time and waits for a CPU for 23%, although nine cores idle. The clients take nine cores.
@@ -79,6 +94,8 @@ A `--topic-retention` of seconds distorts the P99 of a short run. The log then e
 
 These four had such a retention. In the last, a producer has a record for a partition every 30 ms, so a position that falls back to the median of its latest records would explain the hold.
 
+Without a retention, `--append-time --workers 3 --partitions 12 --rate 20000 --seconds 30 --warm-up 12` on the disk had a P50 of 15 and a **P99 of 22** from the send, in one run of 97e701ea. The target is 25.
+
 ## Peers on 8 cores
 
 The engine and one log node or broker have 8 cores, with the data in memory:
@@ -94,4 +111,4 @@ benchmarks/run --engine-cores 0-7 --tool-cores 8-19 --parallelism 4 --partitions
 | `--workers 1 --cluster-options='--data-loops 4 --worker-heap 16g --jvm-option=-XX:+AlwaysPreTouch'` | 1.5M; two runs | 302, 210 | 1.9, 1.8 |
 | the same | 2.4M | falls behind at 2.08M/s | 1.5 |
 
-Neither peer's limit was reached. Gangway's four loops sustain at most about twice Jet's rate, at a quarter of its CPU time per event.
+Neither peer's limit was reached. Gangway's four loops sustain at most three times Jet's 700K/s, and about twice within 250 ms, at a quarter of its CPU time per event.
