@@ -5,6 +5,8 @@ import dev.gangway.coordinator.lifecycle.JobSwitches;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.Topic;
+import dev.gangway.protocol.admin.AdminError;
+import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.cluster.LookupRoute;
 import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.JobSpec;
@@ -38,9 +40,16 @@ public final class SchemaDelays {
                 job.spec().source().decoding().formerSchemas().size(), inputTimeMs + DELAY_MS));
     }
 
-    /** Whether a record that is sent now gets the current schema of {@code job}. {@code logTimeMs} is an estimate. */
+    /** Whether a record that is sent now gets the current schema of {@code job}. {@code logTimeMs} is an estimate. Throws if only a resume can decide that. */
     public static boolean hasDelayEnded(Metadata metadata, Job job, long logTimeMs) {
         if (awaitsDeferredSwitch(metadata, job)) {
+            if (!job.needsSlots()) {
+                throw new AdminException(
+                        AdminError.Kind.JOB_FAILED,
+                        "the change is stored, but job " + job.spec().name() + " is " + job.state()
+                                + " and keeps its former schema until it has replaced a stage; resume it, and repeat this"
+                                + " command before producers use the new schema");
+            }
             return false;
         }
         Topic input = metadata.findTopic(job.definition().inputTopicId());
@@ -56,8 +65,7 @@ public final class SchemaDelays {
 
     /** A switch that also ends a stage may be at a watermark that is held for long. The former schema applies until then. */
     private static boolean awaitsDeferredSwitch(Metadata metadata, Job job) {
-        return job.needsSlots()
-                && !Objects.equals(
+        return !Objects.equals(
                         job.findRunningDefinition().spec().source().schema(),
                         job.spec().source().schema())
                 && (job.fence().defersSwitch()
