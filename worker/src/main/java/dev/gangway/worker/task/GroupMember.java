@@ -49,8 +49,8 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         CLOSED
     }
 
-    /** About a barrier's input of a reader at 2M events/s on 150 members. */
-    private static final int MAX_OVERTAKING_SLICES = 8;
+    /** Beyond this, decoding and a due pass get equal time. See journal/decisions/restart-critical-path.md. */
+    private static final long MAX_DECODING_LEAD_NS = TimeUnit.MILLISECONDS.toNanos(3);
 
     private final LoopServices services;
     private final MemoryAccount memory;
@@ -81,8 +81,8 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     private long quantumNs;
     private boolean hasWork;
 
-    /** The slices of input that were decoded in a row while a pass was due. */
-    private int overtakingSliceCount;
+    /** How much more time decoding has had than the operators, while a pass was due. */
+    private long decodingLeadNs;
 
     /** {@code reports} receives the messages for the coordinator. */
     public GroupMember(
@@ -406,11 +406,16 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         long nowNs = startNs;
         try {
             while (nowNs - startNs < quantumNs && state != State.CLOSED) {
-                boolean decoded = decodeSlice();
+                // A barrier, and so the whole group, may be waiting for the input. But it also waits for this member's passes.
+                boolean decoded = (decodingLeadNs < MAX_DECODING_LEAD_NS || !stages.hasDuePass()) && source.decodeSlice();
                 if (!decoded && !runOperatorSlice()) {
                     break;
                 }
-                nowNs = services.loop().getNanoTime();
+                long sliceNs = services.loop().getNanoTime() - nowNs;
+                nowNs += sliceNs;
+                decodingLeadNs = decoded
+                        ? (stages.hasDuePass() ? decodingLeadNs + sliceNs : 0)
+                        : Math.max(0, decodingLeadNs - sliceNs);
                 lastProgressNs = decoded ? lastProgressNs : nowNs;
             }
         } catch (StateLimitException error) {
@@ -418,18 +423,6 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         }
         meter.addBusyTime(nowNs - startNs);
         hasWork = nowNs - startNs >= quantumNs;
-    }
-
-    /**
-     * A barrier, and so the whole group, may be waiting for the input. But the group also waits for this member's passes, so
-     * a backlog delays them by only a few slices.
-     */
-    private boolean decodeSlice() {
-        if ((overtakingSliceCount >= MAX_OVERTAKING_SLICES && stages.hasDuePass()) || !source.decodeSlice()) {
-            return false;
-        }
-        overtakingSliceCount = stages.hasDuePass() ? overtakingSliceCount + 1 : 0;
-        return true;
     }
 
     /** Returns false if the quantum ends. */
