@@ -37,6 +37,34 @@ That run does not separate new relays from the restart's own cold code.
 
 A false suspicion costs the memory of those indexes until the copies are dropped. So nothing is indexed if most workers are suspect.
 
+## On 150 hosts
+
+One run at 2M events/s with full state, on about 130 workers, had the changes above. Its hosts had varying steal.
+
+| fault | detection | planning | prepare | restore | first commit | stall | the job has caught up, after planning |
+|---|---|---|---|---|---|---|---|
+| kill | 83 | 13 | 68 | 85 | 318 | 0.7 s | 1.1 s |
+| pause | 638 | 16 | 67 | 0 | 326 | 1.35 s | 0.9 s |
+| all paused for 15 s | | | 81 | 0 | 1,635 | | 8.7 s |
+| all killed | | | 297 | 3,141 | 441 | | 17.7 s |
+
+In both drains no row came for 2 to 5 s. The longest `deduplicate` steps, of 4.0 and 7.3 s, were on readers. Decoding always came before a pass, and a reader decodes for 12 members, up to 12 times the lead.
+The same readers had the longest steps after the kill and the pause.
+
+These alternating runs compare two remedies with decoding first, on six shared cores of a host with a load average of 40 to 140. They have no recount.
+
+```sh
+benchmarks/run --workers 3 --rate 200000 --ramp 6 --seconds 45 --warm-up 10 --log-nodes 1 --coordinators 1 --recount none \
+  --data-parent /dev/shm --topic-retention 30s --cluster-options='--worker-heap 1500m --log-heap 1g' --fault pause:all-workers@17+15
+```
+
+| while a pass is due | drain, s | with decoding first | longest `deduplicate`, ms | with decoding first |
+|---|---|---|---|---|
+| passes first, after 8 slices (be2bc428, removed) | 5.3, 10.6, 12.8, 12.0, 9.2 | 4.9, 6.3, 12.7, 5.8, 6.3 | 430, 253, 337, 815, 175 | 537, 1,243, 1,413, 746, 678 |
+| equal time, after 3 ms (chosen) | 5.7, 4.8 | 6.3, 4.8 | 627, 612 | 1,406, 732 |
+
+A source requests more input only when it has decoded a response, which is probably why passes first drained more slowly. Equal time has not run on 150 hosts.
+
 ## Wrong guesses
 
 - **That the base epoch was 640 ms old.** It is 300 ms behind the fault, of which 100 are the usual latency. The replay is one barrier, about 100 ms.

@@ -1,7 +1,7 @@
 # Restarts, restores and drains on one host
 
 All runs on 32 cores were exact and excluded no node, but each is a **single run**, without full state. The new build has the new id and window state, but not the log's new flush schedule.
-The first faults are in [saturation-and-failure](../decisions/saturation-and-failure.md#measurements).
+[restart-critical-path](../decisions/restart-critical-path.md) has later runs. The first faults are in [saturation-and-failure](../decisions/saturation-and-failure.md#measurements).
 
 ```sh
 benchmarks/run --workers 50 --rate 667000 --ramp 12 --warm-up 20 --seconds 72 --drain 3 \
@@ -39,6 +39,17 @@ Workers on hosts of their own compile in parallel, which was not measured.
 
 With 18 workers and C1, a member used about 30 ms of CPU in its first restart and 10 ms in its third. The profile is flat: undo, cutting the replayed rows, decoding the deployment and parsing the schema are 1 to 3 ms each.
 The first restart also loaded 20 classes for corrections and cut rows, which the warm-up now covers; that gain was not measured by itself. On one host all members pay this at the same time.
+
+## Long state
+
+`benchmarks/long-state --log-nodes 1` with 5M cards on six shared cores, one run each, with a profiler and no recount. From the kill of all workers to their rows:
+
+| history | of which the processes start | restart |
+|---|---|---|
+| 21M events, 640 MiB workers | 2.5 s | 6.4 s |
+| 57M events, 1 GiB workers | 3.2 s | 8.3 s |
+
+In the smaller run, C2 took 4.1 s of CPU time and the data loops 3.8 s. Of that, counting the entries after the snapshots took 1.2 s, and loading the snapshots 0.3 s.
 
 ## A false exclusion
 

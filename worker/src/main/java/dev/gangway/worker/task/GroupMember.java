@@ -406,8 +406,10 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         long nowNs = startNs;
         try {
             while (nowNs - startNs < quantumNs && state != State.CLOSED) {
-                // A barrier, and so the whole group, may be waiting for the input. But it also waits for this member's passes.
-                boolean decoded = (decodingLeadNs < MAX_DECODING_LEAD_NS || !stages.hasDuePass()) && source.decodeSlice();
+                // A barrier, and so the whole group, may be waiting for the input. But it also waits for this member's
+                // passes.
+                boolean decoded =
+                        (decodingLeadNs < MAX_DECODING_LEAD_NS || !stages.hasDuePass()) && source.decodeSlice();
                 if (!decoded && !runOperatorSlice()) {
                     break;
                 }
