@@ -27,14 +27,17 @@ A shard that a job uses is never dormant, so the main job's timing is unchanged.
 
 Both builds ran at the same time, each with all nodes on two cores of an overloaded host, without a disk. One run each:
 
-| 1,000 topics | before | after |
+| before; after | 300 topics | 1,000 topics |
 |---|---|---|
-| idle CPU of a log node; of the active coordinator | 48%; 50% | 33%; 55% |
-| append, P50 and P99, ms | 283, 562 | 24, 162 |
-| failover of 20 topics, s | 2.6 | 3.6 |
-| restart of the cluster, s | 77 | 93 |
-| file descriptors of a log node | 338 | 341 |
+| idle CPU of a log node | 23%; 9% | 48%; 33% |
+| idle CPU of the active coordinator | 27%; 19% | 50%; 55% |
+| append, P50 in ms | 10; 7 | 283; 24 |
+| append, P99 in ms | 41; 31 | 562; 162 |
+| failover of 20 topics, s | 0.8; 1.0 | 2.6; 3.6 |
+| restart of the cluster, s | 37; 32 | 77; 93 |
+| file descriptors of a log node | 338; 341 | 338; 341 |
 
-An earlier pair of consecutive runs on four such cores had 65 and 41% of idle CPU, equal appends, failovers of 1.5 and 6.1 s, and restarts of 42 and 62 s. So failover and restart were slower in both pairs, and the cause is unknown.
+With 1,000 topics both builds were so starved that leaders moved thousands of times. An earlier pair of consecutive runs on four such cores had 65 and 41% of idle CPU, equal appends, failovers of 1.5 and 6.1 s, and restarts of 42 and 62 s.
+So the failover was slower in all three pairs, and the restart in two. The cause is unknown.
 
 What remains on a log node is the fault detector, whose ticks and pings visit every topic, and the events that each pause of the host makes every shard write. The coordinator checks every shard every 100 ms.
