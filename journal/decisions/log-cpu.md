@@ -53,7 +53,7 @@ preemption. Among the last 60 of one node, none was in index encoding, a file's 
 With 39 idle jobs and 237 shards, three log nodes took 0.65 cores with C1. A third was ticks, and a third was sockets. Scanning every job's pins for every shard, and counting absent gaps,
 were 14% of the samples and are gone; the total was not measured again.
 
-## A second thread for bulk connections
+## A second thread for bulk connections, built and removed
 
 Without an I/O thread, 2M events/s on 150 workers saturated three log nodes: each loop ran for 0.69 of the time and waited for a core for 0.23. Reserving CPUs for the log changed nothing.
 We replayed one leader's traffic at that rate, with two followers and real sockets, but no disk. The loops took 0.8 to 0.95 µs per event, against 1.05 in the cluster.
@@ -74,10 +74,10 @@ The kernel's copies, about 940 bytes per event, are the floor. No method of the 
 |---|---|---|---|
 | `checkAccessible=false` | about -3% | about -3% | |
 | an I/O thread for all sockets | -35% | +22% | 150 workers at 2M events/s: P50 217 and P99 362 ms instead of 251 and 440, for 1.86 µs instead of 1.71. On 8 workers, no clear gain |
-| **a thread for connections with 8 MiB/s in frames of 64 KiB** (`BulkMeter`) | -25% | +10% | not measured |
+| a thread for connections with 8 MiB/s in frames of 64 KiB, commit 01919af0 | -25% | +10% | the same load: P50 360 and P99 1,181 ms, for 1.87 µs. It ran on another guest, without a control, and the loops waited for a core for 0.38 of the time |
 | the same with 4 MiB/s and 32 KiB | -29% | +12% | |
 
-A thread for all sockets adds two hand-offs to each message of a lightly loaded node too, which cost 12% on 18 hosts. A connection's purpose is unknown when it is accepted, so it moves once its traffic shows that, and never returns.
-A pass of `executeAfterReads` that overlaps a move is repeated, since both polls may have missed that socket.
+A thread for all sockets adds two hand-offs to each message of a lightly loaded node too, which cost 12% on 18 hosts. A connection's purpose is unknown when it is accepted, so that commit moved it once its traffic showed that.
+Its only run in a cluster showed no gain, so it was removed. The choice needs alternating runs of all three designs.
 
 Not built: fetch responses as views of the cache, because a slow consumer would then pin a whole chunk for each batch. Compilation is a long tail of about 1,600 methods with few deoptimizations, which takes 0.2 cores in seconds 20 to 36 of a load.

@@ -113,11 +113,10 @@ public final class NodeAssembly {
     }
 
     private void startLogNode() throws IOException {
-        // Without TLS, a small frame costs more in wake-ups than an I/O thread takes from the event loop.
-        Environment environment = credentials == null
-                ? registerEnvironment("log", runtime.createEnvironmentWithBulkThread("log"))
-                : createEnvironment(
-                        "log", Math.min(Runtime.getRuntime().availableProcessors() / 2, MAX_LOG_TLS_THREADS));
+        // Without TLS, an I/O thread costs more in wake-ups than it takes from the event loop.
+        int ioThreadCount =
+                credentials == null ? 0 : Math.min(Runtime.getRuntime().availableProcessors() / 2, MAX_LOG_TLS_THREADS);
+        Environment environment = createEnvironment("log", ioThreadCount);
         var logConfig = new LogNodeConfig(
                         config.id(),
                         config.address().host(),
@@ -179,10 +178,7 @@ public final class NodeAssembly {
     }
 
     private Environment createEnvironment(String name, int ioThreadCount) {
-        return registerEnvironment(name, runtime.createEnvironment(name, ioThreadCount));
-    }
-
-    private Environment registerEnvironment(String name, Environment environment) {
+        Environment environment = runtime.createEnvironment(name, ioThreadCount);
         health.addLoop(name, environment.loop());
         return new Environment(
                 environment.loop(), new BindMappingNetwork(environment.network(), config::toBindAddress));

@@ -31,9 +31,6 @@ final class NettyConnection implements Connection {
     /** Holds the frames of the current task while they fit; then they and all later ones are in {@link #encoder}. */
     private @Nullable DirectWriter directWriter;
 
-    /** Null unless the socket may still move to the loop's bulk thread. */
-    private @Nullable BulkMeter bulkMeter;
-
     private PeerIdentity peerIdentity = PeerIdentity.WITHOUT_TLS;
     private long sentBytes;
     private boolean readEnabled = true;
@@ -43,7 +40,6 @@ final class NettyConnection implements Connection {
     private NettyConnection(NettyEventLoop loop, ByteBufAllocator allocator) {
         this.loop = loop;
         this.encoder = new FrameEncoder(allocator);
-        bulkMeter = loop.hasBulkThread() ? new BulkMeter() : null;
     }
 
     /** The peer will have to be a node, which has every role. */
@@ -92,7 +88,6 @@ final class NettyConnection implements Connection {
             return;
         }
         sentBytes += Integer.BYTES + frameBytes;
-        measureFrame(frameBytes);
         if (directWriter != null) {
             if (encoder.isEmpty() && directWriter.tryAddFrame(header, payload, frameBytes)) {
                 return;
@@ -185,7 +180,6 @@ final class NettyConnection implements Connection {
 
     /** Takes ownership of {@code frame}. */
     void onFrame(ByteBuf frame) {
-        measureFrame(frame.readableBytes());
         try {
             if (listener != null && !loop.isStopped()) {
                 listener.onFrame(frame);
@@ -215,24 +209,6 @@ final class NettyConnection implements Connection {
         close();
         if (notified != null) {
             notification.accept(notified);
-        }
-    }
-
-    private void measureFrame(int frameBytes) {
-        if (bulkMeter != null && bulkMeter.recordFrame(frameBytes)) {
-            loop.executeTask(this::moveSocket);
-        }
-    }
-
-    /** If the socket cannot move now, the next large frame tries again. */
-    private void moveSocket() {
-        if (bulkMeter == null || closed || probeSent || socket == null || !socket.tryMoveToBulkThread()) {
-            return;
-        }
-        bulkMeter = null;
-        if (directWriter != null) {
-            directWriter.drainFrames(encoder);
-            directWriter = null;
         }
     }
 

@@ -6,7 +6,6 @@ import io.netty.channel.IoEventLoop;
 import io.netty.util.concurrent.Future;
 import java.security.SecureRandom;
 import java.util.List;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -25,26 +24,16 @@ final class NettyEventLoop implements EventLoop {
     private final StallLogger stallLogger =
             new StallLogger(StallLogger::readUsage, message -> LOG.warn("This loop {}", message));
     private final IoEventLoop thread;
-    private final @Nullable IoEventLoop bulkThread;
+    private final List<IoEventLoop> ioThreads;
     private final Consumer<Throwable> fatalErrorHandler;
 
     /** Incarnation ids and producer ids come from here, so processes that start together must not share a seed. */
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
 
-    /** The threads that have a socket of this loop. */
-    private List<IoEventLoop> ioThreads;
-
-    private long startedMoveCount;
-    private long finishedMoveCount;
     private volatile boolean stopped;
 
     /** {@code ioThreads} read this loop's sockets, and may be just {@code thread}. */
-    NettyEventLoop(
-            IoEventLoop thread,
-            List<IoEventLoop> ioThreads,
-            @Nullable IoEventLoop bulkThread,
-            Consumer<Throwable> fatalErrorHandler) {
-        this.bulkThread = bulkThread;
+    NettyEventLoop(IoEventLoop thread, List<IoEventLoop> ioThreads, Consumer<Throwable> fatalErrorHandler) {
         this.thread = thread;
         this.ioThreads = ioThreads;
         this.fatalErrorHandler = fatalErrorHandler;
@@ -91,18 +80,9 @@ final class NettyEventLoop implements EventLoop {
     @SuppressWarnings("FutureReturnValueIgnored") // executeTask handles errors.
     public void executeAfterReads(Runnable task) {
         AtomicInteger remainingCount = new AtomicInteger(ioThreads.size());
-        long previousMoveCount = finishedMoveCount;
-        // Both polls may have missed a socket that was between two threads.
-        Runnable finish = () -> {
-            if (startedMoveCount == previousMoveCount) {
-                task.run();
-            } else {
-                executeAfterReads(task);
-            }
-        };
         Runnable countPoll = () -> {
             if (remainingCount.decrementAndGet() == 0) {
-                executeTask(finish);
+                executeTask(task);
             }
         };
         for (IoEventLoop ioThread : ioThreads) {
@@ -117,22 +97,6 @@ final class NettyEventLoop implements EventLoop {
 
     IoEventLoop getThread() {
         return thread;
-    }
-
-    boolean hasBulkThread() {
-        return bulkThread != null;
-    }
-
-    /** Returns the thread that the socket moves to. The caller then calls {@link #finishSocketMove}. */
-    IoEventLoop startSocketMove() {
-        IoEventLoop target = Objects.requireNonNull(bulkThread);
-        ioThreads = List.of(thread, target);
-        startedMoveCount++;
-        return target;
-    }
-
-    void finishSocketMove() {
-        finishedMoveCount++;
     }
 
     /** Enqueues {@code task} on {@code executor}, with this loop's handling of errors and of shutdown. */

@@ -38,7 +38,7 @@ final class NettyNetwork implements Network {
     private final ByteBufAllocator allocator;
     private final HostResolver resolver;
     private final @Nullable TlsContexts tls;
-    private final SharedReceiveBuffer receiveBuffer;
+    private final SharedReceiveBuffer receiveBuffer = new SharedReceiveBuffer();
     private int nextThreadIndex;
 
     NettyNetwork(
@@ -54,7 +54,6 @@ final class NettyNetwork implements Network {
         this.allocator = allocator;
         this.resolver = resolver;
         this.tls = tls;
-        receiveBuffer = new SharedReceiveBuffer(loop.getThread());
         loop.getThread().terminationFuture().addListener(future -> receiveBuffer.releaseBuffer());
     }
 

@@ -70,18 +70,7 @@ public final class NettyRuntime implements AutoCloseable {
         if (ioThreads.isEmpty()) {
             ioThreads.add(thread);
         }
-        return createEnvironment(thread, ioThreads, null);
-    }
-
-    /** Creates an event loop that does its own socket I/O, but moves each {@linkplain BulkMeter bulk} connection to a second thread. */
-    public synchronized Environment createEnvironmentWithBulkThread(String name) {
-        IoEventLoop thread = createThread(name);
-        return createEnvironment(thread, List.of(thread), createThread(name + "-io-bulk"));
-    }
-
-    private Environment createEnvironment(
-            IoEventLoop thread, List<IoEventLoop> ioThreads, @Nullable IoEventLoop bulkThread) {
-        NettyEventLoop loop = new NettyEventLoop(thread, ioThreads, bulkThread, fatalErrorHandler);
+        NettyEventLoop loop = new NettyEventLoop(thread, ioThreads, fatalErrorHandler);
         loops.add(loop);
         return new Environment(loop, new NettyNetwork(loop, ioThreads, transport, allocator, resolver, tls));
     }

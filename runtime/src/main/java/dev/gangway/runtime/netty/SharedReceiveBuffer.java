@@ -2,7 +2,6 @@ package dev.gangway.runtime.netty;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.util.concurrent.EventExecutor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * allocation nor a guess of its size. If a listener does retain a frame, the buffer is replaced, and that connection
  * uses buffers of its own for its next reads.
  *
- * <p>Thread ownership: the event loop. A connection that has moved to another thread gets no buffer.
+ * <p>Thread ownership: the event loop.
  */
 final class SharedReceiveBuffer {
     static final int CAPACITY_BYTES = 64 << 10;
@@ -18,13 +17,8 @@ final class SharedReceiveBuffer {
     /** So retained frames keep at most 256 unused bytes per read alive. */
     static final int EXCLUDED_READ_COUNT = 256;
 
-    private final EventExecutor thread;
     private @Nullable ByteBuf buffer;
     private @Nullable Reader lastReader;
-
-    SharedReceiveBuffer(EventExecutor thread) {
-        this.thread = thread;
-    }
 
     /** One connection's access to the buffer. */
     final class Reader {
@@ -33,9 +27,6 @@ final class SharedReceiveBuffer {
         /** Returns the empty buffer, which the caller releases, or null if this connection must allocate one. */
         @Nullable
         ByteBuf retainBuffer(ByteBufAllocator allocator) {
-            if (!thread.inEventLoop()) {
-                return null;
-            }
             if (buffer != null && buffer.refCnt() > 1 && lastReader != null) {
                 lastReader.remainingExcludedCount = EXCLUDED_READ_COUNT;
                 releaseBuffer();

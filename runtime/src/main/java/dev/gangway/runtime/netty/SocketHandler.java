@@ -9,7 +9,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.IoEventLoop;
 import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.NotSslRecordException;
@@ -45,14 +44,10 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
     private final Channel channel;
     private final FrameDecoder decoder;
     private final NettyConnection connection;
+    private final boolean onLoopThread;
+    private final Consumer<ByteBuf> frameConsumer;
     private final AtomicLong writtenBytes = new AtomicLong();
     private final AtomicLong undeliveredBytes = new AtomicLong();
-    private boolean onLoopThread;
-    private Consumer<ByteBuf> frameConsumer;
-
-    /** The tasks for the channel's thread while the channel moves; otherwise null. Only the event loop accesses it. */
-    private @Nullable List<Runnable> deferredTasks;
-
     private List<ByteBuf> batch = new ArrayList<>();
     private long batchBytes;
     private boolean readEnabled = true;
@@ -70,49 +65,11 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
 
     /** Takes ownership of {@code buffers}. */
     void writeBuffers(List<ByteBuf> buffers) {
-        if (onLoopThread && deferredTasks == null) {
+        if (onLoopThread) {
             writeAndFlush(buffers);
         } else {
-            executeOnChannel(() -> writeAndFlush(buffers));
+            loop.executeOn(channel.eventLoop(), () -> writeAndFlush(buffers));
         }
-    }
-
-    private void executeOnChannel(Runnable task) {
-        if (deferredTasks == null) {
-            loop.executeOn(channel.eventLoop(), task);
-        } else {
-            deferredTasks.add(task);
-        }
-    }
-
-    /**
-     * Moves a channel of the loop's thread to the loop's bulk thread, unless it holds unwritten bytes. After a result of true,
-     * the caller uses no {@link DirectWriter}.
-     */
-    boolean tryMoveToBulkThread() {
-        if (queuedWriteCount > 0 || !channel.isActive()) {
-            return false;
-        }
-        IoEventLoop target = loop.startSocketMove();
-        List<Runnable> tasks = new ArrayList<>();
-        deferredTasks = tasks;
-        channel.deregister().addListener(unused -> {
-            if (channel.isOpen()) {
-                onLoopThread = false;
-                frameConsumer = this::addToBatch;
-                target.register(channel).addListener(registration -> {
-                    if (!registration.isSuccess()) {
-                        reportClosed();
-                    }
-                });
-            } else {
-                reportClosed();
-            }
-            deferredTasks = null;
-            tasks.forEach(this::executeOnChannel);
-            loop.finishSocketMove();
-        });
-        return true;
     }
 
     /** Null unless the loop itself writes to a native socket without TLS. */
@@ -154,8 +111,10 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
     void writeProbe(Runnable onAcknowledged) {
         long startNs = System.nanoTime();
         writeBuffers(List.of(Unpooled.wrappedBuffer(new byte[1])));
-        executeOnChannel(() -> AcknowledgementPoller.pollAcknowledgement(
-                channel, startNs, () -> queuedWriteCount == 0, () -> loop.executeTask(onAcknowledged)));
+        loop.executeOn(
+                channel.eventLoop(),
+                () -> AcknowledgementPoller.pollAcknowledgement(
+                        channel, startNs, () -> queuedWriteCount == 0, () -> loop.executeTask(onAcknowledged)));
     }
 
     long getWrittenBytes() {
@@ -163,7 +122,7 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
     }
 
     void setReadEnabled(boolean enabled) {
-        executeOnChannel(() -> {
+        loop.executeOn(channel.eventLoop(), () -> {
             readEnabled = enabled;
             updateAutoRead();
         });
@@ -171,7 +130,7 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
 
     /** Closes once the earlier writes are complete, or after a timeout if the peer does not read. */
     void close() {
-        executeOnChannel(() -> {
+        loop.executeOn(channel.eventLoop(), () -> {
             Future<?> timeout =
                     channel.eventLoop().schedule(() -> channel.close(), CLOSE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
             channel.closeFuture().addListener(future -> timeout.cancel(false));
@@ -219,10 +178,6 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        reportClosed();
-    }
-
-    private void reportClosed() {
         submitBatch();
         decoder.releaseBuffers();
         loop.executeTask(connection::onChannelClosed);

@@ -144,61 +144,6 @@ class NettyRuntimeTest {
         await().until(() -> callOnLoop(environment, connection::getPendingBytes) == 0);
     }
 
-    /** Both ends move while frames are in flight. The sender waits for each echo, since a socket moves only while it is writable. */
-    @Test
-    void bulkConnectionKeepsItsOrderWhileItMovesToTheBulkThread() throws Exception {
-        Environment environment = runtime.createEnvironmentWithBulkThread("moving");
-        Address address = startListener(environment, EchoListener::new);
-        RecordingListener client = new RecordingListener();
-        Connection connection =
-                callOnLoop(environment, () -> environment.network().connect(address, client));
-        Random random = new Random(1);
-        for (int round = 0; round < 200; round++) {
-            List<byte[]> frames =
-                    List.of(new byte[10], new byte[2 * BulkMeter.MIN_FRAME_BYTES], new byte[random.nextInt(5_000)]);
-            for (byte[] frame : frames) {
-                random.nextBytes(frame);
-                environment.loop().executeTask(() -> connection.sendFrame(Unpooled.wrappedBuffer(frame)));
-            }
-            for (byte[] frame : frames) {
-                assertThat(client.frames.take()).isEqualTo(frame);
-            }
-        }
-
-        assertThat(Thread.getAllStackTraces().keySet())
-                .extracting(Thread::getName)
-                .contains("moving-io-bulk");
-        await().until(() -> callOnLoop(environment, connection::getPendingBytes) == 0);
-    }
-
-    /** The peer closes {@code laterFrameCount} frames after the one that starts the move. */
-    @ParameterizedTest
-    @ValueSource(ints = {0, 1, 50})
-    void bulkConnectionDeliversEveryFrameBeforeItsClose(int laterFrameCount) throws Exception {
-        Environment environment = runtime.createEnvironmentWithBulkThread("test");
-        RecordingListener server = new RecordingListener();
-        Address address = startListener(environment, connection -> server);
-        try (Socket socket = new Socket("localhost", address.port())) {
-            DataOutputStream output = new DataOutputStream(socket.getOutputStream());
-            output.writeInt((int) BulkMeter.MIN_BYTES_PER_SECOND);
-            output.write(new byte[(int) BulkMeter.MIN_BYTES_PER_SECOND]);
-            server.frames.take();
-            for (int count = 1; count <= laterFrameCount; count++) {
-                CompletableFuture<Integer> frameCount = new CompletableFuture<>();
-                socket.setTcpNoDelay(true);
-                output.write(new byte[] {0, 0, 0, 1, 7});
-                environment
-                        .loop()
-                        .executeTask(() ->
-                                environment.loop().executeAfterReads(() -> frameCount.complete(server.frames.size())));
-                assertThat(frameCount.get()).isEqualTo(count);
-            }
-        }
-        server.closed.get();
-
-        assertThat(server.frames).hasSize(laterFrameCount);
-    }
-
     @Test
     void probeOfAClosedSocketIsNotAcknowledged() throws Exception {
         assumeThat(Transport.selectAvailable()).isEqualTo(Transport.EPOLL);
