@@ -5,7 +5,25 @@
 In a steady run of 23 minutes, the heap after young collections grew linearly: from 200 to 324 MiB in a worker, and from 31 to 104 in the active coordinator. No run had been longer than two hours,
 and none had crossed a limit of 32 bits.
 
-SOAK
+## Soak
+
+`benchmarks/soak` ran the main job at 200,000 events/s on 4 workers, with 10M cards, a `retention` of 3 minutes and `max_out_of_orderness: 500ms`, on 7 cores of a shared host.
+**No run reached the 90 minutes that were planned.** The first ended after 43 minutes, because the script did not expect a status without an active coordinator while other programs starved the host.
+Its live recount had compared 1.16 billion rows without a violation. The second, at `34a4ed76` with the fix below, is below: the nodes that were never killed, from minute 14 to minute 56, with 28 faults in all.
+
+| node | live heap, MiB | RSS, MiB | descriptors | threads | disk, MiB |
+|---|---|---|---|---|---|
+| active coordinator | a sawtooth from 25 to 43 | 337 to 373 | 111 to 112 | 53 to 56 | a sawtooth from 4 to 18 |
+| log node | 76 to 77 | 834 to 934 | 198 to 208 | 49 to 51 | 3,795 to 3,995 |
+| worker | 846 to 930 | 2,265 to 2,761 | 95 to 98 | 25 | 0 |
+
+- The coordinator's growth was the Raft log between two snapshots. The worker's heap moves in steps, with its standby copies.
+- Between faults, a worker's heap still grows by about 0.2 MiB and 400 arrays a minute. In a heap dump, those arrays belonged to `RecentAnswers` and to the free lists of `BufferPool`. Both have limits, which the run did not reach.
+- **RSS is not shown to be flat.** It rose by 11%, 12% and 22%, mostly in steps at faults. The worker's stays within its heap of 3 GiB. The native memory of the other two was not examined.
+- The metadata grew from 16 to 22 KB with the histories of restarts and incidents, and not after minute 46.
+
+The first run found that a job stayed uneven for good after one kill: 6, 4, 2 and 4 tasks, and heaps of 1,400 and 245 MiB. The lost pipeline had been divided for lack of slots, and the balancing move
+took only whole ones (`TaskLayout`). With the fix, every worker had 4 tasks at the end of the second run.
 
 ## Counters
 
