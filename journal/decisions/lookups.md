@@ -68,8 +68,7 @@ The price is that lookups stop after 5 s without a coordinator. After a long hol
 
 A schema was the last such setting: a record with a new field that was sent before the command had returned was `malformed` for an answer, and counted afterwards. With a registry, a changed default did the same.
 A later watermark would not do as its end, since a held watermark may not pass it for long after the command has returned. So the former schema ends at an append time, 6 s after the command, which waits for it (`SchemaDelays`).
-A switch that also replaces a stage is deferred by up to 5 s of watermark, and the former schema with it. During a hold the command returned before that, and 2,148 records of simulation seed 3066 were `malformed`. It now waits
-for that switch. If the job is suspended or has failed, it ends with an error that says so. A raw reader of a unique topic needs no delay, since its writer has one. And an attempt that is not running at the cluster's first lookup gets no route: its update did not know of answers.
+A raw reader of a unique topic needs no delay, since its writer has one. And an attempt that is not running at the cluster's first lookup gets no route: its update did not know of answers.
 
 ## Floods
 

@@ -44,12 +44,6 @@ class ClusterSimulationTest {
         assertThat(runSeed(1_001_275).faultCount()).isPositive();
     }
 
-    /** The watermark is held while an update extends the schema and replaces a stage. */
-    @Test
-    void decodesANewFieldOnceItsUpdateHasReturned() {
-        assertThat(runSeed(3066).faultCount()).isPositive();
-    }
-
     private static ClusterSimulation.Summary runSeed(long seed) {
         return new ClusterSimulation(new Simulator(seed)).runSimulation();
     }

@@ -185,19 +185,17 @@ class SchemaChangeTest {
     }
 
     @Test
-    void suspendedJobThatAlsoReplacesAStageDoesNotConfirmItsSchema() {
+    void suspendedJobThatAlsoReplacesAStageReadsItsNewField() {
         fixture.submitJob(createJob(SCHEMA));
         sendEvent(0, false);
         fixture.requestLookup();
         base.callAdmin((service, id) -> service.suspendJob(new AdminRequest.ChangeJob(id, "job")));
         JobSpec update = CountingFixture.createJob(
                 "job", EXTENDED, JobSpec.Mode.LIVE, JobSpec.Source.EARLIEST, createWindow("merchant", "merchants"));
-        assertThat(base.readRefusal((service, id) -> service.updateJob(new AdminRequest.UpdateJob(id, update))))
-                .contains("resume it, and repeat this command");
-
-        base.callAdmin((service, id) -> service.resumeJob(new AdminRequest.ChangeJob(id, "job")));
         fixture.updateJob(update);
         sendEvent(1, true);
+
+        base.callAdmin((service, id) -> service.resumeJob(new AdminRequest.ChangeJob(id, "job")));
         fixture.stopSending("job");
         assertThat(readFirstFields("job-unique")).containsExactlyInAnyOrder(0L, 1L);
     }

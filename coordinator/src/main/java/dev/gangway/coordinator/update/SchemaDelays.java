@@ -1,17 +1,12 @@
 package dev.gangway.coordinator.update;
 
-import dev.gangway.coordinator.lifecycle.FormerStages;
-import dev.gangway.coordinator.lifecycle.JobSwitches;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.Topic;
-import dev.gangway.protocol.admin.AdminError;
-import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.cluster.LookupRoute;
 import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.UpdateHistory;
-import java.util.Objects;
 
 /**
  * Keeps a job's former schema for every record that a lookup may have been answered from. A worker that is cut off from the
@@ -40,18 +35,8 @@ public final class SchemaDelays {
                 job.spec().source().decoding().formerSchemas().size(), inputTimeMs + DELAY_MS));
     }
 
-    /** Whether a record that is sent now gets the current schema of {@code job}. {@code logTimeMs} is an estimate. Throws if only a resume can decide that. */
+    /** Whether a record that is sent now gets the current schema of {@code job}. {@code logTimeMs} is an estimate. */
     public static boolean hasDelayEnded(Metadata metadata, Job job, long logTimeMs) {
-        if (awaitsDeferredSwitch(metadata, job)) {
-            if (!job.needsSlots()) {
-                throw new AdminException(
-                        AdminError.Kind.JOB_FAILED,
-                        "the change is stored, but job " + job.spec().name() + " is " + job.state()
-                                + " and keeps its former schema until it has replaced a stage; resume it, and repeat this"
-                                + " command before producers use the new schema");
-            }
-            return false;
-        }
         Topic input = metadata.findTopic(job.definition().inputTopicId());
         Job writer = input == null ? null : metadata.findJob(input.jobId());
         long timeMs = logTimeMs - UpdateHistory.CLOCK_MARGIN_MS;
@@ -61,14 +46,5 @@ public final class SchemaDelays {
         return !metadata.servesLookups()
                 || job.spec().source().decoding().formerSchemas().stream()
                         .allMatch(former -> former.untilAppendMs() <= inputTimeMs);
-    }
-
-    /** A switch that also ends a stage may be at a watermark that is held for long. The former schema applies until then. */
-    private static boolean awaitsDeferredSwitch(Metadata metadata, Job job) {
-        return !Objects.equals(
-                        job.findRunningDefinition().spec().source().schema(),
-                        job.spec().source().schema())
-                && (job.fence().defersSwitch()
-                        || (JobSwitches.mayHaveAnswered(metadata, job) && FormerStages.endsRunningStage(job)));
     }
 }
