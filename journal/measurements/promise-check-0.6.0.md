@@ -70,13 +70,14 @@ No row, correction or lookup was wrong, and no acknowledged record was missing.
 
 | scenario | commit | faults | acknowledged records | rows with their corrections | lookups |
 |---|---|---|---|---|---|
-| `rolling-upgrade`, without rules | `e98c39ff` | 10 | 1,049,337 | 1,476,656 | 327,916 |
-| `long-state` | `e98c39ff` | 16 | 1,035,018 | 1,456,181 | 212,778 |
-| `rolling-upgrade-two-copies` | `e98c39ff` | 10 | 1,129,052 | 2,193,411 | 273,644 |
+| `rolling-upgrade`, without rules | `5cc8e32c` | 10 | 1,049,337 | 1,476,656 | 327,916 |
+| `long-state` | `5cc8e32c` | 16 | 1,035,018 | 1,456,181 | 212,778 |
+| `rolling-upgrade-two-copies` | `5cc8e32c` | 10 | 1,129,052 | 2,193,411 | 273,644 |
 | `rule-updates`, twice | `661d210f` | 8 | 774,503 | 1,057,939 | 91,663 |
 | `upgrade` from 0.5.0 | `34461209` | 5 | 581,204 | 590,137 | none |
 | `rolling-upgrade`, with rule updates | `c60ced6f` | 10 | 760,066 | 1,198,280 | 277,541 |
 
+- `two-copies` and `multiple-faults` passed at `7d069843`.
 - In the run with two copies, the host starved the producers too, and 5,255 records of the schedule were late. 82 of them have no allowed cause. The other runs had none.
 - A first run of the last scenario failed. Its next release refused every deletion of a topic before `finalize-upgrade`, and so also a job's deletion of its own changelog, upon which the job became `FAILED`.
   No real release has such a field yet, so the test release now refuses only `topic delete`. **A future release must not let a job's own steps need its new cluster version.**
