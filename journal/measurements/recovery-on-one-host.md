@@ -40,6 +40,14 @@ Workers on hosts of their own compile in parallel, which was not measured.
 With 18 workers and C1, a member used about 30 ms of CPU in its first restart and 10 ms in its third. The profile is flat: undo, cutting the replayed rows, decoding the deployment and parsing the schema are 1 to 3 ms each.
 The first restart also loaded 20 classes for corrections and cut rows, which the warm-up now covers; that gain was not measured by itself. On one host all members pay this at the same time.
 
+## A failover with 500 workers
+
+One run on 32 cores, with no recount: the stall was 641 ms, and the job did not restart. The P99 was 593 ms.
+
+```sh
+benchmarks/run --workers 500 --parallelism 400 --rate 20000 --warm-up 20 --seconds 35 --recount none --data-parent /dev/shm --fault kill:coordinator-leader@25
+```
+
 ## Long state
 
 `benchmarks/long-state --log-nodes 1` with 5M cards on six shared cores, one run each, with a profiler and no recount. From the kill of all workers to their rows:
