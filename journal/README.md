@@ -147,6 +147,7 @@ The [manual](../README.md) describes the present.
 - [feature-check](measurements/feature-check.md): Updates, bridges and the registry in the simulation.
 - [final-check](measurements/final-check.md): The repeated check of the promises.
 - [latency-on-hosts](measurements/latency-on-hosts.md): Where the latency goes on several hosts.
+- [up-to-0.5.0](measurements/up-to-0.5.0.md): Measurements of releases 0.3.0 to 0.5.0.
 - [separate-hosts-0.6.0](measurements/separate-hosts-0.6.0.md): The main job on 150 separate hosts.
 - [peers](measurements/peers.md): Comparing with Flink and Kafka Streams.
 - [promise-check-0.3.0](measurements/promise-check-0.3.0.md): The promise check after the redesign.

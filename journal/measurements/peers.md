@@ -65,3 +65,17 @@ in the state tables, and no other item has over 7% of the profile.
 - With three replicas, 2M events/s collapsed after 15 to 25 s while no thread was busy. The generator's garbage collection was blamed first; it was an effect of the backlog.
   `dd` showed 2.8 GB/s, which seemed to clear the disk, but that is a burst: it sustains about 600 MB/s, and the job writes 311 to 356 bytes per event. With the data in `/dev/shm`, the same run had a P99 of 148 ms.
 - The first run in a new guest had a P99 of 571 ms, and later ones 188 to 252. See [the baseline](baseline.md).
+
+## At a P99 of 250 ms, with Spark and Jet's incremental snapshots
+
+Eight cores for each engine and its log, one replica in memory, single runs of 50 s, no recount.
+
+| engine | events/s: P99, worker µs per event |
+|---|---|
+| Jet, incremental | 250K: 185, 14.8. 450K: 193, 9.5. 700K: 185, 7.3 |
+| Spark, Real-Time Mode | 60K: 112, 73.9 |
+| Gangway | 1.5M: 302, 1.9; and 210, 1.8. At 2.4M it delivered 2.08M |
+
+Five times the best peer is **not reached**: it is about twice. I had expected Jet to end near 400K, from its 13 µs on 16 cores, but most of that was spinning, which falls as the rate rises.
+Gangway's tail at this rate is in deduplication, which stalls for 40 to 55 ms every 7 s while its index grows.
+The Jet job with incremental snapshots replaced the earlier one, whose latency grew with its state. Spark refuses `groupByKey` with a function in this mode, so the job groups by a column.
