@@ -80,7 +80,7 @@ With 10,000 and 250 events/s the cores had some idle time. One worker was killed
 | **4**, likewise | 255 to 281 | 290 to 483 | 644 to 875 | 1,673 | 2,077 |
 
 With two runs, the single member missed 2 s at 0.6 cores, so it was waiting for its reads. I chose four for that case. Their effect on the rows is not separated from that of the other work.
-[Performance](../../docs/performance.md#corrections) has the cost without late records, which includes the release's other changes.
+[The measurements](../measurements/up-to-0.5.0.md#corrections) have the cost without late records, which includes the release's other changes.
 
 - **A late trickle doubles the workers' CPU while it lasts**, because each second rereads 70 s. A round that takes longer than 1 s shares its reads with the next, so the cost does not grow further.
 - **The first late records cost about 20 CPU-seconds of compilation** on the two workers, against 3 in 0.5.0. One worker's log showed over 50 deoptimized methods, and no compilation above 0.6 s.

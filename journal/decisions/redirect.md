@@ -57,7 +57,7 @@ The cost falls also on topics that bootstrap through a load balancer, which the 
 
 ## Measured
 
-[Performance](../../docs/performance.md#faults) has the stalls. These are the longest acknowledgements with default settings and one silent leader, over TLS with a certificate for each node's own host name, in one run on overloaded cores.
+[The measurements](../measurements/up-to-0.5.0.md#faults) have the stalls. These are the longest acknowledgements with default settings and one silent leader, over TLS with a certificate for each node's own host name, in one run on overloaded cores.
 
 | client | s |
 |---|---|
