@@ -17,6 +17,8 @@ Its live recount had compared 1.16 billion rows without a violation. The second,
 | log node | 76 to 77 | 834 to 934 | 198 to 208 | 49 to 51 | 3,795 to 3,995 |
 | worker | 846 to 930 | 2,265 to 2,761 | 95 to 98 | 25 | 0 |
 
+- After 58 minutes, it upgraded to the next release under load, in 97 s. The verdict was `EXACT`, with no late record and 403,570 compared lookups. The longest stall was 2.5 s. The active coordinator failed over only in the upgrade.
+  The printed catch-up time means nothing here, since its limit of 250 ms is below `max_out_of_orderness`.
 - The coordinator's growth was the Raft log between two snapshots. The worker's heap moves in steps, with its standby copies.
 - Between faults, a worker's heap still grows by about 0.2 MiB and 400 arrays a minute. In a heap dump, those arrays belonged to `RecentAnswers` and to the free lists of `BufferPool`. Both have limits, which the run did not reach.
 - **RSS is not shown to be flat.** It rose by 11%, 12% and 22%, mostly in steps at faults. The worker's stays within its heap of 3 GiB. The native memory of the other two was not examined.
