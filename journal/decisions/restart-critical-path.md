@@ -76,3 +76,8 @@ A source requests more input only when it has decoded a response, which is proba
 - **Members in a fixed order**, so that no cell shifts. With ranked relays on 150 hosts, about 40% of the losses change no other reader, and with that order about 70% would (computed).
 - **A handover of a log leader without `retry_timeout`.** Steady producers already need none. For others, the hold could end once every refused batch has reached the new leader, which needs evidence from all nodes.
   The drained node's end would still count as refusing batches for 10 s, so a rolling restart would gain nothing until that has evidence too.
+
+## A slice's least cost
+
+The equal shares of time broke `SaturatedMemberTest.rowsOfABacklogLeaveBeforeTheRestOfTheirResponseIsDecoded`, because the simulated clock does not advance within a slice, so decoding never had a lead.
+A slice now counts as at least 200 µs, which bounds the lead to 15 slices; with 100 µs the test still failed. The drain was not timed again with that minimum.

@@ -34,4 +34,4 @@ One case remains: a producer that wrote steadily to the live node only, for 10 s
 
 An earlier pair of runs shared those cores, and a disk test that stalled syncs for up to 25 s. They stalled for 14.8 and 75 s, with 25 and 12 unexplained late records, whose cause was not examined.
 
-**Not a fault of the log:** the first records of a new idempotent librdkafka producer can wait about 510 ms. They [do so with librdkafka's own mock broker](../../measurements/promise-check-0.6.0.md#what-it-found), so they would not have reached an idle, healthy log in time.
+**Not a fault of the log:** the first records of a new idempotent librdkafka producer can wait about 510 ms. They [do so with librdkafka's own mock broker](../../measurements/promise-check-0.6.0.md#what-the-first-check-found), so they would not have reached an idle, healthy log in time.

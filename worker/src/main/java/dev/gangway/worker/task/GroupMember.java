@@ -52,6 +52,9 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     /** Beyond this, decoding and a due pass get equal time. See journal/decisions/restart-critical-path.md. */
     private static final long MAX_DECODING_LEAD_NS = TimeUnit.MILLISECONDS.toNanos(3);
 
+    /** A shorter slice counts as this long, so that the lead is also bounded on a clock that does not advance in a slice. */
+    private static final long MIN_SLICE_NS = TimeUnit.MICROSECONDS.toNanos(200);
+
     private final LoopServices services;
     private final MemoryAccount memory;
     private final Deployment deployment;
@@ -415,9 +418,10 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
                 }
                 long sliceNs = services.loop().getNanoTime() - nowNs;
                 nowNs += sliceNs;
+                long chargedNs = Math.max(sliceNs, MIN_SLICE_NS);
                 decodingLeadNs = decoded
-                        ? (stages.hasDuePass() ? decodingLeadNs + sliceNs : 0)
-                        : Math.max(0, decodingLeadNs - sliceNs);
+                        ? (stages.hasDuePass() ? decodingLeadNs + chargedNs : 0)
+                        : Math.max(0, decodingLeadNs - chargedNs);
                 lastProgressNs = decoded ? lastProgressNs : nowNs;
             }
         } catch (StateLimitException error) {
