@@ -120,6 +120,18 @@ public final class Cells {
         return findRelay(-((member - boundaries[cell]) % Math.min(readersPerCell, getCellSize(cell))), member);
     }
 
+    /** Whether two different members exchange frames in one of {@code roundCount} rounds. */
+    boolean arePeers(int first, int second, int roundCount) {
+        for (int round = 0; round < roundCount; round++) {
+            int firstRelay = findRelay(round, first);
+            int secondRelay = findRelay(round, second);
+            if (firstRelay == second || secondRelay == first || (firstRelay == first && secondRelay == second)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** A bound on the channels on which one member sends in {@code roundCount} rounds. */
     int countMaxChannels(int roundCount) {
         return IntStream.range(0, countCells())

@@ -5,6 +5,7 @@ import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
+import java.util.function.Consumer;
 
 /**
  * One member's end of an attempt's keyed push shuffle. Each round has its own channels, so no round blocks another.
@@ -22,6 +23,7 @@ public final class Shuffle {
     private final Receiver receiver;
     private final ShuffleLinks links;
     private final ShuffleRound[] rounds;
+    private final Consumer<ByteBuf> frameConsumer = this::dispatchFrame;
 
     /**
      * Callbacks run on the data loop, possibly inside {@link #sendRecord} or {@link #sendBarrier}, and must not call
@@ -103,6 +105,7 @@ public final class Shuffle {
     public void close() {
         transport.removeShuffle(config.attempt());
         Arrays.stream(rounds).forEach(ShuffleRound::close);
+        links.close();
     }
 
     void handleClose(Connection connection) {
@@ -114,11 +117,15 @@ public final class Shuffle {
 
     /** {@code frame} starts at index 0. */
     void receiveFrame(ByteBuf frame) {
+        links.receiveFrame(frame, frameConsumer);
+    }
+
+    private void dispatchFrame(ByteBuf frame) {
         int sender = frame.getUnsignedShort(FrameHeader.SENDER_OFFSET);
         int round = frame.getUnsignedByte(FrameHeader.ROUND_OFFSET);
         int hop = frame.getUnsignedByte(FrameHeader.HOP_OFFSET);
-        if (round >= rounds.length || hop >= ShuffleRound.HOP_COUNT || sender == config.memberIndex()) {
-            throw new MalformedFrameException("invalid round=" + round + ", hop=" + hop + " or sender=" + sender);
+        if (round >= rounds.length || hop >= ShuffleRound.HOP_COUNT) {
+            throw new MalformedFrameException("invalid round=" + round + " or hop=" + hop);
         }
         if (frame.getByte(FrameHeader.TYPE_OFFSET) == FrameHeader.DATA) {
             rounds[round].receiveData(hop, sender, frame);

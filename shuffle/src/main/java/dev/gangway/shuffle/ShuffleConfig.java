@@ -23,4 +23,9 @@ public record ShuffleConfig(
     int computeCreditBytes() {
         return (int) Math.max(2, Math.min(1 << 30, memoryBytes / (2L * cells.countMaxChannels(roundCount))));
     }
+
+    /** What a member's open detours may duplicate, in addition to {@code memoryBytes}. */
+    long computeDetourBytes() {
+        return memoryBytes / 2;
+    }
 }

@@ -2,28 +2,33 @@ package dev.gangway.shuffle;
 
 import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.EventLoop;
+import dev.gangway.runtime.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
-import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The connections of one member in one attempt. The first frame to a peer fixes the connection for the whole attempt,
- * so frames arrive in order and without gaps, or the attempt fails.
- */
+/** The {@link PeerLink}s of one member in one attempt, and its part in the detours of other members. */
 final class ShuffleLinks {
     private final ShuffleTransport transport;
     private final ShuffleConfig config;
-
-    private final @Nullable Connection[] connections;
+    private final DetourRoutes routes;
+    private final @Nullable PeerLink[] peerLinks;
     private final int creditBytes;
     private final SectionReader reader = new SectionReader();
+
+    /** What this member's open detours may still duplicate. */
+    private long availableDetourBytes;
+
+    private boolean closed;
 
     ShuffleLinks(ShuffleTransport transport, ShuffleConfig config) {
         this.transport = transport;
         this.config = config;
-
-        connections = new Connection[config.addresses().size()];
+        routes = new DetourRoutes(config);
+        peerLinks = new PeerLink[config.addresses().size()];
         creditBytes = config.computeCreditBytes();
+        availableDetourBytes = config.computeDetourBytes();
     }
 
     EventLoop getLoop() {
@@ -36,7 +41,7 @@ final class ShuffleLinks {
     }
 
     int getMemberCount() {
-        return connections.length;
+        return peerLinks.length;
     }
 
     int getCreditBytes() {
@@ -44,23 +49,94 @@ final class ShuffleLinks {
     }
 
     ByteBuf startFrame(int type, int round, int hop, int capacity) {
-        ByteBuf frame = transport.getEnvironment().network().getAllocator().buffer(capacity);
-        return FrameHeader.writeHeader(frame, type, config.attempt(), config.memberIndex(), round, hop);
+        return FrameHeader.writeHeader(
+                allocateFrame(capacity), type, config.attempt(), config.memberIndex(), round, hop);
     }
 
     void sendFrame(int peer, ByteBuf frame) {
-
-        Connection connection = connections[peer];
-        if (connection == null) {
-            connection = transport.getOrConnect(config.addresses().get(peer));
-            connections[peer] = connection;
+        if (closed) {
+            frame.release();
+        } else {
+            getPeerLink(peer).sendFrame(frame);
         }
-        // The member that sends a round's last barrier continues with its next pass in the same task.
-        connection.sendFrameNow(frame);
+    }
+
+    /** {@code consumer} gets each frame for this member once, in its sender's order. {@code frame} starts at index 0. */
+    void receiveFrame(ByteBuf frame, Consumer<ByteBuf> consumer) {
+        int sender = frame.getUnsignedShort(FrameHeader.SENDER_OFFSET);
+        int receiver = frame.getUnsignedShort(FrameHeader.RECEIVER_OFFSET);
+        if (sender >= peerLinks.length || receiver >= peerLinks.length || sender == config.memberIndex()) {
+            throw new MalformedFrameException("invalid sender=" + sender + " or receiver=" + receiver);
+        }
+        if (receiver == config.memberIndex()) {
+            getPeerLink(sender).receiveFrame(frame, consumer);
+        } else if (getOrConnect(receiver).getPendingBytes() <= creditBytes) {
+            sendDuplicate(receiver, frame);
+        }
     }
 
     /** The member that this attempt sends to over {@code connection}, or -1. */
     int findPeer(Connection connection) {
-        return Arrays.asList(connections).indexOf(connection);
+        for (int peer = 0; peer < peerLinks.length; peer++) {
+            PeerLink link = peerLinks[peer];
+            if (link != null && link.usesConnection(connection)) {
+                return peer;
+            }
+        }
+        return -1;
+    }
+
+    void close() {
+        closed = true;
+        for (PeerLink link : peerLinks) {
+            if (link != null) {
+                link.close();
+            }
+        }
+    }
+
+    Connection getOrConnect(int member) {
+        return transport.getOrConnect(config.addresses().get(member));
+    }
+
+    Detour createDetour(int peer, long delayNs) {
+        DetourEvent event = new DetourEvent();
+        event.attempt = config.attempt();
+        event.memberIndex = config.memberIndex();
+        event.peerIndex = peer;
+        event.intermediaryIndex = routes.chooseIntermediary(peer);
+        event.delayMs = TimeUnit.NANOSECONDS.toMillis(delayNs);
+        return new Detour(this, event);
+    }
+
+    /** Sends a copy of {@code frame}, from index 0. It may be lost, so a close of its connection fails no attempt. */
+    void sendDuplicate(int member, ByteBuf frame) {
+        ByteBuf duplicate = allocateFrame(frame.writerIndex()).writeBytes(frame, 0, frame.writerIndex());
+        getOrConnect(member).sendFrameNow(duplicate.setByte(FrameHeader.FLAGS_OFFSET, FrameHeader.DETOUR_FLAG));
+    }
+
+    boolean tryReserveDetourBytes(int byteCount) {
+        if (byteCount > availableDetourBytes) {
+            return false;
+        }
+        availableDetourBytes -= byteCount;
+        return true;
+    }
+
+    void releaseDetourBytes(long byteCount) {
+        availableDetourBytes += byteCount;
+    }
+
+    private ByteBuf allocateFrame(int capacity) {
+        return transport.getEnvironment().network().getAllocator().buffer(capacity);
+    }
+
+    private PeerLink getPeerLink(int peer) {
+        PeerLink link = peerLinks[peer];
+        if (link == null) {
+            link = new PeerLink(this, peer, routes.hasRoute(peer));
+            peerLinks[peer] = link;
+        }
+        return link;
     }
 }

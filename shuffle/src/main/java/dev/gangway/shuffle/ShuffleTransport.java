@@ -135,7 +135,7 @@ public final class ShuffleTransport {
             FrameHeader.requireBytes(frame, FrameHeader.ATTEMPT_OFFSET);
             int version = frame.getUnsignedByte(0);
             int type = frame.getUnsignedByte(FrameHeader.TYPE_OFFSET);
-            if (version != FrameHeader.VERSION || type > FrameHeader.CREDIT) {
+            if (version != FrameHeader.VERSION || type > FrameHeader.PROBE) {
                 throw new MalformedFrameException("unsupported shuffle frame version=" + version + " type=" + type);
             }
             if (peerAddress == null) {
