@@ -137,7 +137,7 @@ public final class SampleWarmUp {
     private List<LoopServices> createServices(Deployment deployment) {
         Network network = new InMemoryNetwork(loop, allocator);
         Environment environment = new Environment(loop, network);
-        SampleInput input = new SampleInput(job, loop.getRandom(), loop.getCurrentTimeMs());
+        SampleInput input = new SampleInput(job, loop.getRandom().nextLong(), loop.getCurrentTimeMs());
         SampleOutput output = new SampleOutput();
         network.listen(SampleJobs.LOG_ADDRESS, connection -> new SampleLog(loop, connection, allocator, input, output));
         long memberBytes = Math.min(memoryLimitBytes / deployment.members().size(), MAX_MEMBER_MEMORY_BYTES);

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SampleWarmUpTest {
     private static final Duration DURATION = Duration.ofMillis(500);
@@ -45,6 +46,22 @@ class SampleWarmUpTest {
         assertThat(warmUp.getCompletion()).isCompletedWithValueMatching(count -> count > 10_000);
         assertThat(warmUp.isStopped()).isTrue();
         assertThat(allocator.metric().usedDirectMemory()).isZero();
+    }
+
+    /** After a restart, corrections compare the replayed state with the changelog of the earlier attempt. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void defaultJobRunsForTheWholeDuration(long seed) {
+        Duration duration = Duration.ofSeconds(12);
+        Simulator seeded = new Simulator(seed);
+        SampleWarmUp longWarmUp = new SampleWarmUp(
+                seeded.addHost("worker").start().createEnvironment().loop(), allocator, duration, 2L << 30);
+        longWarmUp.start();
+        seeded.runFor(duration);
+        longWarmUp.stop();
+        seeded.runFor(Duration.ofMillis(1));
+
+        assertThat(longWarmUp.getCompletion()).isCompletedWithValueMatching(count -> count > 500_000);
     }
 
     @Test
