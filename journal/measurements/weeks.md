@@ -42,7 +42,7 @@ The source was searched for narrowing casts, packed fields, and `int` fields tha
 | epochs | 64 bits | 2^31 in 248 days at 100/s | | reading only: 0 means "none", so they cannot start high |
 | attempts, leader epochs, topology versions | 64 bits; 35 for a leader epoch in a term; 31 in Kafka's metadata | 68 years at 1/s | Kafka's value saturates | the seeds below |
 | elections within a leader epoch | 28 bits | 8 years at 1/s | | reading only |
-| evicted producers of a shard | a Bloom filter of 2^18 bits that is never cleared | 19% false positives after 56,000 producers | such a producer may start at any sequence, as in Kafka | reading only |
+| evicted producers of a shard | a Bloom filter of 2^18 bits that is never cleared | 19% false positives after 56,000 producers | such a producer may start at any sequence, as in Kafka. Even with a full filter, its batch [overtakes no refused one](../bugs/kafka-clients/bug-evicted-producer-loses-records.md). It only gets no `OUT_OF_ORDER_SEQUENCE_NUMBER` after an accepted loss of all its batches | reading only |
 
 In a temporary copy, every partition began at offset 2^31 - 40 through the offset floor, and attempts, topology versions and leader epochs began at most 8 below 2^31.
 Seeds 1 to 40 passed, with 797 faults and 858,899 records.

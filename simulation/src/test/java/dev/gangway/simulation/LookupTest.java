@@ -271,8 +271,9 @@ class LookupTest {
 
     /** The only member keeps running with the former schema, under which the record is malformed. */
     @ParameterizedTest
-    @CsvSource({"true,true", "false,true", "true,false"})
-    void extendedSchemaContradictsNoAnswerOfAWorkerThatIsCutOff(boolean altersTopic, boolean hasEarlierLookups) {
+    @CsvSource({"true,true,false", "false,true,false", "true,false,false", "true,false,true"})
+    void extendedSchemaContradictsNoAnswerOfAWorkerThatIsCutOff(
+            boolean altersTopic, boolean hasEarlierLookups, boolean forcesElection) {
         JobSpec job = createAvroJob(SchemaChangeTest.SCHEMA);
         fixture.submitJob(job);
         fixture.appendValue(0, SchemaChangeTest.encodeEvent(0, 1, fixture.getTimeMs(), false));
@@ -298,6 +299,13 @@ class LookupTest {
                                         .updateJob(new AdminRequest.UpdateJob(
                                                 "id", createAvroJob(SchemaChangeTest.EXTENDED)))));
         base.simulator.runFor(Duration.ofMillis(50));
+        if (forcesElection) {
+            base.simulator.scheduleAction(Duration.ofMillis(30), base.cluster.getConsensus()::forceElection);
+            // The command's response ends with the term.
+            command.set(0, new CompletableFuture<>());
+            base.simulator.scheduleAction(
+                    Duration.ofSeconds(8), () -> command.get(0).complete(null));
+        }
         do {
             lookUp(7, LookupRequest.ANY_WINDOW_END, 0);
             base.simulator.runFor(Duration.ofMillis(2));

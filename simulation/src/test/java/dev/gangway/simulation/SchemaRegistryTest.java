@@ -35,6 +35,7 @@ import org.apache.avro.generic.GenericRecord;
 import org.apache.avro.io.DecoderFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Producers of several schema versions, and a registry that fails or answers differently later. */
@@ -538,6 +539,48 @@ class SchemaRegistryTest {
         assertThat(readChannels()).containsExactlyInAnyOrder("POS", "ATM");
     }
 
+    /** The watermark is held below the end of the deferred switch, so the former stage writes the row of the new symbol. */
+    @ParameterizedTest
+    @CsvSource({"true,false", "false,false", "true,true"})
+    void lastRowsOfAnEndedStageDecodeByTheirSchemaId(boolean removesStage, boolean extendsSchemaLater)
+            throws IOException {
+        JobSpec.Window ids = CountingFixture.createWindow("id", "ids");
+        String first = createEnumSchema("POS");
+        fixture.submitJob(createHeldJob(first, ids, CountingFixture.createWindow("channel", "cards")));
+        sendEvent(first);
+        base.runForSeconds(2);
+        fixture.requestLookup();
+        long eventTimeMs = fixture.getTimeMs() + 500;
+        base.getLogNode(0).cutPower();
+        base.getLogNode(0).restartProcess();
+        base.runForSeconds(2);
+        JobSpec.Window[] windows = removesStage
+                ? new JobSpec.Window[] {ids}
+                : new JobSpec.Window[] {ids, CountingFixture.createWindow("channel", 2, "cards")};
+        String extended = createEnumSchema("POS", "ATM");
+        if (extendsSchemaLater) {
+            sendUpdate("first", createHeldJob(first, windows));
+        }
+        sendUpdate("second", createHeldJob(extended, windows));
+        // The former schema applies for 6 s.
+        base.runForSeconds(6);
+        eventAgeMs = fixture.getTimeMs() - eventTimeMs;
+        sendEvent(extended);
+        base.runForSeconds(40);
+
+        assertThat(readChannels()).containsExactlyInAnyOrder("POS", "ATM");
+        assertThat(readField("cards", "window_end"))
+                .allMatch(endMs -> endMs
+                        <= base.getJob("job").history().formerWindows().get(0).throughMs());
+    }
+
+    /** A power loss of the log holds its watermark for 30 s. */
+    private static JobSpec createHeldJob(String schema, JobSpec.Window... windows) {
+        JobSpec job = createJob(schema, windows);
+        return job.replaceSource(
+                new SourceBuilder(job.source()).setFailoverTimeoutMs(30_000).buildSource());
+    }
+
     @Test
     void registrationOfARowSchemaThatAnUpdateHasReplacedIsDiscarded() throws IOException {
         JobSpec.Window window = CountingFixture.createWindow("channel", "cards");
@@ -545,16 +588,7 @@ class SchemaRegistryTest {
         Runnable releaseAnswers = registry.delayAnswers();
         String newest = createEnumSchema("POS", "ATM", "WEB");
         for (String schema : List.of(createEnumSchema("POS", "ATM"), newest)) {
-            var request = new AdminRequest.UpdateJob("update-" + schema.length(), createJob(schema, window));
-            base.cluster
-                    .chooseAdminEndpoint()
-                    .sendRequest(
-                            1_000,
-                            (service, reply) -> {
-                                var unused = service.updateJob(request);
-                            },
-                            response -> {});
-            base.runForSeconds(1);
+            sendUpdate("update-" + schema.length(), createJob(schema, window));
         }
         releaseAnswers.run();
         base.runForSeconds(3);
@@ -592,6 +626,19 @@ class SchemaRegistryTest {
         fixture.stopSending("job");
 
         assertEachEventCountedOnce();
+    }
+
+    /** Returns after 1 s, without the response. */
+    private void sendUpdate(String requestId, JobSpec update) {
+        base.cluster
+                .chooseAdminEndpoint()
+                .sendRequest(
+                        1_000,
+                        (service, reply) -> {
+                            var unused = service.updateJob(new AdminRequest.UpdateJob(requestId, update));
+                        },
+                        response -> {});
+        base.runForSeconds(1);
     }
 
     private List<String> readChannels() throws IOException {

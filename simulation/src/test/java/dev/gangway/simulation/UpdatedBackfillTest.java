@@ -6,6 +6,7 @@ import static dev.gangway.simulation.CountingFixture.createWindow;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.simulation.scenario.Experiments;
@@ -58,6 +59,19 @@ class UpdatedBackfillTest {
 
         var history = base.getJob("job").history();
         assertThat(history.rowsAfterMs()).isEqualTo(Map.of("cards", requireNonNull(history.liveFromMs())));
+    }
+
+    @Test
+    void historyOmitsASubmittedStageAfterTheDeletionOfAnotherTopic() {
+        JobSpec update = createJob(LAGGING, CARDS);
+        finishUpdatedBackfill(createJob(LAGGING, createWindow("card", "removed"), CARDS), update);
+        base.callAdmin((service, id) -> service.deleteTopic(new AdminRequest.DeleteTopic(id, "removed")));
+
+        runLiveJob(update);
+        // Any update forgets a removed stage whose topic is deleted.
+        fixture.updateJob(update.replaceReplicas(2));
+
+        assertThat(base.getJob("job").history().rowsAfterMs()).isEmpty();
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.gangway.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.systemtests.support.Event;
 import dev.gangway.systemtests.support.EventProducer;
 import dev.gangway.systemtests.support.NextRelease;
 import dev.gangway.systemtests.support.TestCluster;
@@ -25,6 +26,9 @@ class RollingUpgradeTest {
         next = new NextRelease(directory);
         CLUSTER.getClients().createTopic("unused", 1);
         TestJob job = CLUSTER.createJob("upgraded", 2).submitJob();
+        TestJob updated = CLUSTER.createJob("updated", 1)
+                .setField("/corrections/max_lateness", "1s")
+                .submitJob();
         try (EventProducer producer =
                 new EventProducer(CLUSTER.getClients(), job.getTopic(TestJob.INPUT)).startTraffic(200)) {
             next.runCommand(CLUSTER, "cluster restart").requireExitCode(0);
@@ -33,6 +37,14 @@ class RollingUpgradeTest {
             assertThat(CLUSTER.queryJson("cluster status").path("warnings").toString())
                     .contains("from cluster version 7 to 8 is not final");
             assertRefusal("topic delete unused", "needs cluster version=8");
+            updated.sendEvents(new Event(1, 1, System.currentTimeMillis()));
+            updated.waitForCommit();
+            updated.getWindows().remove(1);
+            CLUSTER.runSuccessfully("job update", updated.writeFile());
+            updated.waitForCommit(System.currentTimeMillis() + 2_000);
+            assertThat(updated.getStatus().path("state").asText()).isEqualTo("RUNNING");
+            assertThat(CLUSTER.readLogs().values())
+                    .anyMatch(log -> log.contains("'former stages' of job updated waits"));
 
             // The former build reads what the next one has stored and sends.
             for (String nodeId : new String[] {"coordinator-1", "log-1", "worker-1"}) {

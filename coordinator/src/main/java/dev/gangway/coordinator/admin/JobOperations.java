@@ -276,7 +276,7 @@ final class JobOperations {
         }
         transaction.addChange(new Change.DefineJob(job.id(), definition, clock.getWallClockMs()));
         if (schemaChanged) {
-            RowSchemas.renewRowSchemas(transaction, job.id());
+            RowSchemas.renewRowSchemas(transaction, job);
         }
         changeCopyCount(transaction, metadata.getJob(job.id()));
         // Planned moves rescale two running copies, one at a time.

@@ -38,7 +38,7 @@ public final class LookupRoutePublisher {
 
     /**
      * The attempts that were not running at the cluster's first lookup. Their members may have state from settings that an
-     * update has replaced without regard to answers.
+     * update has replaced without regard to answers. A new term assumes that of every attempt that is not running.
      */
     private final Set<Long> unprotectedAttempts = new HashSet<>();
 
@@ -56,13 +56,12 @@ public final class LookupRoutePublisher {
     public LookupRoutePublisher(MetadataStore store, Membership membership) {
         this.store = store;
         this.membership = membership;
+        addUnprotectedAttempts();
     }
 
     public void addSubscriber(WorkerSession session) {
         if (!store.getCommitted().servesLookups()) {
-            store.getProposed().getCopies().stream()
-                    .filter(copy -> copy.state() != JobState.RUNNING && JobSwitches.mayHaveRows(copy))
-                    .forEach(copy -> unprotectedAttempts.add(copy.attempt().groupAttempt()));
+            addUnprotectedAttempts();
             store.proposeChanges(List.of(new Change.RecordLookupUse()), () -> addSubscriber(session));
             return;
         }
@@ -71,6 +70,12 @@ public final class LookupRoutePublisher {
         removeClosedSessions();
         subscribers.add(session);
         session.sendMessage(routes);
+    }
+
+    private void addUnprotectedAttempts() {
+        store.getProposed().getCopies().stream()
+                .filter(copy -> copy.state() != JobState.RUNNING && JobSwitches.mayHaveRows(copy))
+                .forEach(copy -> unprotectedAttempts.add(copy.attempt().groupAttempt()));
     }
 
     /** Called after each commit. */

@@ -3,6 +3,7 @@ package dev.gangway.coordinator.execution;
 import static java.util.Objects.requireNonNull;
 
 import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.coordinator.lifecycle.RowSchemas;
 import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.membership.Session;
 import dev.gangway.coordinator.membership.WorkerSession;
@@ -13,7 +14,7 @@ import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.protocol.admin.AdminException;
-import dev.gangway.protocol.admin.OutputSchemas;
+import dev.gangway.protocol.admin.TopicSchema;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.job.JobSpec;
@@ -335,6 +336,7 @@ public final class SchemaSupervisor {
         if (stage.stageId() == JobSpec.DEDUPLICATE_STAGE_ID
                 || topic == null
                 || registry.outputIdsByStageId().containsKey(stage.stageId())
+                || awaitsEarlierStage(job, stage, registry)
                 || !activeRequests.add(request)) {
             return;
         }
@@ -356,14 +358,18 @@ public final class SchemaSupervisor {
                 });
     }
 
+    /** A subject gets its schemas in the order of the rows, because the registry checks each against the previous one. */
+    private static boolean awaitsEarlierStage(Job job, JobDefinition.Stage stage, SchemaRegistry registry) {
+        return job.listAllStages().stream()
+                .anyMatch(other -> other.outputTopicId() == stage.outputTopicId()
+                        && other.stageId() < stage.stageId()
+                        && !registry.outputIdsByStageId().containsKey(other.stageId()));
+    }
+
     /** The topic lacks this schema if the coordinators have continued from old metadata. Null if there is no such stage. */
     private static @Nullable String buildRowSchema(Job job, int stageId) {
-        JobDefinition definition =
-                job.definition().findStage(stageId) != null ? job.definition() : job.findRunningDefinition();
-        return definition.findStage(stageId) == null
-                ? null
-                : OutputSchemas.buildCountSchema(definition.spec(), definition.findWindow(stageId))
-                        .schema();
+        TopicSchema schema = RowSchemas.findRowSchema(job, stageId);
+        return schema == null ? null : schema.schema();
     }
 
     /** Calls {@code handler} on the event loop with the proposed job, if the term and the job still exist. */

@@ -63,6 +63,34 @@ public final class FormerStages {
                 next.removedStages());
     }
 
+    /** The definition of {@code job} for a successor that starts at {@code startMs}. Each former stage is retired, and ends there at the latest. */
+    public static JobDefinition retireForSuccessor(Job job, List<Job> bootstraps, long watermark, long startMs) {
+        JobDefinition ended = endDefinitions(job, bootstraps, watermark);
+        List<FormerWindow> formerWindows = ended.spec().formerWindows().stream()
+                .map(former ->
+                        job.spec().findWindow(former.window().stageId()) == null ? former.limitEnd(startMs) : former)
+                .toList();
+        JobDefinition retired =
+                retireStages(ended.replaceSpec(ended.spec().replaceFormerWindows(formerWindows)), stage -> true);
+        List<Stage> stages = retired.stages().stream()
+                .filter(stage -> !retired.isFormerStage(stage) || definesRows(retired, stage))
+                .toList();
+        return retired.replaceStageLists(
+                retired.spec()
+                        .replaceFormerWindows(formerWindows.stream()
+                                .filter(former -> stages.stream()
+                                        .anyMatch(stage -> stage.stageId()
+                                                == former.window().stageId()))
+                                .toList()),
+                stages,
+                List.of());
+    }
+
+    private static boolean definesRows(JobDefinition definition, Stage former) {
+        return definition.findWindow(former.stageId()).findRowTime(former.correctionsStart())
+                < findEndMs(definition, former);
+    }
+
     /** The next stage of the topic then writes its range. A rebuild deletes a bootstrap that may have written rows. */
     private static boolean isReplacedWithoutRows(Job job, List<Job> bootstraps, Stage stage, JobSpec.Window window) {
         return stage.bootstrapping()
@@ -140,7 +168,7 @@ public final class FormerStages {
                             ? BootstrapProgress.findBootstrappedWatermark(bootstraps, stage)
                             : job.findEmittedWatermark();
                     long endMs = findEndMs(definition, stage);
-                    return window.findRowTime(stage.correctionsStart()) >= endMs
+                    return !definesRows(definition, stage)
                             || (bootstrap != null
                                     && bootstrap.state() == JobState.FAILED
                                     && job.spec().findWindow(window.outputTopic()) == null)

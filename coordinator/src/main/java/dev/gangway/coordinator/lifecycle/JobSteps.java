@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.lifecycle;
 
+import dev.gangway.coordinator.metadata.ClusterVersionException;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.Transaction;
@@ -7,7 +8,9 @@ import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.JobState;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Proposes the steps that a supervisor takes for one job. A step that throws or is refused changes nothing, and fails
  * its job. It must not halt the process, since every later leader would take the same step. One that finds too few
- * nodes is only postponed.
+ * nodes, or that needs the next cluster version, is only postponed.
  */
 public final class JobSteps {
     private static final Logger LOG = LoggerFactory.getLogger(JobSteps.class);
@@ -28,6 +31,8 @@ public final class JobSteps {
 
     /** The job's record after the step failed. The step is skipped until a command changes that record. */
     private final Map<StepKey, Job> jobsByFailedStep = new HashMap<>();
+
+    private final Set<StepKey> stepsAwaitingVersion = new HashSet<>();
 
     public JobSteps(MetadataStore store) {
         this.store = store;
@@ -48,6 +53,10 @@ public final class JobSteps {
                 Transaction transaction = store.beginTransaction();
                 step.accept(transaction);
                 store.proposeChanges(transaction.getChanges(), onCommit);
+            }
+        } catch (ClusterVersionException e) {
+            if (stepsAwaitingVersion.add(key)) {
+                LOG.warn("Step '{}' of job {} waits: {}", name, job.spec().name(), e.getMessage());
             }
         } catch (RuntimeException e) {
             if (e instanceof AdminException refusal && refusal.getError().kind() == AdminError.Kind.UNAVAILABLE) {

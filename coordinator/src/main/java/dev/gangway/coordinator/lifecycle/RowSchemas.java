@@ -1,6 +1,9 @@
 package dev.gangway.coordinator.lifecycle;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.metadata.Transaction;
@@ -84,25 +87,66 @@ public final class RowSchemas {
     /**
      * Gives each count topic its stage's current schema, and removes the stage's schema id if that is a change. The next
      * attempt waits for a new id. An enum only gains symbols at its end, so that id also fits the rows before a switch.
+     *
+     * @param old the job before the command
      */
-    public static void renewRowSchemas(Transaction transaction, long jobId) {
-        JobDefinition definition = transaction.getMetadata().getJob(jobId).definition();
+    public static void renewRowSchemas(Transaction transaction, Job old) {
+        Job job = transaction.getMetadata().getJob(old.id());
         Set<Integer> changedStageIds = new HashSet<>();
-        for (JobSpec.Window window : definition.spec().windows()) {
-            JobDefinition.Stage stage = Objects.requireNonNull(definition.findStage(window.stageId()));
+        for (JobDefinition.Stage stage : job.listAllStages()) {
             Topic topic = transaction.getMetadata().findTopic(stage.outputTopicId());
-            TopicSchema schema = OutputSchemas.buildCountSchema(definition.spec(), window);
-            if (topic != null
-                    && (topic.schema() == null || !Objects.equals(topic.schema().schema(), schema.schema()))) {
-                transaction.addChange(new Change.PutTopic(topic.replaceSchema(schema)));
-                changedStageIds.add(window.stageId());
+            if (topic == null
+                    || stage.stageId() == JobSpec.DEDUPLICATE_STAGE_ID
+                    || job.definition().isFormerStage(stage)) {
+                continue;
+            }
+            TopicSchema schema = requireNonNull(findRowSchema(job, stage.stageId()));
+            JobSpec.Window writer = job.spec().findWindow(topic.info().name());
+            if (writer == null || writer.stageId() == stage.stageId()) {
+                if (topic.schema() == null || !Objects.equals(topic.schema().schema(), schema.schema())) {
+                    transaction.addChange(new Change.PutTopic(topic.replaceSchema(schema)));
+                    changedStageIds.add(stage.stageId());
+                }
+            } else if (!schema.equals(findRowSchema(old, stage.stageId()))) {
+                requireRegistrableSchema(old, stage, topic, schema);
+                changedStageIds.add(stage.stageId());
             }
         }
-        Decoding decoding = definition.spec().source().decoding();
+        Decoding decoding = job.spec().source().decoding();
         SchemaRegistry registry = decoding.registry();
         if (registry != null && !changedStageIds.isEmpty()) {
-            transaction.addChange(
-                    new Change.PutDecoding(jobId, decoding.replaceRegistry(registry.removeOutputIds(changedStageIds))));
+            transaction.addChange(new Change.PutDecoding(
+                    job.id(), decoding.replaceRegistry(registry.removeOutputIds(changedStageIds))));
         }
+    }
+
+    /** The subject may have the schema of the stage's replacement already, and accepts only one that reads those rows. */
+    private static void requireRegistrableSchema(Job old, JobDefinition.Stage stage, Topic topic, TopicSchema schema) {
+        String newestText = topic.schema() == null ? null : topic.schema().schema();
+        if (old.definition().findStage(stage.stageId()) == null
+                && newestText != null
+                && schema.schema() != null
+                && describeConflict(
+                                AvroSchemas.parseWriterSchema(newestText),
+                                AvroSchemas.parseWriterSchema(schema.schema()))
+                        != null) {
+            throw new AdminException(
+                    AdminError.Kind.UNAVAILABLE,
+                    "source.schema cannot be updated until the former definition of topic "
+                            + topic.info().name() + " has written its last rows");
+        }
+    }
+
+    /**
+     * Null if {@code job} has no such stage. A stage that the pending switch ends has the types of the new input schema, since
+     * a deferred switch lets it read records of that schema.
+     */
+    public static @Nullable TopicSchema findRowSchema(Job job, int stageId) {
+        JobDefinition definition =
+                job.definition().findStage(stageId) != null ? job.definition() : job.findRunningDefinition();
+        return definition.findStage(stageId) == null
+                ? null
+                : OutputSchemas.buildCountSchema(
+                        JobSwitches.mayHaveRows(job) ? job.spec() : definition.spec(), definition.findWindow(stageId));
     }
 }

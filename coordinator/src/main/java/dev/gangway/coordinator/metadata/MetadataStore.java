@@ -102,11 +102,7 @@ public final class MetadataStore {
             throw new AdminException(AdminError.Kind.INVALID, "the command cannot be stored: " + e);
         }
         if (MetadataCodec.findClusterVersion(bytes) > result.getClusterVersion()) {
-            throw new AdminException(
-                    AdminError.Kind.CONFLICT,
-                    "the command needs cluster version=" + MetadataCodec.findClusterVersion(bytes)
-                            + ", but the cluster has " + result.getClusterVersion()
-                            + "; upgrade all nodes, and run `cluster finalize-upgrade`");
+            throw new ClusterVersionException(MetadataCodec.findClusterVersion(bytes), result.getClusterVersion());
         }
         if (command.changes().stream().anyMatch(Change.RecordSchemas.class::isInstance)) {
             SizeLimits.checkDefinitions(proposed, result, command.changes());

@@ -18,7 +18,6 @@ import dev.gangway.protocol.admin.Succession;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.Decoding;
-import dev.gangway.protocol.job.FormerWindow;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.registry.SchemaRegistry;
@@ -28,7 +27,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -175,16 +176,16 @@ public final class Successors {
         Map<String, String> topicNames = new TreeMap<>();
         String inputTopic = job.spec().source().topic();
         long watermark = metadata.findNewestCopy(job).findCommittedEpoch().watermark();
-        // The former definitions of the current stages define their earlier rows. A former stage ends with the job.
-        List<FormerWindow> formerWindows =
-                FormerStages.endDefinitions(job, List.of(), watermark).spec().formerWindows().stream()
-                        .filter(former -> job.spec().findWindow(former.window().stageId()) != null)
-                        .toList();
-        JobSpec renamed = job.spec()
-                .replaceFormerWindows(formerWindows)
+        JobDefinition old = FormerStages.retireForSuccessor(job, metadata.listBootstraps(job), watermark, startMs);
+        // The topic of a removed stage gets no further row, and its corrections keep its name.
+        Set<String> removedTopics = old.spec().formerWindows().stream()
+                .map(former -> former.window().outputTopic())
+                .filter(topic -> job.spec().findWindow(topic) == null)
+                .collect(Collectors.toSet());
+        JobSpec renamed = old.spec()
                 .replaceNames(
                         name,
-                        topic -> topic.equals(inputTopic)
+                        topic -> topic.equals(inputTopic) || removedTopics.contains(topic)
                                 ? newTopicNames.getOrDefault(topic, topic)
                                 : topicNames.containsKey(topic)
                                         ? topicNames.get(topic)
@@ -197,7 +198,7 @@ public final class Successors {
 
         long jobId = metadata.getNextJobId();
         JobDefinition definition = JobDefinitions.defineJob(transaction, jobId, spec, startMs)
-                .replaceStages(stage -> inheritCorrections(stage, job));
+                .replaceStages(stage -> inheritCorrections(stage, old));
         topicNames.forEach(this::copySettings);
         boolean isBackfill = spec.source().mode() == JobSpec.Mode.BACKFILL;
         // Another input topic has other offsets.
@@ -235,8 +236,8 @@ public final class Successors {
     }
 
     /** A late record from the start on also corrects the earlier rows, which only the old topics have. */
-    private static JobDefinition.Stage inheritCorrections(JobDefinition.Stage stage, Job predecessor) {
-        JobDefinition.Stage old = requireNonNull(predecessor.definition().findStage(stage.stageId()));
+    private static JobDefinition.Stage inheritCorrections(JobDefinition.Stage stage, JobDefinition predecessor) {
+        JobDefinition.Stage old = requireNonNull(predecessor.findStage(stage.stageId()));
         return stage.replaceCorrectionsStart(old.correctionsStart());
     }
 

@@ -132,11 +132,12 @@ final class JobCoverage {
         Map<String, Long> rowsAfterMs = new TreeMap<>();
         long submittedWindowCount = countSubmittedWindows(job.definition());
         for (JobSpec.Window window : job.spec().windows()) {
-            long historyStart =
-                    requireNonNull(job.definition().findStage(window.stageId())).historyStart();
-            long rowTime = window.findRowTime(historyStart);
+            JobDefinition.Stage stage = requireNonNull(job.definition().findStage(window.stageId()));
+            long rowTime = window.findRowTime(stage.historyStart());
             // A continuation raises every start to liveFromMs, but a submitted stage has the backfill's rows too.
-            Long continuedAtMs = window.stageId() <= submittedWindowCount ? updates.liveFromMs() : null;
+            boolean isSubmitted = window.stageId() <= submittedWindowCount
+                    || stage.correctionsStart() <= window.findWindowStart(Watermarks.MIN);
+            Long continuedAtMs = isSubmitted ? updates.liveFromMs() : null;
             if (rowTime > requireNonNullElse(continuedAtMs, Watermarks.MIN)) {
                 rowsAfterMs.put(window.outputTopic(), rowTime);
             }
@@ -163,7 +164,7 @@ final class JobCoverage {
                 .toList();
     }
 
-    /** Every stage that an update has added or replaced has a higher id. A topic that was deleted since may be left out. */
+    /** Every stage that an update has added or replaced has a higher id. A topic that was deleted since may be left out, but only an earlier release's stages lack a {@code correctionsStart}. */
     private static long countSubmittedWindows(JobDefinition definition) {
         return Stream.concat(
                         definition.listCurrentStages().stream()

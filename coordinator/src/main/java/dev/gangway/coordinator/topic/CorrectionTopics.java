@@ -8,6 +8,7 @@ import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.protocol.admin.OutputSchemas;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.Corrections;
+import dev.gangway.protocol.job.FormerWindow;
 import dev.gangway.protocol.job.JobSpec;
 import java.util.List;
 import java.util.Objects;
@@ -22,7 +23,7 @@ public final class CorrectionTopics {
      * Returns {@code spec} with the topic's name. A refusal is an {@code AdminException}.
      */
     public static JobSpec defineTopic(Transaction transaction, long jobId, JobSpec spec, List<Integer> outputShardIds) {
-        if (spec.windows().isEmpty()) {
+        if (spec.windows().isEmpty() && spec.formerWindows().isEmpty()) {
             return spec;
         }
         Metadata metadata = transaction.getMetadata();
@@ -47,7 +48,10 @@ public final class CorrectionTopics {
         // The corrections of a removed stage stay in the topic.
         List<String> rowTopics = Stream.concat(
                         topic.info().rowTopics().stream(),
-                        spec.windows().stream().map(JobSpec.Window::outputTopic))
+                        Stream.concat(
+                                        spec.windows().stream(),
+                                        spec.formerWindows().stream().map(FormerWindow::window))
+                                .map(JobSpec.Window::outputTopic))
                 .distinct()
                 .toList();
         if (!rowTopics.equals(topic.info().rowTopics())) {

@@ -62,6 +62,12 @@ public final class JobDefinitions {
         spec.windows()
                 .forEach(window -> stages.add(factory.createWindowStage(
                         window, factory.createCountTopic(window), window.findWindowStart(startMs))));
+        // Only a successor has former stages at its submission. They write corrections, and no rows.
+        spec.formerWindows().stream()
+                .filter(FormerWindow::endsStage)
+                .map(FormerWindow::window)
+                .forEach(window -> stages.add(
+                        factory.createWindowStage(window, Deployment.NO_TOPIC, window.findWindowStart(startMs))));
         int exceptionsTopicId = factory.createOutputTopic(spec.exceptionsTopic(), OutputSchemas.JSON);
         return new JobDefinition(
                 CorrectionTopics.defineTopic(transaction, jobId, spec, factory.shards.outputShardIds()),
@@ -69,7 +75,7 @@ public final class JobDefinitions {
                 input.info().partitionCount(),
                 exceptionsTopicId,
                 List.copyOf(stages),
-                findLastStageId(spec, 0),
+                stages.stream().mapToInt(JobDefinition.Stage::stageId).reduce(0, Math::max),
                 factory.shards.outputShardIds(),
                 factory.shards.changelogShardIds(),
                 startMs,

@@ -91,7 +91,7 @@ public final class DecodingUpgrade {
                 decoding.replaceRules(rules)
                         .replaceRegistry(registry == null ? null : registry.expireRejections(fromMs))));
         if (job.state() != JobState.CANCELED) {
-            RowSchemas.renewRowSchemas(transaction, job.id());
+            RowSchemas.renewRowSchemas(transaction, job);
         }
         if (metadata.getJobs().stream()
                 .filter(DecodingUpgrade::awaitsUpgrade)

@@ -1,7 +1,7 @@
 package dev.gangway.protocol.admin;
 
 /** Carries an {@link AdminError}. */
-public final class AdminException extends RuntimeException {
+public class AdminException extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
     private final transient AdminError error;

@@ -1,8 +1,5 @@
 package dev.gangway.worker.warmup;
 
-import java.util.stream.Stream;
-import java.util.SplittableRandom;
-import java.util.ArrayList;
 import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.format.encoder.RecordBatchWriter;
 import dev.gangway.operators.format.encoder.SampleEventEncoder;
@@ -11,8 +8,11 @@ import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Generates input partitions as they are read. The compiler omits branches that it has not seen and discards the code
