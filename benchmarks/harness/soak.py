@@ -4,9 +4,9 @@ import argparse
 import json
 import os
 import random
+import re
 import shutil
 import signal
-import subprocess
 import sys
 import time
 from contextlib import ExitStack, contextmanager, suppress
@@ -17,6 +17,7 @@ from statistics import median
 from typing import Any, Iterator, Optional
 
 from .benchmark import Benchmark, has_failed, run_in_temporary_directory
+from .cluster import run_program
 from .options import parse_options
 from .summary import format_mismatches, format_result
 from .tools import Tools
@@ -33,19 +34,41 @@ HISTOGRAM_LINE_COUNT = 60
 UNRESTRICTED_PAUSE_SHARE = 0.2
 # The load ends earlier, after the upgrade.
 MAX_UPGRADE_S = 3600
-METRIC_UNITS = {"live_heap_bytes": 1 << 20, "rss_bytes": 1 << 20, "descriptor_count": 1, "thread_count": 1, "disk_bytes": 1 << 20}
+METRIC_UNITS = {
+    "live_heap_bytes": 1 << 20, "rss_bytes": 1 << 20, "heap_rss_bytes": 1 << 20, "descriptor_count": 1, "thread_count": 1, "disk_bytes": 1 << 20,
+}
+
+
+def run_jcmd(pid: int, command: str) -> str:
+    return run_program("jcmd", pid, command)
+
+
+def measure_heap_rss_bytes(pid: int) -> int:
+    """The resident part of the Java heap's address range."""
+    start, end = (int(address, 16) for address in re.findall(r"0x[0-9a-f]+", run_jcmd(pid, "GC.heap_info"))[:2])
+    mappings = re.findall(r"^([0-9a-f]+)-.*?^Rss: +(\d+)", Path(f"/proc/{pid}/smaps").read_text(), re.MULTILINE | re.DOTALL)
+    return 1024 * sum(int(rss_kib) for address, rss_kib in mappings if start <= int(address, 16) < end)
+
+
+def measure_native_bytes(pid: int) -> dict[str, int]:
+    """The committed size of each category of Native Memory Tracking. Direct buffers are in "Other"."""
+    categories = re.findall(r"^- +(.+) \(reserved=\d+KB, committed=(\d+)KB", run_jcmd(pid, "VM.native_memory"), re.MULTILINE)
+    return {name: 1024 * int(committed_kib) for name, committed_kib in categories}
 
 
 def sample_node(node: dict[str, Any]) -> dict[str, Any]:
     """The class histogram pauses the node for a full collection."""
     process = Path(f"/proc/{node['pid']}")
     rss_bytes = read_stat(process)[2]
-    histogram = subprocess.run(["jcmd", str(node["pid"]), "GC.class_histogram"], capture_output=True, text=True, check=True).stdout.splitlines()
+    heap_rss_bytes, native_bytes = measure_heap_rss_bytes(node["pid"]), measure_native_bytes(node["pid"])
+    histogram = run_jcmd(node["pid"], "GC.class_histogram").splitlines()
     return {
         "pid": node["pid"],
         "active": node["leader"],
         "live_heap_bytes": int(histogram[-1].split()[2]),
         "rss_bytes": rss_bytes,
+        "heap_rss_bytes": heap_rss_bytes,
+        "native_bytes": native_bytes,
         "descriptor_count": len(os.listdir(process / "fd")),
         "thread_count": len(os.listdir(process / "task")),
         "disk_bytes": measure_directory_bytes(Path(node["data_dir"])),
@@ -186,7 +209,7 @@ def main() -> int:
         "--rate", "200000", "--workers", "4", "--partitions", "16", "--retention", "3m", "--topic-retention", "90s", "--lookups", "--recount-heap", "8g",
         # On a crowded host, the example's 50 ms would put most events into the send record. Each card takes 100 bytes in the recount.
         "--max-out-of-orderness", "500ms", "--load-options=--late-after 500ms --cards 10000000",
-        "--cluster-options=--worker-heap 3g --log-heap 1g", *remaining,
+        "--cluster-options=--worker-heap 3g --log-heap 1g --jvm-option=-XX:NativeMemoryTracking=summary", *remaining,
     ]
     options = parse_options()
     vars(options).update(vars(own_options))

@@ -18,6 +18,7 @@ import dev.gangway.protocol.job.ByteSize;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.memory.HeapPrefaulter;
+import dev.gangway.runtime.memory.NativeHeapTrimmer;
 import dev.gangway.runtime.netty.NettyRuntime;
 import dev.gangway.runtime.tls.TlsCredentials;
 import dev.gangway.worker.Worker;
@@ -84,6 +85,7 @@ public final class NodeAssembly {
             case LOG -> startLogNode();
             case WORKER -> startWorker();
         }
+        NativeHeapTrimmer.startThread();
     }
 
     private void startCoordinator() {

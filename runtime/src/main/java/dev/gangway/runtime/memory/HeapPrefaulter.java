@@ -2,7 +2,6 @@ package dev.gangway.runtime.memory;
 
 import com.sun.jna.Function;
 import com.sun.jna.Native;
-import com.sun.jna.NativeLibrary;
 import com.sun.jna.Pointer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -76,7 +75,7 @@ public final class HeapPrefaulter {
     }
 
     private static void prefaultHeap(Mapping heap) throws IOException, InterruptedException {
-        Function madvise = loadMadvise();
+        Function madvise = NativeFunctions.loadFunction("madvise");
         Runtime runtime = Runtime.getRuntime();
         long headroomBytes = Math.max(MIN_HEADROOM_BYTES, Math.min(heap.sizeBytes() / 32, MAX_HEADROOM_BYTES));
         long residentBytes = 0;
@@ -93,12 +92,5 @@ public final class HeapPrefaulter {
             }
             residentBytes += STEP_BYTES;
         }
-    }
-
-    /** By default JNA would create a directory in the user's home, and run ldconfig to find libraries. */
-    private static Function loadMadvise() {
-        System.getProperties().putIfAbsent("jna.tmpdir", System.getProperty("java.io.tmpdir"));
-        System.getProperties().putIfAbsent("jna.platform.library.path", "");
-        return NativeLibrary.getProcess().getFunction("madvise");
     }
 }
