@@ -196,6 +196,11 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
     }
 
     @Override
+    public void onExclusion() {
+        leaderSupervisor.superviseLeaders();
+    }
+
+    @Override
     public void onSlowWorkers(List<String> workerIds) {
         executor.handleSlowWorkers(workerIds);
     }

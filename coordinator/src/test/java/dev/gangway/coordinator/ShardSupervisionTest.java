@@ -9,6 +9,7 @@ import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.protocol.admin.Incident;
+import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.protocol.admin.ShardStatus;
 import dev.gangway.protocol.cluster.TopicKind;
 import java.util.List;
@@ -113,6 +114,17 @@ class ShardSupervisionTest {
         SimulatedCluster cluster = startJob(3);
         cluster.behavior.unreachableLogNodes.put("worker-0", Set.of("log-1"));
         waitUntilLeadersLeave(cluster, "log-1", 4);
+    }
+
+    @Test
+    void leadersLeaveAnExcludedNodeWithoutWaitingForAPeriodicCheck() {
+        SimulatedCluster cluster = startJob(3);
+        cluster.behavior.unreachableLogNodes.put("worker-0", Set.of("log-1"));
+        for (int count = 0; count < 4_000 && cluster.getNode("log-1").state() != NodeStatus.State.EXCLUDED; count++) {
+            cluster.runForMs(1);
+        }
+        cluster.runForMs(10);
+        assertThat(cluster.getNode("log-1").ledShardCount()).isZero();
     }
 
     @Test

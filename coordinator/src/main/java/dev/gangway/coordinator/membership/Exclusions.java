@@ -55,13 +55,15 @@ public final class Exclusions {
     private final LeaderClock clock;
     private final MetadataStore store;
     private final Predicate<String> isLagging;
+    private final Runnable exclusionListener;
     private final Map<String, Exclusion> exclusions = new TreeMap<>();
     private final Map<String, LastFault> lastFaults = new TreeMap<>();
     /** By excluded worker, the id of a copy that has run out of memory without it. */
     private final Map<String, Long> dependentCopyIds = new TreeMap<>();
 
-    /** An exclusion does not end while {@code isLagging} is true for its node id. */
-    Exclusions(LeaderClock clock, MetadataStore store, Predicate<String> isLagging) {
+    /** An exclusion does not end while {@code isLagging} is true for its node id. {@code exclusionListener} runs as a task after each new one. */
+    Exclusions(LeaderClock clock, MetadataStore store, Predicate<String> isLagging, Runnable exclusionListener) {
+        this.exclusionListener = exclusionListener;
         this.clock = clock;
         this.store = store;
         this.isLagging = isLagging;
@@ -92,6 +94,7 @@ public final class Exclusions {
         dependentCopyIds.remove(nodeId);
         if (score >= THRESHOLD) {
             LOG.warn("Excluding {} for at least {} ms: {}", nodeId, computeDurationMs(score), cause);
+            clock.scheduleNs(0, exclusionListener);
         }
     }
 

@@ -44,6 +44,9 @@ public final class Membership {
         /** The nodes were alive or awaited, and are now neither. */
         void onLoss(List<String> nodeIds, String cause);
 
+        /** A node of any role has been excluded. */
+        void onExclusion();
+
         /** The workers have just been excluded, because they are far slower than their peers. */
         void onSlowWorkers(List<String> workerIds);
 
@@ -85,7 +88,7 @@ public final class Membership {
         this.listener = listener;
         joins = new WorkerJoins(clock);
         detector = new FailureDetector(clock);
-        exclusions = new Exclusions(clock, store, this::isLagging);
+        exclusions = new Exclusions(clock, store, this::isLagging, listener::onExclusion);
         slowNodes =
                 new SlowNodeDetector(clock, workers.values(), logNodes.values(), exclusions, listener::onSlowWorkers);
         hostVerifier = new HostVerifier(clock, detector, lost -> {
