@@ -14,12 +14,13 @@ from dataclasses import asdict
 from pathlib import Path
 from typing import Any, Callable, Optional
 
-from .critical_path import Pause, summarize_trace
+from .critical_path import PathFinder, Pause, summarize_trace
 from .engines import create_cluster
 from .faults import FaultInjector
 from .firewall import enter_network_namespace
 from .job_file import find_fields, write_append_time_job, write_job_file
 from .options import REPOSITORY, parse_options
+from .phases import summarize_phases
 from .recordings import Recordings
 from .summary import compute_delivered_rate, format_summary
 from .tools import Tools
@@ -131,7 +132,8 @@ class Benchmark:
         trace.pauses.extend(stops)
         if self.options.output:
             (self.report_directory / "trace.json").write_text(json.dumps(asdict(trace)))
-        return summarize_trace(trace, 1000 * (load_start_s + self.options.warm_up), 1000 * (load_start_s + self.options.seconds - 1))
+        interval_ms = 1000 * (load_start_s + self.options.warm_up), 1000 * (load_start_s + self.options.seconds - 1)
+        return summarize_trace(trace, *interval_ms) | {"phases": summarize_phases(PathFinder(trace), *interval_ms)}
 
     def start_recount(self, tools: Tools) -> None:
         heap_option = f" -Xmx{self.options.recount_heap}" if self.options.recount_heap else ""

@@ -31,6 +31,9 @@ def format_trace(trace: Optional[dict[str, Any]]) -> list[str]:
     segments = list(next(iter(trace["groups"].values())))
     lines = [f"{'path (ms)':<12}" + "".join(f"{segment:>9}" for segment in segments)]
     lines += [f"{name:<12}" + "".join(f"{mean_ms:>9.1f}" for mean_ms in group.values()) for name, group in trace["groups"].items()]
+    for name, times_by_phase in trace["phases"].items():
+        cells = (f"{phase} " + "/".join(f"{time_ms:.0f}" for time_ms in times) for phase, times in times_by_phase.items())
+        lines.append(f"{name}, half/90%/all finished (ms): " + ", ".join(cells))
     causes = list(trace["excess_shares"].items())[:LISTED_CAUSE_COUNT]
     return lines + ["excess of the slowest 1%: " + ", ".join(f"{cause} {share:.0%}" for cause, share in causes)]
 
