@@ -9,3 +9,71 @@ One host of 32 cores cannot give each of 150 workers a core, and has no network 
 3. Do the changes that follow from the answers bring the P99 under 250 ms, and how long do faults take then?
 
 The smallest cluster for that has the brief's 150 worker hosts, and 21 log nodes, whose disks hold one run.
+
+## Method
+
+The unchanged job and the standard load at 2M events/s, on the layout of [the earlier runs](separate-hosts-0.6.0.md#method): unselected VMs on shared servers, with tunnels between them.
+The load starts at a quarter of its rate for 10 s. Workers and log nodes record the events of `benchmarks/run --trace`, and `harness/phases.py` summarizes them. Shares of time are from `/proc`, for each thread.
+
+The job is a stream, so its unit of work is a barrier, of which there are 50 in a second. All times are in ms after the barrier's watermark, which is the event time of its last rows.
+
+## The first table
+
+Commit `c2a35857`, seconds 35 to 83 of one run, so with a quarter of the full state. Its recount was exact, with no late record of 155M.
+
+| | typical (P50) | slowest 1% (P99) | limit |
+|---|---|---|---|
+| a card row, at its consumer | **194** | **915**; 325 in the median second | **63** |
+
+The limit is the job's 50 ms of disorder, plus 13 for the shortest path at this hardware's idle times: two commits of a round trip (2) and a sync (1) each, five one-way messages (1 each: fetch, two shuffles, append, consumer),
+and the measured computation of a barrier (0.5 to decode, 0.5 to deduplicate, 0.6 for the windows). Capacity is no limit: the data loops are 8% busy, and a log disk 28%.
+
+| phase | of | typical barrier: half | 90% | last | tail | slowest 1%: half | 90% | last | tail | limit |
+|---|---|---|---|---|---|---|---|---|---|---|
+| input has arrived | 21 shards | 78 | 94 | 119 | 25 | 76 | 88 | 701 | **613** | 54 |
+| decoded and sent | 12 readers | 85 | 107 | 123 | 16 | 82 | 119 | 726 | 607 | 55 |
+| first shuffle | 150 workers | 130 | 136 | 149 | 13 | 731 | 736 | 754 | 18 | 56 |
+| deduplicated | 150 | 131 | 137 | 152 | 15 | 734 | 741 | 820 | 79 | 56 |
+| second shuffle | 150 | 160 | 166 | 176 | 10 | 835 | 861 | 903 | 42 | 57 |
+| windows | 150 | 160 | 166 | 179 | 13 | 838 | 864 | 955 | 91 | 58 |
+| rows durable | 150 | 179 | 190 | 212 | 22 | 921 | 981 | 1,035 | 54 | 62 |
+
+A shuffle cannot end before the last of the previous phase, so the tails add up: 41 ms from half of the shards to the last, and 21 from half of the workers to the last deduplication.
+
+| share of the time, on average | computing | sending (in the kernel) | on disk | waiting for a core | waiting otherwise |
+|---|---|---|---|---|---|
+| a worker's data loop | 6.6% | 1.7% | none | 0.5% at the median host | 91% |
+| a log node's loop | 31% | 16% | its disk is busy for 28%, beside the loop; a sync takes 1.0 ms, and 9 at P99 | 2.1% | 51% |
+
+Barriers overlap, so those shares hold for any interval. Of the 190 ms until 90% of the workers have finished a typical barrier, one worker computes it for about 1.5. The rest is waiting:
+
+| for | ms |
+|---|---|
+| the job's allowed disorder | 50 |
+| the next barrier, and the producers' positions | 20 |
+| a typical shard's commit and fetch | 8 |
+| **the last shard and its reader** | 45 |
+| the first shuffle's two hops | 7 |
+| **the last worker's deduplication** | 21 |
+| the second shuffle's three hops | 8 |
+| the rows' commit | 30 |
+
+| the last ones | why | evidence |
+|---|---|---|
+| input shards | **a slower machine** | two shards were last in 46% of the barriers. One's log host lost 1.1 cores to its neighbours, and the other's reader 0.7 of its 2 |
+| workers | **a slower machine** | those with the most steal: two hosts had 38 to 49% of each phase's tail. They took up to 88 ms for a step of 0.5. At least five hosts lost 0.3 cores or more, and which ones changes within minutes |
+| the slowest 1% | **a fault**, then waiting for others | a log node was excluded because one worker had no answer from it. Its input shard got a new leader, and the watermark waited for the producers. In the same seconds, one commit of another shard took 489 ms, with syncs under 22 |
+| nobody | more work | no busy key or worker was among the last. The busiest loop ran for 26% of the time |
+
+So the machines mostly wait, and for the tail. Less work for each would gain at most 2 ms. The changes that follow are to repeat a slow connection's messages, to move the roles that everyone waits for off slow hosts, and to exclude no healthy node.
+
+## Pushing further
+
+These runs were not recounted. Except in the last, the hosts' clocks were up to 46 ms apart, which was noticed only from impossible orders in the trace. **The first wrong guess** followed from that: one worker seemed to have a slow link, and three shards to lag by 60 ms.
+
+| run, at `ebd6f2d8` | result | first limit |
+|---|---|---|
+| 2M/s for 75 s, at full rate from the start | P50 229, P99 507. **8M records were late** in the first 15 s | cold producers fell 5 s behind their schedule. Later, 28 stalls of over 150 ms on a shuffle's last hop were the tail |
+| 2M/s for 385 s, with full state | P50 270, and P99 454 in the median second; no late record of 755M | the same tail. Full state changed no operator's median duration by more than 0.2 ms |
+| **4M/s** for 70 s | keeps up, with P50 0.9 s and P99 2.4 s; 1.2% late | one input shard, whose log host lost 3.1 of its 8 cores; the last shard was 430 ms behind half of them. The median data loop was 9% busy |
+| 2M/s with **every record 20 s late**, by a late start of the load | **falls behind**, at 1M/s | corrections; the loops were 26% busy, and the log wrote twice its usual bytes |
