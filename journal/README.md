@@ -104,6 +104,7 @@ The [manual](../README.md) describes the present.
 - [stage-definitions](decisions/stage-definitions.md): Each definition of a window stage owns a range of window ends, and an ended stage keeps correcting its rows.
 - [conditional-commands](decisions/conditional-commands.md): A command is conditional on the state that its client can have seen.
 - [http-api](decisions/http-api.md): Netty serves the API, and the client polls all coordinators in parallel.
+- [capacity-page](decisions/capacity-page.md): Status ranks key groups and partitions by their events, and never shows a key.
 
 ### Formats, schemas and updates
 
