@@ -43,7 +43,7 @@ final class DetourRoutes {
         return config.cells().arePeers(first, second, config.roundCount()) ? 1 : 0;
     }
 
-    private boolean shareHost(int first, int second) {
+    boolean shareHost(int first, int second) {
         return config.addresses()
                 .get(first)
                 .host()

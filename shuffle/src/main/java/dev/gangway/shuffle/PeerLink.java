@@ -150,7 +150,7 @@ final class PeerLink {
         });
     }
 
-    private Detour startDetour() {
+    Detour startDetour() {
         if (detour == null) {
             RetainedFrame oldest = retainedFrames.peek();
             detour = links.createDetour(peer, oldest == null ? 0 : loop.getNanoTime() - oldest.sendNs());
@@ -162,6 +162,7 @@ final class PeerLink {
             if (!requestPending) {
                 sendFrame(createEmptyFrame(FrameHeader.PROBE));
             }
+            links.startDetoursToHost(peer);
         }
         return detour;
     }

@@ -109,6 +109,16 @@ final class ShuffleLinks {
         return new Detour(this, event);
     }
 
+    /** The links to the other members on the host of {@code peer} are probably late too, and their own timeouts would add up. */
+    void startDetoursToHost(int peer) {
+        for (int member = 0; member < peerLinks.length; member++) {
+            PeerLink link = peerLinks[member];
+            if (link != null && routes.shareHost(member, peer)) {
+                link.startDetour();
+            }
+        }
+    }
+
     /** Sends a copy of {@code frame}, from index 0. It may be lost, so a close of its connection fails no attempt. */
     void sendDuplicate(int member, ByteBuf frame) {
         ByteBuf duplicate = allocateFrame(frame.writerIndex()).writeBytes(frame, 0, frame.writerIndex());
