@@ -109,9 +109,10 @@ final class ShuffleTest {
         members.subList(0, 3).forEach(member -> member.shuffle.sendBarrier(0, CanonicalPosition.atTime(1)));
         simulator.runFor(SETTLE_TIME);
 
+        // The cells are {0, 2} and {1, 3}, and their relays are 0 and 1.
         assertThat(members)
                 .extracting(member -> member.shuffle.listAwaitedMembers(0))
-                .containsExactly(new int[] {2}, new int[] {0}, new int[] {3}, new int[0]);
+                .containsExactly(new int[] {1}, new int[] {3}, new int[] {0}, new int[0]);
     }
 
     @Test

@@ -17,7 +17,7 @@ final class SourceAssignmentTest {
     private static final int[] OWNERS = {0, 1, 1, 2, 4, 5, 0};
 
     @Test
-    void relayReadsThePartitionsOfItsCell() {
+    void eachRelayReadsThePartitionsOfConsecutiveMembers() {
         List<SourceAssignment> assignments = assignPartitions(3);
         List<SourceAssignment> readers = assignments.stream()
                 .filter(assignment -> assignment.partitions().length > 0)
