@@ -148,7 +148,10 @@ public final class Cells {
     /** The relay of the cell that contains {@code member}. Rounds have different relays, which shares the work. */
     int findRelay(int round, int member) {
         List<Integer> members = cells.get(cellsByMember[member]);
-        return members.get(round == 0 ? 0 : Math.floorMod(Math.min(readersPerCell, members.size() - 1) + round - 1, members.size()));
+        return members.get(
+                round == 0
+                        ? 0
+                        : Math.floorMod(Math.min(readersPerCell, members.size() - 1) + round - 1, members.size()));
     }
 
     /**

@@ -33,7 +33,10 @@ final class CellsTest {
     @Test
     void givesEachRoundAndEachShiftItsOwnRelays() {
         Cells cells = Cells.divideIntoCells(createAddresses(9, 1), 3);
-        assertThat(IntStream.range(0, 3).map(round -> cells.findRelay(round, 4)).sorted().toArray())
+        assertThat(IntStream.range(0, 3)
+                        .map(round -> cells.findRelay(round, 4))
+                        .sorted()
+                        .toArray())
                 .isEqualTo(cells.listCellMembers(4));
 
         Cells large = Cells.chooseCells(createAddresses(150, 1));

@@ -71,7 +71,12 @@ final class BarrierPacer {
      * relays behind the other members' backlog. It grows by what the job's watermark has released.
      */
     static long computeStartWindowBytes(InputHistogram histogram, long barrierBytes) {
-        return barrierBytes / 4 + histogram.getReleasedBytes();
+        return barrierBytes / 2 + histogram.getReleasedBytes();
+    }
+
+    /** Whether the attempt has released less than one full barrier of input. */
+    boolean isStarting() {
+        return histogram.getReleasedBytes() < barrierBytes;
     }
 
     /** Returns whether {@link #getSentBarrier} has advanced. Every record before {@code pushed} is pushed. */

@@ -20,12 +20,15 @@ import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a member's input partitions and pushes their records into shuffle round 0.
@@ -227,11 +230,26 @@ final class SourceTask {
         if (!started || (!pendingInputs.isEmpty() && checkBackpressure())) {
             return false;
         }
-        PendingInput pending = pendingInputs.poll();
+        PendingInput pending = takeNextInput();
         if (pending != null && pending.fetcher().decodeSlice(pending.input())) {
             pendingInputs.addFirst(pending);
         }
         return pending != null;
+    }
+
+    /**
+     * All rows wait for an attempt's first barriers, and so for the shard with the lowest clock. Later the oldest response
+     * comes first, so that its shard's next fetch overlaps the decoding of the others.
+     */
+    private @Nullable PendingInput takeNextInput() {
+        if (pendingInputs.size() < 2 || !barriers.isStarting()) {
+            return pendingInputs.poll();
+        }
+        PendingInput earliest = Collections.min(
+                pendingInputs,
+                Comparator.comparingLong(pending -> pending.input().getClockMs()));
+        pendingInputs.remove(earliest);
+        return earliest;
     }
 
     /** Also retries the blocked inputs, which request the schemas that they still lack. */

@@ -17,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -38,7 +39,7 @@ final class FetchedInputTest {
             List.of(),
             "exceptions");
 
-    private record Result(List<String> records, List<Long> readerPositions, int sliceCount) {}
+    private record Result(List<String> records, List<Long> readerPositions, int sliceCount, List<Long> clocksMs) {}
 
     @ParameterizedTest
     @ValueSource(ints = {1, 150, 1_000})
@@ -49,8 +50,14 @@ final class FetchedInputTest {
         assertThat(whole.sliceCount()).isEqualTo(1);
         assertThat(whole.records()).hasSize(47);
         assertThat(sliced.sliceCount()).isGreaterThan(3);
-        assertThat(sliced.records()).isEqualTo(whole.records());
+        assertThat(sliced.records()).containsExactlyInAnyOrderElementsOf(whole.records());
         assertThat(sliced.readerPositions()).isEqualTo(whole.readerPositions());
+    }
+
+    @Test
+    void decodesThePartitionWithTheLowestClockFirst() {
+        // Each slice is one batch. After 14 of the 47, both partitions have reached their seventh.
+        assertThat(decodeResponse(1).clocksMs().get(13)).isGreaterThanOrEqualTo(START_TIME_MS + 6 * BATCH_INTERVAL_MS);
     }
 
     private static Result decodeResponse(int sliceBytes) {
@@ -70,7 +77,9 @@ final class FetchedInputTest {
         FetchedInput input = new FetchedInput(new LogResponse.Input(1, descriptions), payload, List.copyOf(readers));
         payload.release();
         int sliceCount = 1;
+        List<Long> clocksMs = new ArrayList<>();
         while (!input.decodeSlice(sliceBytes)) {
+            clocksMs.add(Math.min(readers.get(0).getClockMs(), readers.get(2).getClockMs()));
             sliceCount++;
         }
         input.release();
@@ -80,7 +89,7 @@ final class FetchedInputTest {
         for (PartitionReader reader : readers) {
             positions.addAll(List.of(reader.getNextOffset(), reader.getClockMs(), reader.getWatermark()));
         }
-        return new Result(records, positions, sliceCount);
+        return new Result(records, positions, sliceCount, clocksMs);
     }
 
     /** Every third record is late, so its effective time shows the watermark at its position. */
