@@ -12,7 +12,10 @@ from typing import Any
 from .critical_path import InputRead, Pause, Step, Trace
 
 PAUSE_KINDS_BY_EVENT = {"jdk.ExecuteVMOperation": "safepoint", "jdk.FileForce": "sync"}
-EVENT_THRESHOLDS_MS = {"gangway.InputRead": 0, "gangway.StepFinished": 0, "jdk.ExecuteVMOperation": 2, "jdk.FileForce": 5}
+EVENT_THRESHOLDS_MS = {
+    "gangway.GroupCommit": 0, "gangway.InputFetch": 0, "gangway.ReadAdvance": 0, "gangway.BlockedProducer": 0,
+    "gangway.InputRead": 0, "gangway.StepFinished": 0, "jdk.ExecuteVMOperation": 2, "jdk.FileForce": 5,
+}
 MS_BY_UNIT = {"H": 3_600_000, "M": 60_000, "S": 1000}
 
 

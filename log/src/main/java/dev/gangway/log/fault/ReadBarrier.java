@@ -1,5 +1,6 @@
 package dev.gangway.log.fault;
 
+import dev.gangway.log.replication.TraceEvents;
 import dev.gangway.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -72,7 +73,10 @@ public final class ReadBarrier {
     public Runnable addBlockedProducer() {
         BlockedProducer producer = new BlockedProducer(loop.getNanoTime());
         blockedProducers.add(producer);
+        TraceEvents.BlockedProducer event = new TraceEvents.BlockedProducer();
+        event.begin();
         return () -> {
+            event.commit();
             producer.released = true;
             resumePasses();
         };

@@ -5,6 +5,7 @@ import dev.gangway.log.fault.FaultDetector;
 import dev.gangway.log.fault.ProducerMonitor;
 import dev.gangway.log.fault.ReadBarrier;
 import dev.gangway.log.replication.Leader;
+import dev.gangway.log.replication.TraceEvents;
 import dev.gangway.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -82,9 +83,14 @@ public final class ReadClock {
 
     /** The shard's clock had reached {@code clockMs} at {@code startNs}. */
     private void awaitReads(long clockMs, long startNs) {
+        TraceEvents.ReadAdvance event = new TraceEvents.ReadAdvance();
+        event.begin();
         barrier.awaitReads(() -> {
             long elapsedMs = TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - startNs);
             long lagMs = Math.min(findClientWaitMs(clockMs + elapsedMs), MAX_LAG_MS) - elapsedMs;
+            event.clockMs = clockMs;
+            event.lagMs = lagMs;
+            event.commit();
             publishTime(clockMs - Math.max(0, lagMs));
             if (lagMs <= 0) {
                 leader.requestFlush();

@@ -291,12 +291,18 @@ public final class Leader {
         if (phase == Phase.CLOSED) {
             return;
         }
+        TraceEvents.GroupCommit event = new TraceEvents.GroupCommit();
+        event.begin();
+        event.shardId = getShard().id();
+        event.kind = getShard().kind().name();
+        event.byteCount = store.getLog().getEndPosition() - store.getLog().getFlushedPosition();
         long earliestStartNs = node.getNanoTime() - MAX_BLOCKING_WAIT_NS;
         for (Iterator<CommitWaiter> newestFirst = waiters.descendingIterator(); newestFirst.hasNext(); ) {
             CommitWaiter waiter = newestFirst.next();
             if (waiter.position <= store.getLog().getFlushedPosition()) {
                 break;
             }
+            event.oldestEntryWaitUs = (earliestStartNs + MAX_BLOCKING_WAIT_NS - waiter.sinceNs) / 1_000;
             waiter.sinceNs += Math.max(0, earliestStartNs - waiter.sinceNs);
         }
         wakeReplica();
@@ -304,7 +310,11 @@ public final class Leader {
         flushListener.run();
         store.getLog().flushEntries();
         // The oldest waiter measures how long replication has stalled.
-        awaitCommit(committed -> {});
+        long endPosition = store.getLog().getEndPosition();
+        awaitCommit(committed -> {
+            event.syncedLocally = store.getLog().getSyncedPosition() >= endPosition;
+            event.commit();
+        });
         links.forEach(FollowerLink::streamEntries);
         if (store.getLog().getEndPosition() >= rollPosition) {
             // A new file takes three syncs on every replica, so it is created between two groups.

@@ -3,6 +3,7 @@ package dev.gangway.log.service;
 import dev.gangway.log.input.InputWriter;
 import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.replication.Leader;
+import dev.gangway.log.replication.TraceEvents;
 import dev.gangway.protocol.log.LogRequest;
 
 /** A worker's read of an input shard. It waits while this node is being elected, and until the committed clock or read clock has reached the requested time, or a record has arrived. */
@@ -10,11 +11,13 @@ final class InputFetch implements WaitingRequests.Request {
     private final Shard shard;
     private final LogRequest.FetchInput request;
     private final Responder responder;
+    private final TraceEvents.InputFetch event = new TraceEvents.InputFetch();
 
     InputFetch(Shard shard, LogRequest.FetchInput request, Responder responder) {
         this.shard = shard;
         this.request = request;
         this.responder = responder;
+        event.begin();
     }
 
     @Override
@@ -28,6 +31,11 @@ final class InputFetch implements WaitingRequests.Request {
         } else if (findAwaitedClockMs(leader) >= request.minClockMs()
                 || (request.untilFirstRecord() && hasUnreadRecord(leader.getStore()))) {
             InputRequests.fetchInput(leader, request, findReadClockMs(leader), responder);
+            event.shardId = request.shardId();
+            event.requestedClockMs = request.minClockMs();
+            event.readClockMs = findReadClockMs(leader);
+            event.logClockMs = leader.getStore().getState().getClockMs();
+            event.commit();
         } else {
             InputWriter writer = shard.getInputWriter();
             if (writer != null) {
