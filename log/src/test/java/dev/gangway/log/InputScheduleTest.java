@@ -27,6 +27,8 @@ class InputScheduleTest {
     private final List<Long> fetchDelaysMs = new ArrayList<>();
     private final List<LogEvent> events = new ArrayList<>();
     private long lingerMs = 5;
+    private long holdMs;
+    private long reachedMs = getTimeMs();
     private long lastSendMs;
     private long offset;
     private long clockMs;
@@ -36,21 +38,21 @@ class InputScheduleTest {
     }
 
     private void sendFetch() {
-        long readMs = (getTimeMs() / BARRIER_INTERVAL_MS + 1) * BARRIER_INTERVAL_MS;
+        long readMs = (reachedMs / BARRIER_INTERVAL_MS + 1) * BARRIER_INTERVAL_MS;
         LogRequest request = new LogRequest.FetchInput(
                 1,
                 1,
                 INPUT_TOPIC,
                 0,
-                readMs,
+                readMs, readMs - holdMs, readMs + BARRIER_INTERVAL_MS,
                 false,
-                true,
                 List.of(new LogRequest.InputPosition(1, offset, clockMs, 1 << 20)));
         cluster.getWorker().sendRequest("log0", request, Unpooled.EMPTY_BUFFER, answer -> {
             LogResponse.InputPartition partition =
                     ((LogResponse.Input) answer.response()).partitions().get(0);
             offset = partition.endOffset();
             clockMs = partition.clockMs();
+            reachedMs = Math.max(readMs, partition.readClockMs());
             events.addAll(partition.events());
             fetchDelaysMs.add(getTimeMs() - readMs);
             sendFetch();
@@ -119,6 +121,18 @@ class InputScheduleTest {
 
         assertThat(cluster.readSegmentFiles("log2", 1)).hasSizeGreaterThan(6);
         assertThat(fetchDelaysMs).hasSizeGreaterThan(98).allMatch(delayMs -> delayMs <= 5);
+    }
+
+    /** Each fetch arrives after its time, and the producer reaches its limit before most commits. */
+    @Test
+    void readOnASlowNetworkWaitsForOneCommitAndItsAnswer() {
+        long latencyMs = 8;
+        cluster.getSimulator().getNetwork().setLatency(Duration.ofMillis(latencyMs), Duration.ofMillis(latencyMs));
+        holdMs = 20;
+        startTraffic();
+        produceForMs(2_000);
+
+        assertThat(fetchDelaysMs).hasSizeGreaterThan(98).allMatch(delayMs -> delayMs <= 3 * latencyMs + 5);
     }
 
     @Test

@@ -52,8 +52,9 @@ class ReadClockTest {
                 INPUT_TOPIC,
                 base.topologyVersion(),
                 minClockMs,
+                awaitsReadClock ? minClockMs : 0,
+                0,
                 false,
-                awaitsReadClock,
                 base.positions());
         List<LogResponse.InputPartition> partitions = ((LogResponse.Input)
                         cluster.sendRequest(1, request, Unpooled.EMPTY_BUFFER).response())

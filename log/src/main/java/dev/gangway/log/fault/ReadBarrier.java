@@ -3,18 +3,16 @@ package dev.gangway.log.fault;
 import dev.gangway.log.replication.TraceEvents;
 import dev.gangway.runtime.EventLoop;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Finds the time up to which this node has handled every request that reached its sockets, by a pass over them with each
- * of the {@link PauseDetector}'s probes, and on demand. A pass also waits for the producers that cannot send before this node
- * answers them.
+ * of the {@link PauseDetector}'s probes, and on demand. That time stops where a producer became unable to send, until this
+ * node has answered it.
  */
 public final class ReadBarrier {
-    /** A client may need the answers of a delayed pass before it sends more, so the next results wait this long. */
+    /** A client may need several requests for what it has queued, so its hold lasts this much longer. */
     private static final long CLIENT_TURNAROUND_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
     /** A shard that commits nothing for longer must not stop the read clocks of the others. */
@@ -22,21 +20,18 @@ public final class ReadBarrier {
 
     private final EventLoop loop;
     /** In the order of their start. */
-    private final Deque<BlockedProducer> blockedProducers = new ArrayDeque<>();
+    private final Deque<Hold> holds = new ArrayDeque<>();
 
     private long readThroughNs;
     private long lastPassEndNs;
-    private long turnaroundEndNs;
 
-    private static final class BlockedProducer {
+    private static final class Hold {
         final long startNs;
-        /** The passes that wait for this producer and the earlier ones. */
-        final List<Runnable> waitingPasses = new ArrayList<>();
+        long endNs;
 
-        boolean released;
-
-        BlockedProducer(long startNs) {
+        Hold(long startNs, long endNs) {
             this.startNs = startNs;
+            this.endNs = endNs;
         }
     }
 
@@ -44,7 +39,6 @@ public final class ReadBarrier {
         this.loop = loop;
         readThroughNs = loop.getNanoTime();
         lastPassEndNs = readThroughNs;
-        turnaroundEndNs = readThroughNs;
     }
 
     /** Every request that is older than this has been handled. Rounded up. */
@@ -52,56 +46,47 @@ public final class ReadBarrier {
         return TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - readThroughNs) + 1;
     }
 
-    /** Runs {@code callback} once every request that has arrived by now has been handled; never inside this call. */
+    /** The {@link EventLoop#getNanoTime} up to which every request has been handled. */
+    public long getReadThroughNs() {
+        return readThroughNs;
+    }
+
+    /** Runs {@code callback} after a pass over the sockets; never inside this call. */
     public void awaitReads(Runnable callback) {
         long startNs = loop.getNanoTime();
-        Runnable pass = () -> finishPass(() -> {
-            readThroughNs += Math.max(0, startNs - readThroughNs);
-            callback.run();
-        });
         loop.executeAfterReads(() -> {
-            resumePasses();
-            if (blockedProducers.isEmpty()) {
-                pass.run();
-            } else {
-                blockedProducers.getLast().waitingPasses.add(pass);
-            }
+            finishPass(startNs);
+            callback.run();
         });
     }
 
-    /** Makes later passes wait until the returned action has run, and the producer has had time to send. */
+    /** Holds the time until the returned action has run, and the producer has had time to send. */
     public Runnable addBlockedProducer() {
-        BlockedProducer producer = new BlockedProducer(loop.getNanoTime());
-        blockedProducers.add(producer);
+        long startNs = loop.getNanoTime();
+        Hold hold = new Hold(startNs, startNs + MAX_BLOCKED_NS);
+        holds.add(hold);
         TraceEvents.BlockedProducer event = new TraceEvents.BlockedProducer();
         event.begin();
         return () -> {
             event.commit();
-            producer.released = true;
-            resumePasses();
+            hold.endNs = loop.getNanoTime() + CLIENT_TURNAROUND_NS;
         };
     }
 
-    private void resumePasses() {
-        long nowNs = loop.getNanoTime();
-        while (!blockedProducers.isEmpty()
-                && (blockedProducers.getFirst().released
-                        || nowNs - blockedProducers.getFirst().startNs > MAX_BLOCKED_NS)) {
-            turnaroundEndNs = nowNs + CLIENT_TURNAROUND_NS;
-            blockedProducers.removeFirst().waitingPasses.forEach(Runnable::run);
-        }
-    }
-
-    private void finishPass(Runnable publication) {
+    private void finishPass(long startNs) {
         long nowNs = loop.getNanoTime();
         if (nowNs - lastPassEndNs > 2 * PauseDetector.PROBE_INTERVAL_NS) {
-            turnaroundEndNs = nowNs + CLIENT_TURNAROUND_NS;
+            // Any client may have waited for this loop.
+            holds.addFirst(new Hold(readThroughNs, nowNs + CLIENT_TURNAROUND_NS));
         }
         lastPassEndNs = nowNs;
-        if (nowNs - turnaroundEndNs >= 0) {
-            publication.run();
-        } else {
-            loop.scheduleTask(turnaroundEndNs - nowNs, () -> loop.executeAfterReads(publication));
+        while (!holds.isEmpty() && startNs - holds.getFirst().endNs >= 0) {
+            holds.removeFirst();
         }
+        long advanceNs = startNs - readThroughNs;
+        if (!holds.isEmpty()) {
+            advanceNs = Math.min(advanceNs, holds.getFirst().startNs - readThroughNs);
+        }
+        readThroughNs += Math.max(0, advanceNs);
     }
 }

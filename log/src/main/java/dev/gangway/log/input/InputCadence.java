@@ -2,7 +2,6 @@ package dev.gangway.log.input;
 
 import dev.gangway.log.replication.Leader;
 import io.netty.util.collection.LongObjectHashMap;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Chooses the flush deadlines of an input shard. No reader needs a batch before its next <em>read time</em>, the clock that
@@ -24,42 +23,12 @@ final class InputCadence {
     /** Below the default {@code linger.ms}. */
     private static final long MIN_REQUEST_GAP_NS = 4_000_000;
 
-    /** Readers with a longer interval are idle. */
-    private static final long MAX_READ_INTERVAL_NS = 100_000_000;
-
-    /** A source whose watermark was held reads once more. More such reads show a shorter interval. */
-    private static final int MAX_EXTRA_READ_COUNT = 8;
-
     private final LongObjectHashMap<Integer> unflushedCountsByConnectionId = new LongObjectHashMap<>();
     private int unflushedCount;
     private long intervalEndNs;
-    private long lastReadMs;
-    private long lastReadNs;
-
-    /** Between the last two regular read times, or 0 if the readers are idle. */
-    private long readIntervalNs;
-
-    /** The reads between two regular ones, in the latest intervals that all had one. */
-    private int extraReadCount;
-
-    private boolean hasExtraRead;
 
     InputCadence(long nowNs) {
         intervalEndNs = nowNs;
-    }
-
-    /** The log's clock reached the read time {@code readMs} at {@code timeNs}. */
-    void recordRead(long readMs, long timeNs) {
-        long intervalNs = TimeUnit.MILLISECONDS.toNanos(readMs - lastReadMs);
-        if (intervalNs < readIntervalNs && ++extraReadCount <= MAX_EXTRA_READ_COUNT) {
-            hasExtraRead = true;
-            return;
-        }
-        extraReadCount = hasExtraRead && intervalNs >= readIntervalNs ? extraReadCount : 0;
-        hasExtraRead = false;
-        readIntervalNs = intervalNs <= MAX_READ_INTERVAL_NS ? intervalNs : 0;
-        lastReadMs = readMs;
-        lastReadNs = timeNs;
     }
 
     void recordFlush(long nowNs) {
@@ -72,21 +41,20 @@ final class InputCadence {
      * Returns for how long a producer's entry may stay unflushed.
      *
      * @param requestLimit how many unanswered requests the client is known to allow
+     * @param untilReadNs see {@link ReadTimer#findRemainingNs}
      */
-    long recordEntry(long connectionId, int requestLimit, long nowNs) {
+    long recordEntry(long connectionId, int requestLimit, long untilReadNs, long nowNs) {
         unflushedCount++;
         int remainingCount = requestLimit - unflushedCountsByConnectionId.merge(connectionId, 1, Integer::sum);
         // The read clock would wait for a client that reaches its limit before the read time.
-        boolean canSendMore =
-                remainingCount > 1 || (remainingCount == 1 && lastReadNs + readIntervalNs - nowNs < MIN_REQUEST_GAP_NS);
-        return computeDelayNs(canSendMore, nowNs);
+        boolean canSendMore = remainingCount > 1 || (remainingCount == 1 && untilReadNs < MIN_REQUEST_GAP_NS);
+        return computeDelayNs(canSendMore, untilReadNs, nowNs);
     }
 
     /** For an entry that no producer waits for, {@code canWaitForRead} is true. */
-    long computeDelayNs(boolean canWaitForRead, long nowNs) {
+    long computeDelayNs(boolean canWaitForRead, long untilReadNs, long nowNs) {
         long groupDelayNs = intervalEndNs - nowNs;
-        long untilReadNs = lastReadNs + readIntervalNs - nowNs;
-        if (readIntervalNs <= 0 || untilReadNs < -READ_GRACE_NS) {
+        if (untilReadNs == ReadTimer.NO_READ) {
             return groupDelayNs;
         } else if (canWaitForRead) {
             return untilReadNs > MAX_PERIOD_NS ? untilReadNs % MAX_PERIOD_NS : untilReadNs + READ_GRACE_NS;

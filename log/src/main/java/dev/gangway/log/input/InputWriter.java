@@ -24,7 +24,6 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -52,9 +51,6 @@ public final class InputWriter {
     private final ProducerMonitor producers;
 
     private final List<Long> closedProducerIds = new ArrayList<>();
-
-    /** Whether a fetch waits for the clock alone, so that the next flush must not wait for the read clock. */
-    private boolean flushesAtReadTime;
 
     private record Answer(Consumer<ProduceResult> callback, ProduceResult result) {}
 
@@ -168,7 +164,8 @@ public final class InputWriter {
                 }
             }
         }
-        long flushDelayNs = cadence.recordEntry(connectionId, client.requestLimit(), node.getNanoTime());
+        long flushDelayNs = cadence.recordEntry(
+                connectionId, client.requestLimit(), readTimer.findRemainingNs(), node.getNanoTime());
         // Even without a batch, the entry carries the time that advanceClock has accounted for.
         leader.appendEntry(entry, timeMs, clientQueues.hasLimitedProducer(topicId) ? 0 : flushDelayNs);
         // A refusal waits too: a deposed leader lacks the batches that its successor has accepted.
@@ -255,7 +252,8 @@ public final class InputWriter {
             writeLongs(entry, transitions.resumedProducerIds());
             writeLongs(entry, transitions.pausedProducerIds());
             closedProducerIds.clear();
-            leader.appendEntry(entry, timeMs, cadence.computeDelayNs(true, node.getNanoTime()));
+            leader.appendEntry(
+                    entry, timeMs, cadence.computeDelayNs(true, readTimer.findRemainingNs(), node.getNanoTime()));
         }
 
         return timeMs;
@@ -276,10 +274,14 @@ public final class InputWriter {
         producers.removeIdleProducers(state.getClockMs());
     }
 
-    /** Makes {@link #getReadClockMs} reach {@code minClockMs}. See {@link ReadTimer#requestRead}. */
-    public void requestRead(long minClockMs, boolean awaitsReadClock) {
-        flushesAtReadTime |= !awaitsReadClock;
+    /** Makes {@link #getReadClockMs} reach {@code minClockMs}. */
+    public void requestRead(long minClockMs) {
         readTimer.requestRead(minClockMs);
+    }
+
+    /** See {@link ReadTimer#expectRead}. */
+    public void expectRead(long minClockMs, long nextClockMs) {
+        readTimer.expectRead(minClockMs, nextClockMs);
     }
 
     /**
@@ -290,16 +292,11 @@ public final class InputWriter {
         if (!leader.isElected()) {
             return state.getClockMs();
         }
-        cadence.recordRead(readMs, node.getNanoTime() - TimeUnit.MILLISECONDS.toNanos(clock.getTimeMs() - readMs));
         if (state.getClockMs() < readMs) {
             long timeMs = advanceClock();
             if (timeMs > state.getClockMs()) {
                 leader.appendEntry(leader.allocateEntry(EntryType.CLOCK, 0), timeMs, InputCadence.READ_GRACE_NS);
             }
-        }
-        if (flushesAtReadTime) {
-            flushesAtReadTime = false;
-            leader.requestFlush();
         }
         readClock.requestAdvance();
         return state.getClockMs();

@@ -21,7 +21,7 @@ public final class ReadClock {
     /** Lets a reader advance through old input without a batch. A longer delay is a fault. */
     public static final long MAX_LAG_MS = 1_000;
 
-    private static final long RETRY_INTERVAL_NS = 5_000_000;
+    private static final long RETRY_INTERVAL_NS = 2_000_000;
 
     private final EventLoop loop;
     private final Leader leader;
@@ -71,30 +71,36 @@ public final class ReadClock {
         return committedMs;
     }
 
-    /** Makes {@link #getCommittedMs} reach the shard's current clock soon. */
+    /** Flushes the shard with the read clock that is known now, and again once that has reached the shard's current clock. */
     void requestAdvance() {
         long clockMs = leader.getStore().getState().getClockMs();
         if (clockMs > requestedMs) {
             requestedMs = clockMs;
             requestedNs = loop.getNanoTime();
-            awaitReads(clockMs, requestedNs);
+            awaitReads(clockMs, requestedNs, true);
         }
     }
 
     /** The shard's clock had reached {@code clockMs} at {@code startNs}. */
-    private void awaitReads(long clockMs, long startNs) {
+    private void awaitReads(long clockMs, long startNs, boolean isFirstPass) {
         TraceEvents.ReadAdvance event = new TraceEvents.ReadAdvance();
         event.begin();
         barrier.awaitReads(() -> {
             long elapsedMs = TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - startNs);
-            long lagMs = Math.min(findClientWaitMs(clockMs + elapsedMs), MAX_LAG_MS) - elapsedMs;
+            long unreadNs = startNs - barrier.getReadThroughNs();
+            long lagMs = Math.min(
+                    Math.max(
+                            unreadNs > 0 ? TimeUnit.NANOSECONDS.toMillis(unreadNs) + 1 : 0,
+                            findClientWaitMs(clockMs + elapsedMs) - elapsedMs),
+                    MAX_LAG_MS - elapsedMs);
             event.clockMs = clockMs;
             event.lagMs = lagMs;
             event.commit();
             publishTime(clockMs - Math.max(0, lagMs));
-            if (lagMs <= 0) {
+            if (lagMs <= 0 || isFirstPass) {
                 leader.requestFlush();
-            } else if (retryTimer == null) {
+            }
+            if (lagMs > 0 && retryTimer == null) {
                 retryTimer = loop.scheduleTask(RETRY_INTERVAL_NS, this::retryAdvance);
             }
         });
@@ -105,7 +111,7 @@ public final class ReadClock {
         if (retryTimer != null) {
             retryTimer.cancel();
             retryTimer = null;
-            awaitReads(requestedMs, requestedNs);
+            awaitReads(requestedMs, requestedNs, false);
         }
     }
 

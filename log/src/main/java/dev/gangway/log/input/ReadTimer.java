@@ -3,18 +3,26 @@ package dev.gangway.log.input;
 import dev.gangway.log.node.NodeServices;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.runtime.EventLoop;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /** One timer for the <em>read times</em> of an input shard: the values of the log's clock that its fetches wait for. */
 final class ReadTimer {
-    private static final long NONE = Long.MAX_VALUE;
+    static final long NO_READ = Long.MAX_VALUE;
+
+    /** A later time is ignored, since a fetch repeats its request after each commit and each tick of the node. */
+    private static final long MAX_WAIT_MS = 2 * NodeServices.TICK_MS;
 
     private final EventLoop loop;
     private final LongSupplier clockMs;
     private final Listener listener;
     private EventLoop.Timer timer = () -> {};
-    private long nextReadMs = NONE;
+    private final NavigableSet<Long> readTimesMs = new TreeSet<>();
+    private long dueNs;
+    private long lastExpectedMs;
     private long lastReadMs;
 
     /** The shard's clock at the last read time. */
@@ -31,38 +39,57 @@ final class ReadTimer {
         this.listener = listener;
     }
 
-    /** Only the earliest time is kept, so a fetch repeats the call after each commit and each tick of the node. */
-    void requestRead(long minClockMs) {
-        if (minClockMs <= reachedMs || minClockMs >= nextReadMs) {
-            return;
-        }
-        // Readers that disagree about the time share a flush.
-        long readMs = minClockMs < lastReadMs + Watermarks.STEP_MS ? Watermarks.roundUpToStep(minClockMs) : minClockMs;
-        if (readMs < nextReadMs) {
-            nextReadMs = readMs;
-            startTimer();
+    void requestRead(long readMs) {
+        if (readMs > reachedMs && !readTimesMs.contains(readMs) && readMs - clockMs.getAsLong() <= MAX_WAIT_MS) {
+            readTimesMs.add(readMs);
+            if (readMs == readTimesMs.first()) {
+                startTimer();
+            }
         }
     }
 
-    /** The clock may step, so a long wait checks it in between. */
+    /**
+     * The reader that waits for {@code readMs} will probably wait for {@code nextReadMs} next. That time is then committed
+     * without its fetch, which on a slow network arrives after it. A reader that is that late is expected once more.
+     */
+    void expectRead(long readMs, long nextReadMs) {
+        boolean isLate = readMs + Watermarks.STEP_MS <= clockMs.getAsLong();
+        long expectedMs = nextReadMs + (isLate ? nextReadMs - readMs : 0);
+        lastExpectedMs = Math.max(lastExpectedMs, expectedMs);
+        requestRead(nextReadMs);
+        requestRead(expectedMs);
+    }
+
+    /** The time until the next read, or {@link #NO_READ} if all readers are idle. */
+    long findRemainingNs() {
+        return readTimesMs.isEmpty() || readTimesMs.first() > lastExpectedMs ? NO_READ : dueNs - loop.getNanoTime();
+    }
+
+    /** Readers that disagree about the time share a flush. */
+    private long findNextReadMs() {
+        long readMs = readTimesMs.first();
+        return readMs < lastReadMs + Watermarks.STEP_MS ? Watermarks.roundUpToStep(readMs) : readMs;
+    }
+
     private void startTimer() {
-        long delayMs = Math.max(0, Math.min(nextReadMs - clockMs.getAsLong(), NodeServices.TICK_MS));
+        long delayNs = TimeUnit.MILLISECONDS.toNanos(Math.max(0, findNextReadMs() - clockMs.getAsLong()));
+        dueNs = loop.getNanoTime() + delayNs;
         timer.cancel();
-        timer = loop.scheduleTask(TimeUnit.MILLISECONDS.toNanos(delayMs), this::checkClock);
+        timer = loop.scheduleTask(delayNs, this::checkClock);
     }
 
+    /** The clock may have stepped since the timer started. */
     private void checkClock() {
-        long readMs = nextReadMs;
-        long remainingMs = readMs - clockMs.getAsLong();
-        if (remainingMs > NodeServices.TICK_MS) {
-            // A fetch that still waits starts the timer again.
-            nextReadMs = NONE;
-        } else if (remainingMs > 0) {
+        long readMs = findNextReadMs();
+        long nowMs = clockMs.getAsLong();
+        if (readMs <= nowMs) {
+            lastReadMs = Math.max(readMs, Objects.requireNonNull(readTimesMs.floor(nowMs)));
+            readTimesMs.headSet(nowMs, true).clear();
+            reachedMs = listener.onReadTime(lastReadMs);
+        }
+        readTimesMs.tailSet(nowMs + MAX_WAIT_MS, false).clear();
+        if (!readTimesMs.isEmpty()) {
             startTimer();
-        } else {
-            nextReadMs = NONE;
-            lastReadMs = readMs;
-            reachedMs = listener.onReadTime(readMs);
         }
     }
 }

@@ -8,6 +8,7 @@ import dev.gangway.protocol.cluster.MetadataExcerpt;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.control.TrafficMeter;
 import dev.gangway.protocol.log.LogRequest;
+import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Connection;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Serves one connection to the node's internal port: a worker's requests, or another log node's messages. */
 final class InboundConnection implements Connection.Listener {
     /** A worker that does not read its responses gets no more data. */
-    private static final long MAX_PENDING_BYTES = 128 << 20;
+    static final long MAX_PENDING_BYTES = 128 << 20;
 
     private final LocalNode node;
     private final Connection connection;
@@ -25,6 +26,7 @@ final class InboundConnection implements Connection.Listener {
     private final PeerHandler peerHandler;
     private final NodeMetadataStore metadataStore;
     private LogRequest.@Nullable Hello hello;
+    private @Nullable RelayedConnection relay;
 
     InboundConnection(
             LocalNode node,
@@ -42,6 +44,10 @@ final class InboundConnection implements Connection.Listener {
 
     @Override
     public void onFrame(ByteBuf frame) {
+        if (relay != null) {
+            relay.forwardRequest(frame);
+            return;
+        }
         if (hello != null && !isRecipient(hello)) {
             connection.close();
             return;
@@ -54,6 +60,8 @@ final class InboundConnection implements Connection.Listener {
         Responder responder = new Responder(node.getAllocator(), connection, request.requestId(), traffic);
         if (request instanceof LogRequest.Hello firstMessage) {
             hello = firstMessage;
+        } else if (request instanceof LogRequest.Relay relayRequest) {
+            startRelay(relayRequest.targetId());
         } else if (request instanceof LogRequest.Append append) {
             handleAppend(append, frame, responder);
         } else if (connection.getPendingBytes() > MAX_PENDING_BYTES) {
@@ -73,6 +81,15 @@ final class InboundConnection implements Connection.Listener {
         return node.getId().equals(expected.recipientId())
                 && (expected.recipientIncarnation() == null || expected.recipientIncarnation() == node.getIncarnation())
                 && (copy == null || copy.topology().clusterId().equals(expected.clusterId()));
+    }
+
+    private void startRelay(String targetId) {
+        Address address = node.findAddress(targetId);
+        if (address == null) {
+            connection.close();
+        } else {
+            relay = new RelayedConnection(node.getEnvironment().network(), connection, address);
+        }
     }
 
     private void handleAppend(LogRequest.Append request, ByteBuf payload, Responder responder) {
@@ -137,5 +154,8 @@ final class InboundConnection implements Connection.Listener {
     @Override
     public void onClose() {
         peerHandler.onClose();
+        if (relay != null) {
+            relay.onClose();
+        }
     }
 }

@@ -12,6 +12,7 @@ final class InputFetch implements WaitingRequests.Request {
     private final LogRequest.FetchInput request;
     private final Responder responder;
     private final TraceEvents.InputFetch event = new TraceEvents.InputFetch();
+    private boolean announced;
 
     InputFetch(Shard shard, LogRequest.FetchInput request, Responder responder) {
         this.shard = shard;
@@ -23,13 +24,17 @@ final class InputFetch implements WaitingRequests.Request {
     @Override
     public boolean tryComplete() {
         Leader leader = shard.getServingLeader();
+        InputWriter writer = shard.getInputWriter();
+        if (writer != null && request.nextClockMs() > 0 && !announced) {
+            announced = true;
+            writer.expectRead(request.minClockMs(), request.nextClockMs());
+        }
         if (leader == null) {
             if (shard.isBecomingLeader()) {
                 return false;
             }
             rejectRequest();
-        } else if (findAwaitedClockMs(leader) >= request.minClockMs()
-                || (request.untilFirstRecord() && hasUnreadRecord(leader.getStore()))) {
+        } else if (hasReachedClocks(leader) || (request.untilFirstRecord() && hasUnreadRecord(leader.getStore()))) {
             InputRequests.fetchInput(leader, request, findReadClockMs(leader), responder);
             event.shardId = request.shardId();
             event.requestedClockMs = request.minClockMs();
@@ -37,19 +42,17 @@ final class InputFetch implements WaitingRequests.Request {
             event.logClockMs = leader.getStore().getState().getClockMs();
             event.commit();
         } else {
-            InputWriter writer = shard.getInputWriter();
             if (writer != null) {
-                writer.requestRead(request.minClockMs(), request.awaitsReadClock());
+                writer.requestRead(request.minClockMs());
             }
             return false;
         }
         return true;
     }
 
-    private long findAwaitedClockMs(Leader leader) {
-        return request.awaitsReadClock()
-                ? findReadClockMs(leader)
-                : leader.getStore().getIndex().getClockMs();
+    private boolean hasReachedClocks(Leader leader) {
+        return leader.getStore().getIndex().getClockMs() >= request.minClockMs()
+                && findReadClockMs(leader) >= request.minReadClockMs();
     }
 
     private long findReadClockMs(Leader leader) {

@@ -108,7 +108,7 @@ final class SampleRequests {
                 .toList();
         return LogRequest.CODEC.encodeMessage(
                 allocator,
-                new LogRequest.FetchInput(round, INPUT_TOPIC.id(), INPUT_TOPIC.id(), 1, 0, false, true, positions));
+                new LogRequest.FetchInput(round, INPUT_TOPIC.id(), INPUT_TOPIC.id(), 1, 0, 0, 0, false, positions));
     }
 
     /** Reads the member's first partition as a standby reads a changelog. */

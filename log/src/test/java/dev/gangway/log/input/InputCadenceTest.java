@@ -13,7 +13,7 @@ class InputCadenceTest {
     private final InputCadence cadence = new InputCadence(0);
 
     private long recordEntry(long timeMs) {
-        return Math.max(0, cadence.recordEntry(1, REQUEST_LIMIT, MILLISECONDS.toNanos(timeMs)));
+        return Math.max(0, cadence.recordEntry(1, REQUEST_LIMIT, ReadTimer.NO_READ, MILLISECONDS.toNanos(timeMs)));
     }
 
     @Test
@@ -33,11 +33,10 @@ class InputCadenceTest {
     }
 
     @Test
-    void entryWaitsOnlyForAReaderThatIsStillActive() {
-        cadence.recordRead(1_000, MILLISECONDS.toNanos(1_000));
-        cadence.recordRead(1_020, MILLISECONDS.toNanos(1_020));
+    void entryWaitsForTheNextRead() {
+        long untilReadNs = MILLISECONDS.toNanos(15);
 
-        assertThat(recordEntry(1_025)).isEqualTo(MILLISECONDS.toNanos(15) + InputCadence.READ_GRACE_NS);
-        assertThat(recordEntry(1_045)).isZero();
+        assertThat(cadence.recordEntry(1, REQUEST_LIMIT, untilReadNs, 0))
+                .isEqualTo(untilReadNs + InputCadence.READ_GRACE_NS);
     }
 }

@@ -84,8 +84,9 @@ final class LogFormats {
                         .writeInt(fetch.topicId())
                         .writeLong(fetch.topologyVersion())
                         .writeLong(fetch.minClockMs())
-                        .writeBoolean(fetch.untilFirstRecord())
-                        .writeBoolean(fetch.awaitsReadClock());
+                        .writeLong(fetch.minReadClockMs())
+                        .writeLong(fetch.nextClockMs())
+                        .writeBoolean(fetch.untilFirstRecord());
                 INPUT_POSITION.writeList(out, fetch.positions());
             },
             in -> new FetchInput(
@@ -94,7 +95,8 @@ final class LogFormats {
                     in.readInt(),
                     in.readLong(),
                     in.readLong(),
-                    in.readBoolean(),
+                    in.readLong(),
+                    in.readLong(),
                     in.readBoolean(),
                     INPUT_POSITION.readList(in)));
 

@@ -11,7 +11,7 @@ public sealed interface LogRequest {
     MessageCodec<LogRequest> CODEC = new MessageCodec<>(
             LogFormats.VERSION,
             List.of(LogFormats.APPEND, LogFormats.FETCH_INPUT, LogFormats.FETCH_CHANGELOG),
-            List.of(ResolveOffsets.class, Hello.class));
+            List.of(ResolveOffsets.class, Hello.class, Relay.class));
 
     long requestId();
 
@@ -27,6 +27,17 @@ public sealed interface LogRequest {
             this(clusterId, recipientId, null);
         }
 
+        @Override
+        public long requestId() {
+            return -1;
+        }
+    }
+
+    /**
+     * Makes the recipient forward all later frames of the connection to the log node {@code targetId}, and that node's frames
+     * back. It has no response. The connection closes if that node is unknown, or closes its own.
+     */
+    record Relay(String targetId) implements LogRequest {
         @Override
         public long requestId() {
             return -1;
@@ -89,8 +100,10 @@ public sealed interface LogRequest {
      * An output shard answers at once; there {@code minClockMs} is a visible watermark of the job that writes it.
      *
      * @param topologyVersion a node with an older topology answers {@code RETRY}
+     * @param minReadClockMs the read clock, which waits for producers, must reach this too. At most {@code minClockMs}
+     * @param nextClockMs the probable {@code minClockMs} of the reader's next fetch, or 0. The leader commits that time even
+     *     if that fetch has not arrived by then
      * @param untilFirstRecord whether the leader also answers as soon as one of the partitions has an unread record
-     * @param awaitsReadClock whether the read clock, which waits for producers, must reach {@code minClockMs} too
      */
     record FetchInput(
             long requestId,
@@ -98,8 +111,9 @@ public sealed interface LogRequest {
             int topicId,
             long topologyVersion,
             long minClockMs,
+            long minReadClockMs,
+            long nextClockMs,
             boolean untilFirstRecord,
-            boolean awaitsReadClock,
             List<InputPosition> positions)
             implements LogRequest {
         public FetchInput {

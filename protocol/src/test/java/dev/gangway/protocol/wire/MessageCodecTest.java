@@ -53,7 +53,7 @@ final class MessageCodecTest {
                 arguments(
                         LogRequest.CODEC,
                         new LogRequest.FetchInput(
-                                1, 2, 3, 4, 9, true, false, List.of(new LogRequest.InputPosition(5, 6, 7, 8)))),
+                                1, 2, 3, 4, 9, 8, 10, true, List.of(new LogRequest.InputPosition(5, 6, 7, 8)))),
                 arguments(LogRequest.CODEC, new LogRequest.FetchChangelog(1, 2, 3, 4, 5, Long.MIN_VALUE, 7, 8)),
                 arguments(
                         LogResponse.CODEC,

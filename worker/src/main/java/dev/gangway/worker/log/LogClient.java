@@ -37,10 +37,13 @@ public final class LogClient {
     private static final long SILENCE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
 
     private final Environment environment;
-    private final Map<Integer, ShardQueue> queuesByShardId = new TreeMap<>();
+    /** The key of a relayed queue is the complement of its shard id. */
+    private final Map<Integer, ShardQueue> queuesByKey = new TreeMap<>();
+
     private final Map<Route, NodeConnection> connectionsByRoute = new LinkedHashMap<>();
     private final Map<Integer, TopicInfo> topicsById = new HashMap<>();
     private final Map<Integer, LogNodeInfo> leadersByShardId = new HashMap<>();
+    private final Map<Integer, LogNodeInfo> relaysByShardId = new HashMap<>();
     private Map<String, Long> incarnationsByNodeId = Map.of();
     private String clusterId = "";
     private long topologyVersion = -1;
@@ -51,7 +54,8 @@ public final class LogClient {
         void onResponse(LogResponse response, ByteBuf payload);
     }
 
-    private record Route(Address address, boolean readsChangelogs) {}
+    /** {@code relay} is null for a direct connection. */
+    private record Route(Address address, @Nullable Address relay, boolean readsChangelogs) {}
 
     public LogClient(Environment environment) {
         this.environment = environment;
@@ -72,13 +76,18 @@ public final class LogClient {
         topicsById.clear();
         topology.topics().forEach(topic -> topicsById.put(topic.id(), topic));
         leadersByShardId.clear();
+        relaysByShardId.clear();
         for (ShardInfo shard : topology.shards()) {
-            topology.nodes().stream()
-                    .filter(node -> node.id().equals(shard.leader()))
-                    .forEach(node -> leadersByShardId.put(shard.id(), node));
+            for (LogNodeInfo node : topology.nodes()) {
+                if (node.id().equals(shard.leader())) {
+                    leadersByShardId.put(shard.id(), node);
+                } else if (node.alive() && shard.replicas().contains(node.id())) {
+                    relaysByShardId.putIfAbsent(shard.id(), node);
+                }
+            }
         }
-        queuesByShardId.values().removeIf(queue -> queue.requests.isEmpty());
-        queuesByShardId.values().forEach(ShardQueue::followLeader);
+        queuesByKey.values().removeIf(queue -> queue.requests.isEmpty());
+        queuesByKey.values().forEach(ShardQueue::followLeader);
     }
 
     /** The next topology replaces the current one, whatever its version. */
@@ -111,10 +120,27 @@ public final class LogClient {
      */
     public void submitRequest(
             Object owner, int shardId, LongFunction<LogRequest> factory, ByteBuf payload, Callback callback) {
-        ShardQueue queue = queuesByShardId.get(shardId);
+        submitRequest(owner, shardId, false, factory, payload, callback);
+    }
+
+    /** Whether the shard has a follower through which a request can reach its leader. */
+    boolean hasRelay(int shardId) {
+        return relaysByShardId.containsKey(shardId);
+    }
+
+    /** A {@code relayed} request goes through a follower, if the shard {@link #hasRelay has one}. */
+    void submitRequest(
+            Object owner,
+            int shardId,
+            boolean relayed,
+            LongFunction<LogRequest> factory,
+            ByteBuf payload,
+            Callback callback) {
+        int key = relayed ? ~shardId : shardId;
+        ShardQueue queue = queuesByKey.get(key);
         if (queue == null) {
-            queue = new ShardQueue(shardId);
-            queuesByShardId.put(shardId, queue);
+            queue = new ShardQueue(shardId, relayed);
+            queuesByKey.put(key, queue);
         }
         Request request = new Request(owner, queue, factory, payload, callback);
         queue.requests.add(request);
@@ -146,7 +172,7 @@ public final class LogClient {
     /** Their callbacks will not run. A request that was already sent may still take effect. */
     public void cancelRequests(Object owner) {
         resumeAnswers(owner);
-        for (ShardQueue queue : queuesByShardId.values()) {
+        for (ShardQueue queue : queuesByKey.values()) {
             List.copyOf(queue.requests).stream()
                     .filter(request -> request.owner.equals(owner))
                     .forEach(Request::finishRequest);
@@ -155,8 +181,9 @@ public final class LogClient {
 
     /** The leaders that have not answered a request of {@code owner}. */
     public List<String> listAwaitedNodes(Object owner) {
-        return queuesByShardId.values().stream()
-                .filter(queue -> queue.requests.stream().anyMatch(request -> request.owner.equals(owner)))
+        return queuesByKey.values().stream()
+                .filter(queue ->
+                        !queue.relayed && queue.requests.stream().anyMatch(request -> request.owner.equals(owner)))
                 .map(queue -> leadersByShardId.get(queue.shardId))
                 .filter(Objects::nonNull)
                 .map(LogNodeInfo::id)
@@ -212,6 +239,7 @@ public final class LogClient {
 
     private final class ShardQueue {
         final int shardId;
+        final boolean relayed;
         final ArrayDeque<Request> requests = new ArrayDeque<>();
         EventLoop.@Nullable Timer retryTimer;
         long backoffNs = MIN_BACKOFF_NS;
@@ -220,7 +248,8 @@ public final class LogClient {
         @Nullable
         NodeConnection lastNode;
 
-        ShardQueue(int shardId) {
+        ShardQueue(int shardId, boolean relayed) {
+            this.relayed = relayed;
             this.shardId = shardId;
         }
 
@@ -240,10 +269,19 @@ public final class LogClient {
             NodeConnection node = lastNode;
             if (node == null || node.closed || node.route.readsChangelogs != readsChangelogs) {
                 node = connectionsByRoute.computeIfAbsent(
-                        new Route(leader.address(), readsChangelogs), route -> new NodeConnection(route, leader.id()));
+                        createRoute(leader, readsChangelogs), route -> new NodeConnection(route, leader, findRelay()));
                 lastNode = node;
             }
             return node;
+        }
+
+        private @Nullable LogNodeInfo findRelay() {
+            return relayed ? relaysByShardId.get(shardId) : null;
+        }
+
+        private Route createRoute(LogNodeInfo leader, boolean readsChangelogs) {
+            LogNodeInfo relay = findRelay();
+            return new Route(leader.address(), relay == null ? null : relay.address(), readsChangelogs);
         }
 
         void scheduleRetry() {
@@ -257,7 +295,10 @@ public final class LogClient {
             lastNode = null;
             LogNodeInfo leader = leadersByShardId.get(shardId);
             for (Request request : requests) {
-                if (request.node != null && (leader == null || !request.node.route.address.equals(leader.address()))) {
+                if (request.node != null
+                        && (leader == null
+                                || !request.node.route.equals(
+                                        createRoute(leader, request.node.route.readsChangelogs)))) {
                     request.detachFromNode();
                 }
             }
@@ -289,9 +330,17 @@ public final class LogClient {
         @Nullable
         Object pausingOwner;
 
-        NodeConnection(Route route, String nodeId) {
+        NodeConnection(Route route, LogNodeInfo leader, @Nullable LogNodeInfo relay) {
             this.route = route;
-            connection = environment.network().connect(route.address, this);
+            connection = environment.network().connect(relay == null ? leader.address() : relay.address(), this);
+            if (relay != null) {
+                sendHello(relay.id());
+                connection.sendFrame(LogRequest.CODEC.encodeMessage(getAllocator(), new LogRequest.Relay(leader.id())));
+            }
+            sendHello(leader.id());
+        }
+
+        private void sendHello(String nodeId) {
             connection.sendFrame(LogRequest.CODEC.encodeMessage(
                     getAllocator(), new LogRequest.Hello(clusterId, nodeId, incarnationsByNodeId.get(nodeId))));
         }

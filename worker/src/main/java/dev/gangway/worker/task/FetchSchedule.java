@@ -26,26 +26,52 @@ final class FetchSchedule {
     /** Doubles while the watermark stands still, so that a long hold costs no more fetches than none. */
     private long minWaitMs;
 
+    private long previousHoldMs;
+    private long previousTickMs = Watermarks.MIN;
+
+    /** The arguments of {@link dev.gangway.protocol.log.LogRequest.FetchInput}. */
+    record Tick(long clockMs, long minReadClockMs, long nextClockMs) {
+        /** A fetch that announces no further one. */
+        static Tick createSingle(long clockMs) {
+            return new Tick(clockMs, Watermarks.MIN, 0);
+        }
+    }
+
     FetchSchedule(long outOfOrdernessMs) {
         this.outOfOrdernessMs = outOfOrdernessMs;
     }
 
-    /** Returns a tick after {@code readClockMs}, at which the source has {@code watermark}. */
-    long chooseTickMs(long readClockMs, long watermark, int barrierIntervalMs, boolean isJobIdle) {
+    /**
+     * Returns the tick for a source that has {@code watermark} at the log's {@code clockMs} and {@code readClockMs}. While
+     * producers hold the watermark anyway, the read clock may trail the tick by as much.
+     */
+    Tick chooseTick(long clockMs, long readClockMs, long watermark, int barrierIntervalMs, boolean isJobIdle) {
         int tickIntervalMs =
                 !isJobIdle && barrierIntervalMs % MAX_TICK_INTERVAL_MS == 0 ? MAX_TICK_INTERVAL_MS : barrierIntervalMs;
         minWaitMs = watermark > previousWatermark
                 ? 1
                 : Math.min(2 * minWaitMs + 1, tickIntervalMs - Watermarks.STEP_MS + 1);
         previousWatermark = watermark;
-        long holdMs = Watermarks.roundUpToStep(readClockMs - outOfOrdernessMs - watermark);
-        if (Math.min(holdMs, MAX_USUAL_HOLD_MS) >= usualHoldMs || readClockMs > usualHoldExpiryMs) {
+        long reachedMs = clockMs >= previousTickMs ? Math.max(readClockMs, previousTickMs) : readClockMs;
+        boolean isHeld = watermark < readClockMs - outOfOrdernessMs;
+        long holdMs = Watermarks.roundUpToStep((isHeld ? reachedMs : readClockMs) - outOfOrdernessMs - watermark);
+        if (Math.min(holdMs, MAX_USUAL_HOLD_MS) >= usualHoldMs || reachedMs > usualHoldExpiryMs) {
             usualHoldMs = Math.min(holdMs, MAX_USUAL_HOLD_MS);
-            usualHoldExpiryMs = readClockMs + USUAL_HOLD_MEMORY_MS;
+            usualHoldExpiryMs = reachedMs + USUAL_HOLD_MEMORY_MS;
         }
-        long phaseMs = outOfOrdernessMs + Math.max(holdMs, usualHoldMs);
-        long tickMs = readClockMs + tickIntervalMs - Math.floorMod(readClockMs - phaseMs, tickIntervalMs);
-        return Math.max(
-                tickMs, Watermarks.roundUpToStep(readClockMs + minWaitMs - outOfOrdernessMs) + outOfOrdernessMs);
+        long tickMs = Math.max(
+                findTickMs(reachedMs, outOfOrdernessMs + Math.max(holdMs, usualHoldMs), tickIntervalMs),
+                Watermarks.roundUpToStep(reachedMs + minWaitMs - outOfOrdernessMs) + outOfOrdernessMs);
+        long lastingHoldMs = Math.max(Math.min(holdMs, previousHoldMs), usualHoldMs);
+        previousHoldMs = holdMs;
+        previousTickMs = tickMs;
+        return new Tick(
+                tickMs,
+                tickMs - Math.max(0, usualHoldMs),
+                isJobIdle ? 0 : findTickMs(tickMs, outOfOrdernessMs + lastingHoldMs, tickIntervalMs));
+    }
+
+    private static long findTickMs(long afterMs, long phaseMs, int intervalMs) {
+        return afterMs + intervalMs - Math.floorMod(afterMs - phaseMs, intervalMs);
     }
 }

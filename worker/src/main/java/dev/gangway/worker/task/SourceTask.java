@@ -14,9 +14,9 @@ import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.protocol.registry.WriterSchema;
+import dev.gangway.worker.log.HedgedReader;
 import dev.gangway.worker.log.LogClient;
 import dev.gangway.worker.log.SeenPositions;
-import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -324,7 +324,7 @@ final class SourceTask {
 
     void close() {
         closed = true;
-        log.cancelRequests(this);
+        cancelRequests();
         pendingInputs.addAll(blockedInputs);
         blockedInputs.clear();
         pendingInputs.forEach(pending -> pending.input().release());
@@ -343,8 +343,13 @@ final class SourceTask {
     /** Cancels the requests in flight, which wait for an idle barrier. */
     private void endIdlePeriod() {
         barriers.setJobIdle(false);
-        log.cancelRequests(this);
+        cancelRequests();
         fetchers.forEach(fetcher -> fetcher.fetching &= fetcher.decoding);
+    }
+
+    private void cancelRequests() {
+        log.cancelRequests(this);
+        fetchers.forEach(fetcher -> fetcher.reads.cancelRead());
     }
 
     private void sendBarrier() {
@@ -383,6 +388,7 @@ final class SourceTask {
     /** The partitions of one input shard, with at most one request in flight. */
     private final class ShardFetcher {
         final int shardId;
+        final HedgedReader reads;
         final Map<Integer, InputPartition> partitionsByIndex = new TreeMap<>();
         final FetchSchedule schedule =
                 new FetchSchedule(deployment.spec().source().maxOutOfOrdernessMs());
@@ -397,6 +403,7 @@ final class SourceTask {
 
         ShardFetcher(int shardId) {
             this.shardId = shardId;
+            reads = new HedgedReader(log, context.getServices().loop(), SourceTask.this, shardId);
         }
 
         void openPartitions(List<Integer> indexes) {
@@ -424,6 +431,7 @@ final class SourceTask {
                             deployment.topologyVersion(),
                             indexArray,
                             startFromMs),
+                    false,
                     (response, payload) -> {
                         LogResponse.Offsets offsets = (LogResponse.Offsets) response;
                         for (int i = 0; i < indexArray.length; i++) {
@@ -448,8 +456,10 @@ final class SourceTask {
             }
             paused = plan.positions().isEmpty();
             if (!paused) {
-                long minClockMs =
-                        readsOutput ? inputWatermark : plan.hasBacklog() ? Watermarks.MIN : chooseMinClockMs(plan);
+                FetchSchedule.Tick tick = readsOutput || plan.hasBacklog()
+                        ? FetchSchedule.Tick.createSingle(readsOutput ? inputWatermark : Watermarks.MIN)
+                        : chooseTick(plan);
+                boolean hasEventTime = deployment.spec().source().eventTimeField() != null;
                 boolean untilFirstRecord = barriers.isJobIdle();
                 submitRequest(
                         requestId -> new LogRequest.FetchInput(
@@ -457,12 +467,14 @@ final class SourceTask {
                                 shardId,
                                 deployment.inputTopicId(),
                                 deployment.topologyVersion(),
-                                minClockMs,
+                                tick.clockMs(),
+                                hasEventTime ? tick.minReadClockMs() : Watermarks.MIN,
+                                tick.nextClockMs(),
                                 untilFirstRecord,
-                                deployment.spec().source().eventTimeField() != null,
                                 plan.positions()),
+                        tick.nextClockMs() > 0,
                         (response, payload) -> {
-                            inputEvent = BarrierStopwatch.startInput(shardId, minClockMs);
+                            inputEvent = BarrierStopwatch.startInput(shardId, tick.clockMs());
                             readInput(new FetchedInput((LogResponse.Input) response, payload, plan.cursors()));
                         });
             }
@@ -475,13 +487,15 @@ final class SourceTask {
                     && plan.positions().stream().allMatch(position -> position.clockMs() >= inputWatermark);
         }
 
-        private long chooseMinClockMs(SourcePacer.FetchPlan plan) {
+        private FetchSchedule.Tick chooseTick(SourcePacer.FetchPlan plan) {
             long watermark = findPushedPosition(partitionsByIndex.values()).time();
             long clockMs = Watermarks.MAX;
+            long readClockMs = Watermarks.MAX;
             for (PartitionCursor cursor : plan.cursors()) {
-                clockMs = Math.min(clockMs, cursor.getReadClockMs());
+                clockMs = Math.min(clockMs, cursor.getClockMs());
+                readClockMs = Math.min(readClockMs, cursor.getReadClockMs());
             }
-            return schedule.chooseTickMs(clockMs, watermark, barriers.getIntervalMs(), barriers.isJobIdle());
+            return schedule.chooseTick(clockMs, readClockMs, watermark, barriers.getIntervalMs(), barriers.isJobIdle());
         }
 
         private void addPartition(PartitionReader reader) {
@@ -524,11 +538,11 @@ final class SourceTask {
             return false;
         }
 
-        private void submitRequest(LongFunction<LogRequest> factory, LogClient.Callback callback) {
+        private void submitRequest(LongFunction<LogRequest> factory, boolean isPeriodic, LogClient.Callback callback) {
             fetching = true;
             decoding = false;
             progressNs = context.getServices().loop().getNanoTime();
-            log.submitRequest(SourceTask.this, shardId, factory, Unpooled.EMPTY_BUFFER, (response, payload) -> {
+            reads.submitRead(factory, isPeriodic, (response, payload) -> {
                 if (response instanceof LogResponse.Failure failure) {
                     context.failPermanently("the log no longer has input of topic="
                             + deployment.spec().source().topic() + " that the job needs: " + failure.detail());

@@ -51,7 +51,7 @@ class LogClientTest {
                 List.of(),
                 List.of(createShard(1, TopicKind.INPUT), createShard(2, TopicKind.CHANGELOG))));
         submitRequest(2, requestId -> new LogRequest.FetchChangelog(requestId, 2, 2, 0, 1, 0, 0, 1_000));
-        submitRequest(1, requestId -> new LogRequest.FetchInput(requestId, 1, 1, 1, 0, false, true, List.of()));
+        submitRequest(1, requestId -> new LogRequest.FetchInput(requestId, 1, 1, 1, 0, 0, 0, false, List.of()));
         simulator.runFor(Duration.ofMillis(100));
         assertThat(typesByConnection)
                 .containsExactlyInAnyOrder(

@@ -14,11 +14,15 @@ class FetchScheduleTest {
     private final FetchSchedule schedule = new FetchSchedule(OUT_OF_ORDERNESS_MS);
     private long clockMs = 1_050;
 
+    private FetchSchedule.Tick chooseTick(long holdMs, int barrierIntervalMs) {
+        return schedule.chooseTick(clockMs, clockMs, clockMs - OUT_OF_ORDERNESS_MS - holdMs, barrierIntervalMs, false);
+    }
+
     /** Returns the tick that follows each hold. */
     private List<Long> listTicksMs(int barrierIntervalMs, long... holdsMs) {
         List<Long> ticksMs = new ArrayList<>();
         for (long holdMs : holdsMs) {
-            clockMs = schedule.chooseTickMs(clockMs, clockMs - OUT_OF_ORDERNESS_MS - holdMs, barrierIntervalMs, false);
+            clockMs = chooseTick(holdMs, barrierIntervalMs).clockMs();
             ticksMs.add(clockMs);
         }
         return ticksMs;
@@ -44,6 +48,28 @@ class FetchScheduleTest {
     }
 
     @Test
+    void announcesTheUsualTickAfterOneLongHoldAndTheShiftedOneAfterTwo() {
+        listTicksMs(20, 15);
+        assertThat(chooseTick(22, 20)).isEqualTo(new FetchSchedule.Tick(1_080, 1_060, 1_090));
+        clockMs = 1_080;
+        assertThat(chooseTick(22, 20)).isEqualTo(new FetchSchedule.Tick(1_100, 1_080, 1_120));
+    }
+
+    @Test
+    void readClockThatTrailsTheTickIsNoHold() {
+        listTicksMs(20, 8);
+        for (int index = 0; index < 60; index++) {
+            long readClockMs = clockMs - 5;
+            FetchSchedule.Tick tick =
+                    schedule.chooseTick(clockMs, readClockMs, readClockMs - OUT_OF_ORDERNESS_MS, 20, false);
+            assertThat(tick.clockMs()).isGreaterThan(clockMs);
+            clockMs = tick.clockMs();
+        }
+        FetchSchedule.Tick tick = chooseTick(0, 20);
+        assertThat(tick.minReadClockMs()).isEqualTo(tick.clockMs());
+    }
+
+    @Test
     void shortHoldChangesTheTicksOnlyOnceItLasts() {
         assertThat(listTicksMs(20, 15, 8, 15, 8)).containsExactly(1_070L, 1_090L, 1_110L, 1_130L);
         for (int index = 0; index < 60; index++) {
@@ -64,7 +90,8 @@ class FetchScheduleTest {
         long previousMs = clockMs;
         for (int index = 0; index < 10; index++) {
             previousMs = clockMs;
-            clockMs = schedule.chooseTickMs(clockMs, 999, barrierIntervalMs, isJobIdle);
+            clockMs = schedule.chooseTick(clockMs, clockMs, 999, barrierIntervalMs, isJobIdle)
+                    .clockMs();
         }
         assertThat(clockMs - previousMs).isEqualTo(barrierIntervalMs);
     }
