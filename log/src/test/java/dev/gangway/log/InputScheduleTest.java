@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.log.fixture.LimitedProducer;
 import dev.gangway.log.fixture.LogCluster;
+import dev.gangway.protocol.log.FetchStreams;
 import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A producer with {@code linger.ms=5} writes a record to shard 1 in every millisecond, and a source reads it every 20 ms. */
 class InputScheduleTest {
     private static final long BARRIER_INTERVAL_MS = 20;
+    private static final int FETCH_COUNT = 3;
 
     private final LogCluster cluster = new LogCluster(3, 3, config -> config.withSegmentBytes(16 << 10));
     private final LimitedProducer producer = new LimitedProducer(cluster);
@@ -28,7 +30,6 @@ class InputScheduleTest {
     private final List<LogEvent> events = new ArrayList<>();
     private long lingerMs = 5;
     private long holdMs;
-    private long reachedMs = getTimeMs();
     private long lastSendMs;
     private long offset;
     private long clockMs;
@@ -37,14 +38,22 @@ class InputScheduleTest {
         return cluster.getSimulator().getCurrentTimeMs();
     }
 
-    private void sendFetch() {
-        long readMs = (reachedMs / BARRIER_INTERVAL_MS + 1) * BARRIER_INTERVAL_MS;
+    /** Three fetches are in flight, as with a source. */
+    private void startFetches() {
+        for (int index = 1; index <= FETCH_COUNT; index++) {
+            sendFetch((getTimeMs() / BARRIER_INTERVAL_MS + index) * BARRIER_INTERVAL_MS);
+        }
+    }
+
+    private void sendFetch(long readMs) {
         LogRequest request = new LogRequest.FetchInput(
                 1,
                 1,
                 INPUT_TOPIC,
                 0,
-                readMs, readMs - holdMs, readMs + BARRIER_INTERVAL_MS,
+                readMs,
+                readMs - holdMs,
+                FetchStreams.NO_STREAM,
                 false,
                 List.of(new LogRequest.InputPosition(1, offset, clockMs, 1 << 20)));
         cluster.getWorker().sendRequest("log0", request, Unpooled.EMPTY_BUFFER, answer -> {
@@ -52,10 +61,9 @@ class InputScheduleTest {
                     ((LogResponse.Input) answer.response()).partitions().get(0);
             offset = partition.endOffset();
             clockMs = partition.clockMs();
-            reachedMs = Math.max(readMs, partition.readClockMs());
             events.addAll(partition.events());
             fetchDelaysMs.add(getTimeMs() - readMs);
-            sendFetch();
+            sendFetch(readMs + FETCH_COUNT * BARRIER_INTERVAL_MS);
         });
     }
 
@@ -64,7 +72,7 @@ class InputScheduleTest {
         producer.setResponseHandlingMs(0);
         producer.sendRequests(5, 0, 1);
         lastSendMs = getTimeMs();
-        sendFetch();
+        startFetches();
         produceForMs(1_000);
         producer.getResponseTimesMs().clear();
         fetchDelaysMs.clear();
@@ -123,10 +131,10 @@ class InputScheduleTest {
         assertThat(fetchDelaysMs).hasSizeGreaterThan(98).allMatch(delayMs -> delayMs <= 5);
     }
 
-    /** Each fetch arrives after its time, and the producer reaches its limit before most commits. */
+    /** The producer reaches its limit before most commits. */
     @Test
     void readOnASlowNetworkWaitsForOneCommitAndItsAnswer() {
-        long latencyMs = 8;
+        long latencyMs = 6;
         cluster.getSimulator().getNetwork().setLatency(Duration.ofMillis(latencyMs), Duration.ofMillis(latencyMs));
         holdMs = 20;
         startTraffic();
@@ -138,7 +146,7 @@ class InputScheduleTest {
     @Test
     void answersAProducerThatWaitsForEachResponseWithoutWaitingForTheBarrier() {
         producer.setResponseHandlingMs(0);
-        sendFetch();
+        startFetches();
         cluster.runForMs(500);
         long startMs = getTimeMs();
         for (int index = 0; index < 100; index++) {

@@ -275,13 +275,8 @@ public final class InputWriter {
     }
 
     /** Makes {@link #getReadClockMs} reach {@code minClockMs}. */
-    public void requestRead(long minClockMs) {
-        readTimer.requestRead(minClockMs);
-    }
-
-    /** See {@link ReadTimer#expectRead}. */
-    public void expectRead(long minClockMs, long nextClockMs) {
-        readTimer.expectRead(minClockMs, nextClockMs);
+    public void requestRead(long minClockMs, boolean isReaderIdle) {
+        readTimer.requestRead(minClockMs, isReaderIdle);
     }
 
     /**

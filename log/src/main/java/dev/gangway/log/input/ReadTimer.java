@@ -22,7 +22,7 @@ final class ReadTimer {
     private EventLoop.Timer timer = () -> {};
     private final NavigableSet<Long> readTimesMs = new TreeSet<>();
     private long dueNs;
-    private long lastExpectedMs;
+    private long lastActiveReadMs;
     private long lastReadMs;
 
     /** The shard's clock at the last read time. */
@@ -39,7 +39,8 @@ final class ReadTimer {
         this.listener = listener;
     }
 
-    void requestRead(long readMs) {
+    void requestRead(long readMs, boolean isReaderIdle) {
+        lastActiveReadMs = isReaderIdle ? lastActiveReadMs : Math.max(lastActiveReadMs, readMs);
         if (readMs > reachedMs && !readTimesMs.contains(readMs) && readMs - clockMs.getAsLong() <= MAX_WAIT_MS) {
             readTimesMs.add(readMs);
             if (readMs == readTimesMs.first()) {
@@ -48,21 +49,9 @@ final class ReadTimer {
         }
     }
 
-    /**
-     * The reader that waits for {@code readMs} will probably wait for {@code nextReadMs} next. That time is then committed
-     * without its fetch, which on a slow network arrives after it. A reader that is that late is expected once more.
-     */
-    void expectRead(long readMs, long nextReadMs) {
-        boolean isLate = readMs + Watermarks.STEP_MS <= clockMs.getAsLong();
-        long expectedMs = nextReadMs + (isLate ? nextReadMs - readMs : 0);
-        lastExpectedMs = Math.max(lastExpectedMs, expectedMs);
-        requestRead(nextReadMs);
-        requestRead(expectedMs);
-    }
-
     /** The time until the next read, or {@link #NO_READ} if all readers are idle. */
     long findRemainingNs() {
-        return readTimesMs.isEmpty() || readTimesMs.first() > lastExpectedMs ? NO_READ : dueNs - loop.getNanoTime();
+        return readTimesMs.isEmpty() || readTimesMs.first() > lastActiveReadMs ? NO_READ : dueNs - loop.getNanoTime();
     }
 
     /** Readers that disagree about the time share a flush. */

@@ -7,6 +7,7 @@ import dev.gangway.log.replication.PeerMessage;
 import dev.gangway.protocol.cluster.MetadataExcerpt;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.control.TrafficMeter;
+import dev.gangway.protocol.log.FetchStreams;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Connection;
@@ -25,6 +26,7 @@ final class InboundConnection implements Connection.Listener {
     private final TrafficMeter traffic;
     private final PeerHandler peerHandler;
     private final NodeMetadataStore metadataStore;
+    private final FetchStreams streams = new FetchStreams();
     private LogRequest.@Nullable Hello hello;
     private @Nullable RelayedConnection relay;
 
@@ -57,7 +59,7 @@ final class InboundConnection implements Connection.Listener {
             return;
         }
         LogRequest request = LogRequest.CODEC.decodeMessage(frame);
-        Responder responder = new Responder(node.getAllocator(), connection, request.requestId(), traffic);
+        Responder responder = new Responder(node.getAllocator(), connection, request.requestId(), traffic, streams);
         if (request instanceof LogRequest.Hello firstMessage) {
             hello = firstMessage;
         } else if (request instanceof LogRequest.Relay relayRequest) {

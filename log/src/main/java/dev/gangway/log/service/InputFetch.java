@@ -12,7 +12,6 @@ final class InputFetch implements WaitingRequests.Request {
     private final LogRequest.FetchInput request;
     private final Responder responder;
     private final TraceEvents.InputFetch event = new TraceEvents.InputFetch();
-    private boolean announced;
 
     InputFetch(Shard shard, LogRequest.FetchInput request, Responder responder) {
         this.shard = shard;
@@ -25,10 +24,6 @@ final class InputFetch implements WaitingRequests.Request {
     public boolean tryComplete() {
         Leader leader = shard.getServingLeader();
         InputWriter writer = shard.getInputWriter();
-        if (writer != null && request.nextClockMs() > 0 && !announced) {
-            announced = true;
-            writer.expectRead(request.minClockMs(), request.nextClockMs());
-        }
         if (leader == null) {
             if (shard.isBecomingLeader()) {
                 return false;
@@ -43,7 +38,7 @@ final class InputFetch implements WaitingRequests.Request {
             event.commit();
         } else {
             if (writer != null) {
-                writer.requestRead(request.minClockMs());
+                writer.requestRead(request.minClockMs(), request.untilFirstRecord());
             }
             return false;
         }

@@ -22,7 +22,7 @@ final class InputRequests {
     private static final int MAX_RESPONSE_BYTES = 16 << 20;
     private static final int MAX_EVENTS_PER_PARTITION = 256;
 
-    private record PartitionData(LogResponse.InputPartition description, ByteBuf batches) {}
+    private record PartitionData(LogResponse.InputPartition description, long nextOffset, ByteBuf batches) {}
 
     private InputRequests() {}
 
@@ -42,7 +42,7 @@ final class InputRequests {
 
     /** {@code readClockMs} is {@link ReadClock#getCommittedMs}. */
     static void fetchInput(Leader leader, LogRequest.FetchInput request, long readClockMs, Responder responder) {
-        fetchPartitions(leader, request, false, readClockMs, responder);
+        fetchPartitions(leader, responder.streams().continueStream(request), false, readClockMs, responder);
     }
 
     private static void fetchPartitions(
@@ -61,7 +61,7 @@ final class InputRequests {
         }
         int partitionCount = request.positions().size();
         if (partitionCount == 0) {
-            responder.sendResponse(new LogResponse.Input(request.requestId(), List.of()));
+            sendInput(leader, request, List.of(), responder);
             return;
         }
         ResultCollector<PartitionData> collector =
@@ -69,7 +69,7 @@ final class InputRequests {
                     if (partitions == null) {
                         responder.sendReadFailure(request.shardId());
                     } else {
-                        sendInput(leader, partitions, responder);
+                        sendInput(leader, request, partitions, responder);
                     }
                 });
         for (int positionIndex = 0; positionIndex < partitionCount; positionIndex++) {
@@ -85,15 +85,22 @@ final class InputRequests {
         }
     }
 
-    private static void sendInput(Leader leader, List<PartitionData> partitions, Responder responder) {
+    private static void sendInput(
+            Leader leader, LogRequest.FetchInput request, List<PartitionData> partitions, Responder responder) {
         List<LogResponse.InputPartition> descriptions = new ArrayList<>(partitions.size());
         List<ByteBuf> payloads = new ArrayList<>(partitions.size());
+        List<LogRequest.InputPosition> ends = new ArrayList<>(partitions.size());
         for (PartitionData partition : partitions) {
+            ends.add(new LogRequest.InputPosition(
+                    partition.description.partition(), partition.nextOffset, partition.description.clockMs(), 0));
             descriptions.add(partition.description);
             payloads.add(partition.batches);
         }
+        responder.streams().recordEnds(request.streamId(), ends);
         responder.sendResponse(
-                new LogResponse.Input(responder.requestId(), descriptions, leader.findCommittedPosition()), payloads);
+                new LogResponse.Input(
+                        responder.requestId(), request.positions(), descriptions, leader.findCommittedPosition()),
+                payloads);
     }
 
     /** A deposed leader may lack what the reader has seen, so only a confirmed one calls an offset invalid. */
@@ -134,6 +141,7 @@ final class InputRequests {
             callback.accept(new PartitionData(
                     new LogResponse.InputPartition(
                             position.partition(), result.data().readableBytes(), clockMs, endOffset, List.of()),
+                    nextOffset,
                     result.data()));
         });
     }
@@ -198,6 +206,7 @@ final class InputRequests {
                             minReadClockMs,
                             endOffset,
                             passedEvents),
+                    nextOffset,
                     result.data()));
         });
     }

@@ -3,6 +3,7 @@ package dev.gangway.log.service;
 import dev.gangway.log.replication.Leader;
 import dev.gangway.log.storage.Buffers;
 import dev.gangway.protocol.control.TrafficMeter;
+import dev.gangway.protocol.log.FetchStreams;
 import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.runtime.Connection;
 import io.netty.buffer.ByteBuf;
@@ -11,7 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Sends the one response to a worker's request. */
-record Responder(ByteBufAllocator allocator, Connection connection, long requestId, TrafficMeter traffic) {
+record Responder(
+        ByteBufAllocator allocator, Connection connection, long requestId, TrafficMeter traffic, FetchStreams streams) {
     void sendResponse(LogResponse response) {
         connection.sendFrame(LogResponse.CODEC.encodeMessage(allocator, response));
     }

@@ -85,7 +85,7 @@ final class LogFormats {
                         .writeLong(fetch.topologyVersion())
                         .writeLong(fetch.minClockMs())
                         .writeLong(fetch.minReadClockMs())
-                        .writeLong(fetch.nextClockMs())
+                        .writeLong(fetch.streamId())
                         .writeBoolean(fetch.untilFirstRecord());
                 INPUT_POSITION.writeList(out, fetch.positions());
             },
@@ -129,9 +129,14 @@ final class LogFormats {
             });
 
     static final BinaryFormat<Input> INPUT = new BinaryFormat<>(
-            Input.class, (out, input) -> INPUT_PARTITION.writeList(writeHeader(out, input), input.partitions()), in -> {
+            Input.class,
+            (out, input) -> {
+                INPUT_POSITION.writeList(writeHeader(out, input), input.starts());
+                INPUT_PARTITION.writeList(out, input.partitions());
+            },
+            in -> {
                 LogPosition committed = new LogPosition(in.readLong(), in.readLong());
-                return new Input(in.readLong(), INPUT_PARTITION.readList(in), committed);
+                return new Input(in.readLong(), INPUT_POSITION.readList(in), INPUT_PARTITION.readList(in), committed);
             });
 
     static final BinaryFormat<Changelog> CHANGELOG = new BinaryFormat<>(

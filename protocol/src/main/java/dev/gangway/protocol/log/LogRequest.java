@@ -101,8 +101,7 @@ public sealed interface LogRequest {
      *
      * @param topologyVersion a node with an older topology answers {@code RETRY}
      * @param minReadClockMs the read clock, which waits for producers, must reach this too. At most {@code minClockMs}
-     * @param nextClockMs the probable {@code minClockMs} of the reader's next fetch, or 0. The leader commits that time even
-     *     if that fetch has not arrived by then
+     * @param streamId {@link FetchStreams#NO_STREAM}, or the stream whose last response this one continues
      * @param untilFirstRecord whether the leader also answers as soon as one of the partitions has an unread record
      */
     record FetchInput(
@@ -112,12 +111,27 @@ public sealed interface LogRequest {
             long topologyVersion,
             long minClockMs,
             long minReadClockMs,
-            long nextClockMs,
+            long streamId,
             boolean untilFirstRecord,
             List<InputPosition> positions)
             implements LogRequest {
         public FetchInput {
             positions = List.copyOf(positions);
+        }
+
+        /** The read clock may trail {@code clockMs} by as much as in this fetch. */
+        public FetchInput createCopy(
+                long newRequestId, long newStreamId, long clockMs, List<InputPosition> newPositions) {
+            return new FetchInput(
+                    newRequestId,
+                    shardId,
+                    topicId,
+                    topologyVersion,
+                    clockMs,
+                    minReadClockMs + (clockMs - minClockMs),
+                    newStreamId,
+                    untilFirstRecord,
+                    newPositions);
         }
     }
 
@@ -128,7 +142,12 @@ public sealed interface LogRequest {
      * @param clockMs the reader has seen the log events up to this time
      * @param maxBytes exceeded only by a single batch
      */
-    record InputPosition(int partition, long offset, long clockMs, int maxBytes) {}
+    record InputPosition(int partition, long offset, long clockMs, int maxBytes) {
+        /** Whether a response that starts here has everything that follows {@code other}, up to its end. */
+        public boolean isAtOrBefore(InputPosition other) {
+            return partition == other.partition && offset <= other.offset && clockMs <= other.clockMs;
+        }
+    }
 
     /**
      * Reads the batches of one changelog partition whose timestamp is above {@code afterTimestampMs}. Timestamps

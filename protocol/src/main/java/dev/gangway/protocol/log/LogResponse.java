@@ -38,12 +38,17 @@ public sealed interface LogResponse {
     /** The request's range at {@code rangeIndex} does not continue at its partition's durable {@code position}. */
     record Refusal(int rangeIndex, OutputPosition position) {}
 
-    /** The payload holds the record batches of each element of {@code partitions}, in the order of the request. */
-    record Input(long requestId, List<InputPartition> partitions, LogPosition committed) implements LogResponse {
-        public Input(long requestId, List<InputPartition> partitions) {
-            this(requestId, partitions, LogPosition.NONE);
-        }
-    }
+    /**
+     * The payload holds the record batches of each element of {@code partitions}, in the order of the request.
+     *
+     * @param starts the positions that were read, which in a {@linkplain FetchStreams stream} may follow the requested ones
+     */
+    record Input(
+            long requestId,
+            List<LogRequest.InputPosition> starts,
+            List<InputPartition> partitions,
+            LogPosition committed)
+            implements LogResponse {}
 
     /**
      * One partition's part of {@link Input}.

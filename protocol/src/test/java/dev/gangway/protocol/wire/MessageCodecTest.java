@@ -14,6 +14,7 @@ import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.protocol.log.LogEvent;
+import dev.gangway.protocol.log.LogPosition;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.protocol.log.OutputPosition;
@@ -60,7 +61,11 @@ final class MessageCodecTest {
                         new LogResponse.Appended(1, List.of(new LogResponse.Refusal(2, new OutputPosition(3, 4))))),
                 arguments(
                         LogResponse.CODEC,
-                        new LogResponse.Input(1, List.of(new LogResponse.InputPartition(2, 3, 4, 5, List.of(event))))),
+                        new LogResponse.Input(
+                                1,
+                                List.of(new LogRequest.InputPosition(2, 6, 7, 8)),
+                                List.of(new LogResponse.InputPartition(2, 3, 4, 5, List.of(event))),
+                                LogPosition.NONE)),
                 arguments(LogResponse.CODEC, new LogResponse.Changelog(1, true)),
                 arguments(LogResponse.CODEC, new LogResponse.Failure(1, LogResponse.Code.FENCED, "x".repeat(1000))),
                 arguments(

@@ -48,6 +48,7 @@ public final class LogClient {
     private String clusterId = "";
     private long topologyVersion = -1;
     private long nextRequestId;
+    private long lastStreamId;
 
     /** Receives any response but a {@code RETRY} failure. The payload is valid only during the call. */
     public interface Callback {
@@ -121,6 +122,10 @@ public final class LogClient {
     public void submitRequest(
             Object owner, int shardId, LongFunction<LogRequest> factory, ByteBuf payload, Callback callback) {
         submitRequest(owner, shardId, false, factory, payload, callback);
+    }
+
+    long createStreamId() {
+        return ++lastStreamId;
     }
 
     /** Whether the shard has a follower through which a request can reach its leader. */

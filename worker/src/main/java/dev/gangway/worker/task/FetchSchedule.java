@@ -1,6 +1,8 @@
 package dev.gangway.worker.task;
 
 import dev.gangway.protocol.job.Watermarks;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Chooses the times of the log's clock that a source's fetches from one shard wait for. Each distinct time costs the shard
@@ -18,6 +20,15 @@ final class FetchSchedule {
 
     private static final long USUAL_HOLD_MEMORY_MS = 1_000;
 
+    /** If more of the recent holds exceed the usual one, but by little, no tick predicts the barrier, so every step is one. */
+    private static final double MAX_LONG_HOLD_SHARE = 0.1;
+
+    private static final long MAX_LONG_HOLD_MS = 100;
+    private static final int HOLD_SAMPLE_COUNT = 64;
+
+    /** Covers a commit and a round trip on a loaded network. */
+    private static final long PREFETCH_MS = 50;
+
     private final long outOfOrdernessMs;
     private long usualHoldMs;
     private long usualHoldExpiryMs = Long.MIN_VALUE;
@@ -27,13 +38,12 @@ final class FetchSchedule {
     private long minWaitMs;
 
     private long previousHoldMs;
-    private long previousTickMs = Watermarks.MIN;
+    private double longHoldShare;
 
-    /** The arguments of {@link dev.gangway.protocol.log.LogRequest.FetchInput}. */
-    record Tick(long clockMs, long minReadClockMs, long nextClockMs) {
-        /** A fetch that announces no further one. */
+    /** See {@link dev.gangway.protocol.log.LogRequest.FetchInput}. {@code laterTicksMs} will probably follow. */
+    record Tick(long clockMs, long minReadClockMs, List<Long> laterTicksMs) {
         static Tick createSingle(long clockMs) {
-            return new Tick(clockMs, Watermarks.MIN, 0);
+            return new Tick(clockMs, Watermarks.MIN, List.of());
         }
     }
 
@@ -42,33 +52,46 @@ final class FetchSchedule {
     }
 
     /**
-     * Returns the tick for a source that has {@code watermark} at the log's {@code clockMs} and {@code readClockMs}. While
+     * Returns the tick for a source that has {@code watermark} at {@code readClockMs}, after a response for {@code lastTickMs}. While
      * producers hold the watermark anyway, the read clock may trail the tick by as much.
      */
-    Tick chooseTick(long clockMs, long readClockMs, long watermark, int barrierIntervalMs, boolean isJobIdle) {
-        int tickIntervalMs =
-                !isJobIdle && barrierIntervalMs % MAX_TICK_INTERVAL_MS == 0 ? MAX_TICK_INTERVAL_MS : barrierIntervalMs;
-        minWaitMs = watermark > previousWatermark
-                ? 1
-                : Math.min(2 * minWaitMs + 1, tickIntervalMs - Watermarks.STEP_MS + 1);
-        previousWatermark = watermark;
-        long reachedMs = clockMs >= previousTickMs ? Math.max(readClockMs, previousTickMs) : readClockMs;
+    Tick chooseTick(long lastTickMs, long readClockMs, long watermark, int barrierIntervalMs, boolean isJobIdle) {
+        long reachedMs = Math.max(readClockMs, lastTickMs);
         boolean isHeld = watermark < readClockMs - outOfOrdernessMs;
         long holdMs = Watermarks.roundUpToStep((isHeld ? reachedMs : readClockMs) - outOfOrdernessMs - watermark);
-        if (Math.min(holdMs, MAX_USUAL_HOLD_MS) >= usualHoldMs || reachedMs > usualHoldExpiryMs) {
-            usualHoldMs = Math.min(holdMs, MAX_USUAL_HOLD_MS);
-            usualHoldExpiryMs = reachedMs + USUAL_HOLD_MEMORY_MS;
-        }
+        recordHold(holdMs, reachedMs);
+        int intervalMs = isJobIdle ? barrierIntervalMs : findTickIntervalMs(barrierIntervalMs);
+        minWaitMs =
+                watermark > previousWatermark ? 1 : Math.min(2 * minWaitMs + 1, intervalMs - Watermarks.STEP_MS + 1);
+        previousWatermark = watermark;
         long tickMs = Math.max(
-                findTickMs(reachedMs, outOfOrdernessMs + Math.max(holdMs, usualHoldMs), tickIntervalMs),
+                findTickMs(reachedMs, outOfOrdernessMs + Math.max(holdMs, usualHoldMs), intervalMs),
                 Watermarks.roundUpToStep(reachedMs + minWaitMs - outOfOrdernessMs) + outOfOrdernessMs);
-        long lastingHoldMs = Math.max(Math.min(holdMs, previousHoldMs), usualHoldMs);
+        long laterPhaseMs = outOfOrdernessMs + Math.max(Math.min(holdMs, previousHoldMs), usualHoldMs);
         previousHoldMs = holdMs;
-        previousTickMs = tickMs;
-        return new Tick(
-                tickMs,
-                tickMs - Math.max(0, usualHoldMs),
-                isJobIdle ? 0 : findTickMs(tickMs, outOfOrdernessMs + lastingHoldMs, tickIntervalMs));
+        List<Long> laterTicksMs = new ArrayList<>();
+        for (long laterMs = findTickMs(tickMs, laterPhaseMs, intervalMs);
+                !isJobIdle && (laterTicksMs.isEmpty() || laterMs <= tickMs + PREFETCH_MS);
+                laterMs += intervalMs) {
+            laterTicksMs.add(laterMs);
+        }
+        return new Tick(tickMs, tickMs - Math.max(0, usualHoldMs), laterTicksMs);
+    }
+
+    private void recordHold(long holdMs, long clockMs) {
+        if (Math.min(holdMs, MAX_USUAL_HOLD_MS) >= usualHoldMs || clockMs > usualHoldExpiryMs) {
+            usualHoldMs = Math.min(holdMs, MAX_USUAL_HOLD_MS);
+            usualHoldExpiryMs = clockMs + USUAL_HOLD_MEMORY_MS;
+        }
+        boolean isLong = holdMs > MAX_USUAL_HOLD_MS && holdMs <= MAX_LONG_HOLD_MS;
+        longHoldShare += ((isLong ? 1 : 0) - longHoldShare) / HOLD_SAMPLE_COUNT;
+    }
+
+    private int findTickIntervalMs(int barrierIntervalMs) {
+        if (barrierIntervalMs == MAX_TICK_INTERVAL_MS && longHoldShare > MAX_LONG_HOLD_SHARE) {
+            return Watermarks.STEP_MS;
+        }
+        return barrierIntervalMs % MAX_TICK_INTERVAL_MS == 0 ? MAX_TICK_INTERVAL_MS : barrierIntervalMs;
     }
 
     private static long findTickMs(long afterMs, long phaseMs, int intervalMs) {

@@ -27,8 +27,12 @@ final class SourcePacer {
     private final InputHistogram histogram;
     private final long epochBytes;
 
-    /** One request, with the cursor of each position. It {@code hasBacklog} if it is known to return records. */
-    record FetchPlan(List<PartitionCursor> cursors, List<LogRequest.InputPosition> positions, boolean hasBacklog) {}
+    /** One request, with the cursor of each position. It {@code hasBacklog} if it is known to return records, and {@code scansAll} if it has exactly the scan of each partition. */
+    record FetchPlan(
+            List<PartitionCursor> cursors,
+            List<LogRequest.InputPosition> positions,
+            boolean hasBacklog,
+            boolean scansAll) {}
 
     SourcePacer(List<InputPartition> partitions, InputHistogram histogram, long epochBytes) {
         this.partitions = partitions;
@@ -72,7 +76,11 @@ final class SourcePacer {
             cursors.add(reader);
             positions.add(createPosition(reader, Math.min(maxBytes, reader.getRemainingBytes())));
         }
-        return new FetchPlan(cursors, positions, hasBacklog || !rangeReaders.isEmpty());
+        return new FetchPlan(
+                cursors,
+                positions,
+                hasBacklog || !rangeReaders.isEmpty(),
+                rangeReaders.isEmpty() && cursors.size() == candidates.size());
     }
 
     private static LogRequest.InputPosition createPosition(PartitionCursor cursor, long maxBytes) {

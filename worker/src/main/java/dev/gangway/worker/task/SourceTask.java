@@ -11,12 +11,14 @@ import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.log.FetchStreams;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.protocol.registry.WriterSchema;
-import dev.gangway.worker.log.HedgedReader;
+import dev.gangway.worker.log.FetchPipeline;
 import dev.gangway.worker.log.LogClient;
 import dev.gangway.worker.log.SeenPositions;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -27,13 +29,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a member's input partitions and pushes their records into shuffle round 0.
  *
- * <p>It keeps one request at each shard. Without a backlog, the log answers it at the time that the {@link FetchSchedule}
+ * <p>It has one read for each shard. Without a backlog, the log answers it at the time that the {@link FetchSchedule}
  * chooses. So input arrives as it commits, and a barrier waits for no request and no coordinator.
  * In an idle job, the log also answers at the first record, and the coordinator then ends all members' long requests.
  */
@@ -349,7 +350,7 @@ final class SourceTask {
 
     private void cancelRequests() {
         log.cancelRequests(this);
-        fetchers.forEach(fetcher -> fetcher.reads.cancelRead());
+        fetchers.forEach(fetcher -> fetcher.pipeline.cancelReads());
     }
 
     private void sendBarrier() {
@@ -385,10 +386,10 @@ final class SourceTask {
         return backpressured;
     }
 
-    /** The partitions of one input shard, with at most one request in flight. */
+    /** The partitions of one input shard, with at most one read at a time. */
     private final class ShardFetcher {
         final int shardId;
-        final HedgedReader reads;
+        final FetchPipeline pipeline;
         final Map<Integer, InputPartition> partitionsByIndex = new TreeMap<>();
         final FetchSchedule schedule =
                 new FetchSchedule(deployment.spec().source().maxOutOfOrdernessMs());
@@ -400,10 +401,11 @@ final class SourceTask {
 
         TraceEvents.InputRead inputEvent = new TraceEvents.InputRead();
         long progressNs;
+        long lastTickMs = Watermarks.MIN;
 
         ShardFetcher(int shardId) {
             this.shardId = shardId;
-            reads = new HedgedReader(log, context.getServices().loop(), SourceTask.this, shardId);
+            pipeline = new FetchPipeline(log, context.getServices().loop(), SourceTask.this);
         }
 
         void openPartitions(List<Integer> indexes) {
@@ -423,7 +425,10 @@ final class SourceTask {
             int[] indexArray = indexes.stream().mapToInt(Integer::intValue).toArray();
             long startFromMs = deployment.bounds().readFromMs();
             unopenedShardCount++;
-            submitRequest(
+            startRequest();
+            log.submitRequest(
+                    SourceTask.this,
+                    shardId,
                     requestId -> new LogRequest.ResolveOffsets(
                             requestId,
                             shardId,
@@ -431,8 +436,8 @@ final class SourceTask {
                             deployment.topologyVersion(),
                             indexArray,
                             startFromMs),
-                    false,
-                    (response, payload) -> {
+                    Unpooled.EMPTY_BUFFER,
+                    (response, payload) -> handleResponse(response, () -> {
                         LogResponse.Offsets offsets = (LogResponse.Offsets) response;
                         for (int i = 0; i < indexArray.length; i++) {
                             addPartition(startReader(indexArray[i], offsets.offsets()[i], offsets.endOffsets()[i]));
@@ -442,7 +447,7 @@ final class SourceTask {
                         }
                         unopenedShardCount--;
                         finishRequest();
-                    });
+                    }));
         }
 
         void sendFetch() {
@@ -460,23 +465,27 @@ final class SourceTask {
                         ? FetchSchedule.Tick.createSingle(readsOutput ? inputWatermark : Watermarks.MIN)
                         : chooseTick(plan);
                 boolean hasEventTime = deployment.spec().source().eventTimeField() != null;
-                boolean untilFirstRecord = barriers.isJobIdle();
-                submitRequest(
-                        requestId -> new LogRequest.FetchInput(
-                                requestId,
-                                shardId,
-                                deployment.inputTopicId(),
-                                deployment.topologyVersion(),
-                                tick.clockMs(),
-                                hasEventTime ? tick.minReadClockMs() : Watermarks.MIN,
-                                tick.nextClockMs(),
-                                untilFirstRecord,
-                                plan.positions()),
-                        tick.nextClockMs() > 0,
-                        (response, payload) -> {
-                            inputEvent = BarrierStopwatch.startInput(shardId, tick.clockMs());
+                var fetch = new LogRequest.FetchInput(
+                        0,
+                        shardId,
+                        deployment.inputTopicId(),
+                        deployment.topologyVersion(),
+                        tick.clockMs(),
+                        hasEventTime ? tick.minReadClockMs() : Watermarks.MIN,
+                        FetchStreams.NO_STREAM,
+                        barriers.isJobIdle(),
+                        plan.positions());
+                boolean isSequential = plan.scansAll() && !readsOutput && !barriers.isJobIdle();
+                startRequest();
+                pipeline.submitRead(new FetchPipeline.Read(
+                        fetch,
+                        isSequential,
+                        tick.laterTicksMs(),
+                        (response, payload, tickMs) -> handleResponse(response, () -> {
+                            lastTickMs = tickMs;
+                            inputEvent = BarrierStopwatch.startInput(shardId, tickMs);
                             readInput(new FetchedInput((LogResponse.Input) response, payload, plan.cursors()));
-                        });
+                        })));
             }
         }
 
@@ -495,7 +504,12 @@ final class SourceTask {
                 clockMs = Math.min(clockMs, cursor.getClockMs());
                 readClockMs = Math.min(readClockMs, cursor.getReadClockMs());
             }
-            return schedule.chooseTick(clockMs, readClockMs, watermark, barriers.getIntervalMs(), barriers.isJobIdle());
+            return schedule.chooseTick(
+                    clockMs >= lastTickMs ? lastTickMs : Watermarks.MIN,
+                    readClockMs,
+                    watermark,
+                    barriers.getIntervalMs(),
+                    barriers.isJobIdle());
         }
 
         private void addPartition(PartitionReader reader) {
@@ -538,19 +552,20 @@ final class SourceTask {
             return false;
         }
 
-        private void submitRequest(LongFunction<LogRequest> factory, boolean isPeriodic, LogClient.Callback callback) {
+        private void startRequest() {
             fetching = true;
             decoding = false;
             progressNs = context.getServices().loop().getNanoTime();
-            reads.submitRead(factory, isPeriodic, (response, payload) -> {
-                if (response instanceof LogResponse.Failure failure) {
-                    context.failPermanently("the log no longer has input of topic="
-                            + deployment.spec().source().topic() + " that the job needs: " + failure.detail());
-                } else {
-                    seenPositions.recordResponse(shardId, response);
-                    context.getServices().loop().runInline(() -> callback.onResponse(response, payload));
-                }
-            });
+        }
+
+        private void handleResponse(LogResponse response, Runnable onSuccess) {
+            if (response instanceof LogResponse.Failure failure) {
+                context.failPermanently("the log no longer has input of topic="
+                        + deployment.spec().source().topic() + " that the job needs: " + failure.detail());
+            } else {
+                seenPositions.recordResponse(shardId, response);
+                context.getServices().loop().runInline(onSuccess);
+            }
         }
 
         private void finishRequest() {

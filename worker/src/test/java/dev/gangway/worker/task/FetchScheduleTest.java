@@ -50,9 +50,9 @@ class FetchScheduleTest {
     @Test
     void announcesTheUsualTickAfterOneLongHoldAndTheShiftedOneAfterTwo() {
         listTicksMs(20, 15);
-        assertThat(chooseTick(22, 20)).isEqualTo(new FetchSchedule.Tick(1_080, 1_060, 1_090));
+        assertThat(chooseTick(22, 20)).isEqualTo(new FetchSchedule.Tick(1_080, 1_060, List.of(1_090L, 1_110L, 1_130L)));
         clockMs = 1_080;
-        assertThat(chooseTick(22, 20)).isEqualTo(new FetchSchedule.Tick(1_100, 1_080, 1_120));
+        assertThat(chooseTick(22, 20)).isEqualTo(new FetchSchedule.Tick(1_100, 1_080, List.of(1_120L, 1_140L)));
     }
 
     @Test
@@ -67,6 +67,19 @@ class FetchScheduleTest {
         }
         FetchSchedule.Tick tick = chooseTick(0, 20);
         assertThat(tick.minReadClockMs()).isEqualTo(tick.clockMs());
+    }
+
+    @Test
+    void everyStepIsATickWhileLongHoldsAreFrequent() {
+        for (int index = 0; index < 20; index++) {
+            listTicksMs(20, 25, 15);
+        }
+        assertThat(chooseTick(15, 20).laterTicksMs())
+                .containsExactly(clockMs + 20, clockMs + 30, clockMs + 40, clockMs + 50, clockMs + 60);
+        for (int index = 0; index < 100; index++) {
+            listTicksMs(20, 15);
+        }
+        assertThat(chooseTick(15, 20).laterTicksMs()).containsExactly(clockMs + 40, clockMs + 60);
     }
 
     @Test

@@ -9,6 +9,7 @@ import dev.gangway.operators.source.SourceOperator;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.protocol.log.LogEvent;
+import dev.gangway.protocol.log.LogPosition;
 import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.ByteBuf;
@@ -74,7 +75,8 @@ final class FetchedInputTest {
             readers.add(operator.startReader(index, 0, 0));
             descriptions.add(writePartition(payload, index));
         }
-        FetchedInput input = new FetchedInput(new LogResponse.Input(1, descriptions), payload, List.copyOf(readers));
+        FetchedInput input = new FetchedInput(
+                new LogResponse.Input(1, List.of(), descriptions, LogPosition.NONE), payload, List.copyOf(readers));
         payload.release();
         int sliceCount = 1;
         List<Long> clocksMs = new ArrayList<>();

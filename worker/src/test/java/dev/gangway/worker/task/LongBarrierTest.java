@@ -12,6 +12,7 @@ import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.log.LogPosition;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.runtime.Connection;
@@ -175,6 +176,7 @@ final class LongBarrierTest {
     private static void sendGap(LogRequest.FetchInput fetch, Connection connection, long endMs) {
         long offset = fetch.positions().get(0).offset();
         var partition = new LogResponse.InputPartition(0, 0, endMs + 2 * SLIDE_MS, offset, List.of());
-        connection.sendFrame(encodeResponse(new LogResponse.Input(fetch.requestId(), List.of(partition))));
+        connection.sendFrame(encodeResponse(
+                new LogResponse.Input(fetch.requestId(), fetch.positions(), List.of(partition), LogPosition.NONE)));
     }
 }

@@ -13,6 +13,7 @@ import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.log.LogPosition;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.protocol.log.RecordBatches;
@@ -169,7 +170,8 @@ final class MemberFixture {
         }
         var partition = new LogResponse.InputPartition(
                 0, batches.readableBytes(), clockMs + FETCH_MS - 1, (long) BACKLOG_MS * RECORDS_PER_MS, List.of());
-        connection.sendFrame(encodeResponse(new LogResponse.Input(fetch.requestId(), List.of(partition)))
+        connection.sendFrame(encodeResponse(new LogResponse.Input(
+                        fetch.requestId(), fetch.positions(), List.of(partition), LogPosition.NONE))
                 .writeBytes(batches));
     }
 

@@ -7,6 +7,7 @@ import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.log.LogPosition;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.runtime.Address;
@@ -86,7 +87,10 @@ final class PipelinedShuffleTest {
         LogResponse.InputPartition partition =
                 new LogResponse.InputPartition(0, batches.readableBytes(), timeMs, 1, List.of());
         return LogResponse.CODEC
-                .encodeMessage(allocator, new LogResponse.Input(request.requestId(), List.of(partition)))
+                .encodeMessage(
+                        allocator,
+                        new LogResponse.Input(
+                                request.requestId(), fetch.positions(), List.of(partition), LogPosition.NONE))
                 .writeBytes(batches);
     }
 }

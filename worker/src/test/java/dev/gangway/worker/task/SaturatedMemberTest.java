@@ -12,7 +12,9 @@ import dev.gangway.runtime.Connection;
 import dev.gangway.simulatedruntime.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** One member drains a backlog into a log that answers appends slowly, so a barrier always waits for it. */
@@ -43,8 +45,10 @@ final class SaturatedMemberTest {
     @Test
     void rowsOfABacklogLeaveBeforeTheRestOfTheirResponseIsDecoded() {
         List<Long> rowLagsMs = new ArrayList<>();
+        Set<Long> fetchedOffsets = new HashSet<>();
         fixture.startLog((request, connection) -> {
-            if (request instanceof LogRequest.FetchInput fetch) {
+            if (request instanceof LogRequest.FetchInput fetch
+                    && fetchedOffsets.add(fetch.positions().get(0).offset())) {
                 rowLagsMs.add(fetch.positions().get(0).clockMs() - rowTime);
             }
             answerRequest(request, connection);
