@@ -12,20 +12,32 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The table is direct-mapped. Invariant: no key of a slot has had an answer above the slot's {@code floors} element,
  * except the key that the slot stores. Slots follow the hash bits of the key groups, so one key group's progress holds up no other.
+ *
+ * <p>An entry is its key followed by its results. Only an entry above {@link #INLINE_BYTES} has an array of its own, since each stored
+ * reference adds a dirty card to the next collection. See journal/decisions/lookups.md.
  */
 final class RecentAnswers {
+    private static final int INLINE_BYTES = 48;
+
     private final long[] windowEnds;
     private final long[] floors;
-    private final byte[] @Nullable [] keys;
-    private final byte[] @Nullable [] results;
+
+    /** 0 for an empty slot; an encoded key is never empty. */
+    private final int[] keyLengths;
+
+    private final int[] entryLengths;
+    private final byte[] inlineEntries;
+    private final byte[] @Nullable [] largeEntries;
     private long maxWindowEnd;
 
     /** No answer will be below {@code minWindowEnd}. */
     RecentAnswers(int slotCount, long minWindowEnd) {
         windowEnds = new long[slotCount];
         floors = new long[slotCount];
-        keys = new byte[slotCount][];
-        results = new byte[slotCount][];
+        keyLengths = new int[slotCount];
+        entryLengths = new int[slotCount];
+        inlineEntries = new byte[slotCount * INLINE_BYTES];
+        largeEntries = new byte[slotCount][];
         Arrays.fill(windowEnds, minWindowEnd);
         Arrays.fill(floors, minWindowEnd);
         maxWindowEnd = minWindowEnd;
@@ -41,7 +53,9 @@ final class RecentAnswers {
      */
     boolean admitAnswer(Lookup lookup) {
         int slot = Key.computeKeyGroup(lookup.keyHash, floors.length);
-        boolean isStored = Arrays.equals(keys[slot], lookup.key);
+        byte[] array = getArray(slot);
+        int offset = getOffset(slot);
+        boolean isStored = Arrays.equals(array, offset, offset + keyLengths[slot], lookup.key, 0, lookup.key.length);
         if (!isStored && lookup.windowEnd < floors[slot]) {
             lookup.minWindowEnd = floors[slot];
             return false;
@@ -49,24 +63,34 @@ final class RecentAnswers {
         if (lookup.windowEnd >= windowEnds[slot]) {
             floors[slot] = isStored ? floors[slot] : windowEnds[slot];
             windowEnds[slot] = lookup.windowEnd;
-            keys[slot] = copyInto(keys[slot], lookup.key);
-            results[slot] = copyInto(results[slot], requireNonNull(lookup.results));
+            storeEntry(slot, lookup.key, requireNonNull(lookup.results));
             maxWindowEnd = Math.max(maxWindowEnd, lookup.windowEnd);
         } else if (isStored) {
             lookup.windowEnd = windowEnds[slot];
-            lookup.results = requireNonNull(results[slot]).clone();
+            lookup.results = Arrays.copyOfRange(array, offset + keyLengths[slot], offset + entryLengths[slot]);
         } else {
             floors[slot] = lookup.windowEnd;
         }
         return true;
     }
 
-    /** Reuses {@code target}, since each new array in the table would lengthen the next collection. */
-    private static byte[] copyInto(byte @Nullable [] target, byte[] source) {
-        if (target == null || target.length != source.length) {
-            return source.clone();
+    private void storeEntry(int slot, byte[] key, byte[] results) {
+        int length = key.length + results.length;
+        byte[] largeEntry = largeEntries[slot];
+        if (length > INLINE_BYTES && (largeEntry == null || largeEntry.length < length)) {
+            largeEntries[slot] = new byte[length];
         }
-        System.arraycopy(source, 0, target, 0, source.length);
-        return target;
+        keyLengths[slot] = key.length;
+        entryLengths[slot] = length;
+        System.arraycopy(key, 0, getArray(slot), getOffset(slot), key.length);
+        System.arraycopy(results, 0, getArray(slot), getOffset(slot) + key.length, results.length);
+    }
+
+    private byte[] getArray(int slot) {
+        return entryLengths[slot] > INLINE_BYTES ? requireNonNull(largeEntries[slot]) : inlineEntries;
+    }
+
+    private int getOffset(int slot) {
+        return entryLengths[slot] > INLINE_BYTES ? 0 : slot * INLINE_BYTES;
     }
 }

@@ -47,7 +47,8 @@ class RecentAnswersTest {
         lookup.key = new byte[] {(byte) key};
         lookup.keyHash = new Key().setLong(key).computeHash();
         lookup.windowEnd = windowEnd;
-        lookup.results = (key + " at " + windowEnd).getBytes(UTF_8);
+        // Each slot gets inline and large entries, of several lengths.
+        lookup.results = (key + " at " + windowEnd).repeat(Math.floorMod(windowEnd, 11)).getBytes(UTF_8);
         return lookup;
     }
 }
