@@ -116,7 +116,7 @@ public final class LookupResponder {
                         .writeReply(frames.computeIfAbsent(waiting.connection, unused -> createFrame(false)));
             }
         });
-        frames.forEach(Connection::sendFrame);
+        frames.forEach(Connection::sendFrameNow);
     }
 
     static boolean hasReached(long windowEnd, long minWindowEnd) {
@@ -134,7 +134,8 @@ public final class LookupResponder {
             for (Query query : batch.queries) {
                 answerQuery(batch.connection, query, nowNs).writeReply(frame);
             }
-            batch.connection.sendFrame(frame);
+            // A write at the end of the task could wait for a quantum that the same poll has scheduled.
+            batch.connection.sendFrameNow(frame);
         }
         if (!batches.isEmpty()) {
             environment.loop().scheduleTask(-creditNs * TIME_SHARE_DIVISOR, this::answerBatches);

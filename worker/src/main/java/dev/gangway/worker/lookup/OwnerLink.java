@@ -120,7 +120,7 @@ final class OwnerLink implements Connection.Listener {
             if (inFlightCount++ == 0) {
                 waitStartNs = environment.loop().getNanoTime();
             }
-            connection.sendFrame(frame);
+            connection.sendFrameNow(frame);
         }
     }
 
