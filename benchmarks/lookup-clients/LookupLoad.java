@@ -27,6 +27,7 @@ import org.HdrHistogram.Histogram;
  */
 public final class LookupLoad {
     private static final int CONNECTIONS_PER_THREAD = 16;
+    private static final int CLIENT_WARM_UP_SECONDS = 3;
     private static final int FLOOD_DEPTH = 1_000;
     private static final int FLOOD_MGET_KEYS = 100;
 
@@ -43,7 +44,15 @@ public final class LookupLoad {
             warmUps.add(new Schedule(threadRate, Integer.parseInt(arguments[3])));
             schedules.add(new Schedule(threadRate, phaseSeconds));
         }
-        runPhase("warm-up", threads, threadCount, index -> () -> new Client(gangwayServers, index).runSchedule(warmUps.get(index)));
+        if (!arguments[1].isEmpty()) {
+            // The next phase then times only the workers' cold code, and not this program's.
+            runPhase("client-warm-up", threads, threadCount, index -> () -> {
+                Schedule schedule = new Schedule(threadRate, CLIENT_WARM_UP_SECONDS);
+                new Client(valkeyServers, index).storeAnswers(schedule);
+                return new Client(valkeyServers, index).runSchedule(schedule);
+            });
+        }
+        runPhase("first-lookups", threads, threadCount, index -> () -> new Client(gangwayServers, index).runSchedule(warmUps.get(index)));
         runPhase("gangway", threads, threadCount, index -> () -> new Client(gangwayServers, index).runSchedule(schedules.get(index)));
         try (PrintWriter answers = new PrintWriter(arguments[6], US_ASCII)) {
             schedules.forEach(schedule -> schedule.writeAnswers(answers));

@@ -7,7 +7,6 @@ import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.EventLoop;
-import dev.gangway.runtime.Network;
 import dev.gangway.runtime.inmemory.InMemoryNetwork;
 import dev.gangway.shuffle.Cells;
 import dev.gangway.shuffle.ShuffleTransport;
@@ -33,6 +32,9 @@ public final class SampleWarmUp {
     /** A run's state is at most an eighth of each member's limit. */
     private static final long MAX_MEMBER_MEMORY_BYTES = 128 << 20;
 
+    /** Enough for C1. C2 would specialize the handlers to the warm-up's channel, and real clients would deoptimize them. */
+    private static final int MAX_LOOKUP_COUNT = 3_000;
+
     private static final int AWAITED_DURATION_DIVISOR = 4;
 
     /** Any member of a large group may become a relay in a restart. */
@@ -52,6 +54,7 @@ public final class SampleWarmUp {
     private @Nullable WarmUpRun run;
     private long deadlineNs;
     private long recordCount;
+    private long lookupAnswerCount;
     private boolean hasRealJob;
     private volatile boolean stopped;
 
@@ -104,6 +107,11 @@ public final class SampleWarmUp {
         return completion;
     }
 
+    /** Of the finished runs. Call it on the loop. */
+    long getLookupAnswerCount() {
+        return lookupAnswerCount;
+    }
+
     public boolean isStopped() {
         return stopped;
     }
@@ -119,27 +127,32 @@ public final class SampleWarmUp {
     }
 
     private void startNextRun() {
+        lookupAnswerCount += run == null ? 0 : run.countLookupAnswers();
         run = null;
         long remainingNs = deadlineNs - loop.getNanoTime();
         if (!stopped && remainingNs > 0) {
             Deployment deployment = SampleJobs.createDeployment(
                     job, new Deployment.CommittedEpoch(0, 0, Watermarks.MIN, List.of(), List.of()));
-            run = new WarmUpRun(createServices(deployment), deployment, remainingNs, runRecordCount -> {
-                recordCount += runRecordCount;
-                startNextRun();
-            });
+            Environment environment = new Environment(loop, new InMemoryNetwork(loop, allocator));
+            run = new WarmUpRun(
+                    environment, MAX_LOOKUP_COUNT - lookupAnswerCount, createServices(environment, deployment), deployment, remainingNs, runRecordCount -> {
+                        recordCount += runRecordCount;
+                        startNextRun();
+                    });
         } else if (stopped || hasRealJob) {
             stopped = true;
             completion.complete(recordCount);
         }
     }
 
-    private List<LoopServices> createServices(Deployment deployment) {
-        Network network = new InMemoryNetwork(loop, allocator);
-        Environment environment = new Environment(loop, network);
+    private List<LoopServices> createServices(Environment environment, Deployment deployment) {
         SampleInput input = new SampleInput(job, loop.getRandom().nextLong(), loop.getCurrentTimeMs());
         SampleOutput output = new SampleOutput();
-        network.listen(SampleJobs.LOG_ADDRESS, connection -> new SampleLog(loop, connection, allocator, input, output));
+        environment
+                .network()
+                .listen(
+                        SampleJobs.LOG_ADDRESS,
+                        connection -> new SampleLog(loop, connection, allocator, input, output));
         long memberBytes = Math.min(memoryLimitBytes / deployment.members().size(), MAX_MEMBER_MEMORY_BYTES);
         return deployment.members().stream()
                 .map(member -> {

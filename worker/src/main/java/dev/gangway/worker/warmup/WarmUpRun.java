@@ -7,7 +7,10 @@ import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.EventLoop;
+import dev.gangway.worker.lookup.LookupFrames;
+import dev.gangway.worker.lookup.LookupResponder;
 import dev.gangway.worker.state.KeyGroupStore;
 import dev.gangway.worker.state.VersionedKeyGroup;
 import dev.gangway.worker.task.GroupMember;
@@ -35,6 +38,7 @@ final class WarmUpRun {
     private final EventLoop loop;
     private final List<Member> members = new ArrayList<>();
     private final JobSpec job;
+    private final SampleLookups lookups;
     private final Map<Integer, SourceCheckpoint> checkpointsByPartition = new TreeMap<>();
     private final List<EmitPosition> emitPositions = new ArrayList<>();
     private final LongConsumer completionListener;
@@ -53,15 +57,26 @@ final class WarmUpRun {
         }
     }
 
-    /** Starts the run. {@code memberServices} has one element for each member of {@code deployment}. */
+    /** Starts the run. {@code memberServices} has one element for each member of {@code deployment}. The run sends at most {@code lookupCount} lookups. */
     WarmUpRun(
-            List<LoopServices> memberServices, Deployment deployment, long timeoutNs, LongConsumer completionListener) {
+            Environment environment,
+            long lookupCount,
+            List<LoopServices> memberServices,
+            Deployment deployment,
+            long timeoutNs,
+            LongConsumer completionListener) {
         this.completionListener = completionListener;
-        loop = memberServices.get(0).loop();
+        loop = environment.loop();
+        lookups = new SampleLookups(environment, lookupCount);
         job = deployment.spec();
         watermark = deployment.base().watermark();
         for (LoopServices services : memberServices) {
-            members.add(prepareMember(services, new KeyGroupStore(services.memory()), deployment, members.size()));
+            KeyGroupStore state = new KeyGroupStore(services.memory());
+            members.add(prepareMember(services, state, deployment, members.size()));
+            LookupResponder responder =
+                    new LookupResponder(environment, (jobId, id) -> finished ? null : state.findKeyGroup(id), () -> {});
+            services.transport().addProtocol(LookupFrames.PROTOCOL_ID, responder::acceptConnection);
+            services.scheduler().setQuantumListener(responder::answerWaitingQueries);
         }
         timeoutTimer = loop.scheduleTask(timeoutNs, this::finishRun);
         startAttempt(deployment);
@@ -78,6 +93,7 @@ final class WarmUpRun {
         attempt = deployment.attempt();
         durableWatermark = watermark;
         members.forEach(member -> member.tasks().start());
+        lookups.updateRoutes(deployment);
         prepareNextEpoch();
     }
 
@@ -108,10 +124,15 @@ final class WarmUpRun {
                         .sum();
     }
 
+    long countLookupAnswers() {
+        return lookups.getAnswerCount();
+    }
+
     void finishRun() {
         if (!finished) {
             finished = true;
             timeoutTimer.cancel();
+            lookups.close();
             for (Member member : members) {
                 member.tasks().close();
                 member.state().close();
@@ -157,5 +178,6 @@ final class WarmUpRun {
         durableWatermark = Watermarks.MAX;
         pendingReportCount = members.size();
         members.forEach(member -> member.tasks().prepareEpoch(request));
+        lookups.sendRequests();
     }
 }

@@ -45,6 +45,7 @@ class SampleWarmUpTest {
 
         assertThat(warmUp.getCompletion()).isCompletedWithValueMatching(count -> count > 10_000);
         assertThat(warmUp.isStopped()).isTrue();
+        assertThat(warmUp.getLookupAnswerCount() > 100).isEqualTo(!job.windows().isEmpty());
         assertThat(allocator.metric().usedDirectMemory()).isZero();
     }
 

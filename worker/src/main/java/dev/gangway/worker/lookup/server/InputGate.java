@@ -80,7 +80,7 @@ final class InputGate extends ChannelDuplexHandler {
     /** Netty would close a connection whose input has ended, and drop its pending responses. */
     @Override
     public void read(ChannelHandlerContext context) {
-        if (!((DuplexChannel) context.channel()).isInputShutdown()) {
+        if (!(context.channel() instanceof DuplexChannel socket && socket.isInputShutdown())) {
             context.read();
         }
     }

@@ -14,6 +14,7 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -52,7 +53,6 @@ public final class LookupServer {
     private static final int MAX_HTTP_START_BYTES = 10;
 
     private final LookupRouter router;
-    private final Address listenAddress;
     private final @Nullable SslContext sslContext;
     private final ConnectionBudget budget = new ConnectionBudget(MAX_BUFFERED_BYTES);
     private final Transport transport = Transport.selectAvailable();
@@ -60,10 +60,9 @@ public final class LookupServer {
     private int connectionCount;
 
     /** {@code router} runs on an event loop of a {@link NettyRuntime}. With {@code credentials}, clients need a certificate. */
-    public LookupServer(LookupRouter router, Address listenAddress, @Nullable TlsCredentials credentials) {
+    public LookupServer(LookupRouter router, @Nullable TlsCredentials credentials) {
         this.router = router;
         inputQueue = new InputGate.Queue(router);
-        this.listenAddress = listenAddress;
         sslContext = credentials == null ? null : credentials.createListenerContext(credentials.getTrustManager());
     }
 
@@ -72,7 +71,7 @@ public final class LookupServer {
      *
      * @throws UncheckedIOException if the address is unusable
      */
-    public void start() {
+    public void start(Address listenAddress) {
         IoEventLoop thread = NettyRuntime.getThread(router.getLoop());
         // Without any timer, a Netty thread wakes every second.
         thread.scheduleAtFixedRate(() -> {}, 1, 1, TimeUnit.DAYS);
@@ -108,6 +107,11 @@ public final class LookupServer {
             return;
         }
         transport.configureSocket(channel.config());
+        serveChannel(channel);
+    }
+
+    /** The handlers of {@code channel} must run on the router's thread. */
+    public void serveChannel(Channel channel) {
         if (sslContext != null) {
             channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
         }
