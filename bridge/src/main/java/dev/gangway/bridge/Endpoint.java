@@ -42,6 +42,10 @@ import org.jspecify.annotations.Nullable;
 /** One side of a bridge: a topic, and the clients of its cluster. */
 public final class Endpoint implements AutoCloseable {
     static final int MAX_POLL_RECORDS = 20_000;
+
+    /** Each thread holds up to two responses of each broker. */
+    private static final int MAX_FETCH_BYTES = 8 << 20;
+
     private static final int SEARCH_FETCH_WAIT_MS = 10;
 
     private final String clusterName;
@@ -112,6 +116,7 @@ public final class Endpoint implements AutoCloseable {
         Map<String, Object> consumerConfig = copyConfig();
         consumerConfig.remove(ConsumerConfig.GROUP_ID_CONFIG);
         consumerConfig.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, MAX_POLL_RECORDS);
+        consumerConfig.putIfAbsent(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, MAX_FETCH_BYTES);
         consumerConfig.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
         consumerConfig.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
         consumerConfig.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");

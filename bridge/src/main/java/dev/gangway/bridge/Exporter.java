@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -123,7 +124,12 @@ public final class Exporter {
             throws InterruptedException {
         try (var uncommitted = target.createSearchConsumer(IsolationLevel.READ_UNCOMMITTED);
                 var committed = target.createSearchConsumer(IsolationLevel.READ_COMMITTED)) {
-            positionTopic.waitUntilVacant(takeover, uncommitted);
+            positionTopic.waitUntilVacant(takeover, uncommitted, () -> {
+                producer.partitionsFor(exportId);
+                producer.partitionsFor(targetTopic.name());
+                source.fetchPositions(source.describeTopic(), OffsetSpec.latest());
+                LastRecords.warmUpSearch(committed, committed.endOffsets(Endpoint.listPartitions(targetTopic)));
+            });
             producer.initTransactions();
             // The positions of these records precede the marker.
             var targetEnds = committed.endOffsets(Endpoint.listPartitions(targetTopic));
@@ -217,6 +223,8 @@ public final class Exporter {
     private Map<String, Object> createProducerConfig() {
         Map<String, Object> config = target.copyConfig();
         config.putIfAbsent(ProducerConfig.BATCH_SIZE_CONFIG, 64 << 10);
+        // A takeover repeats its first requests until Kafka has aborted the open transaction.
+        config.putIfAbsent(ProducerConfig.RETRY_BACKOFF_MS_CONFIG, 25);
         config.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, task.appendName(exportId));
         config.put(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, true);
         config.put(ProducerConfig.ACKS_CONFIG, "all");

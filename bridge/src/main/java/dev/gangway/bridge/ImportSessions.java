@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -42,7 +43,7 @@ public final class ImportSessions {
         try (KafkaConsumer<byte[], byte[]> consumer = target.createSearchConsumer(IsolationLevel.READ_COMMITTED)) {
             WriterMonitor writers = new WriterMonitor(consumer, listPartitions(targetTopic));
             if (task.isStandby() || writers.endOffsets.values().stream().anyMatch(offset -> offset > 0)) {
-                takeover.waitUntilVacant(target.getTopic(), writers::pollWriters);
+                takeover.waitUntilVacant(target.getTopic(), writers::pollWriters, () -> warmUp(consumer, writers.endOffsets, sourceTopic));
             }
             // Appends name this topic id, so they fail if the topic is created again after this line.
             targetTopic = target.describeTopic();
@@ -55,6 +56,11 @@ public final class ImportSessions {
             stored = LastRecords.findPositions(consumer, endOffsets, settings);
         }
         copyPartitions(source.describeTopic(), targetTopic, endOffsets, stored);
+    }
+
+    private void warmUp(KafkaConsumer<byte[], byte[]> consumer, Map<TopicPartition, Long> endOffsets, TopicDescription sourceTopic) {
+        LastRecords.warmUpSearch(consumer, endOffsets);
+        source.fetchPositions(sourceTopic, OffsetSpec.latest());
     }
 
     private List<TopicPartition> listPartitions(TopicDescription targetTopic) {

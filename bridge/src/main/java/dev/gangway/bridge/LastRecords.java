@@ -14,6 +14,7 @@ import org.apache.kafka.common.errors.TimeoutException;
 final class LastRecords {
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
     private static final long READ_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(15);
+    private static final int WARM_UP_COUNT = 3;
 
     private final Consumer<byte[], byte[]> consumer;
     private final Predicate<ConsumerRecord<?, ?>> isSought;
@@ -53,6 +54,14 @@ final class LastRecords {
                             || end.getValue() <= startOffsets.getOrDefault(end.getKey(), 0L));
         }
         return search.records;
+    }
+
+    /** Reads the last records of each partition {@link #WARM_UP_COUNT} times, and discards them. */
+    static void warmUpSearch(Consumer<byte[], byte[]> consumer, Map<TopicPartition, Long> endOffsets) {
+        for (int count = 0; count < WARM_UP_COUNT; count++) {
+            findRecords(consumer, endOffsets, record -> true, 0);
+        }
+        consumer.unsubscribe();
     }
 
     static Predicate<ConsumerRecord<?, ?>> hasHeader(String name) {

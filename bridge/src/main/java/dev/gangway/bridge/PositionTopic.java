@@ -66,7 +66,7 @@ final class PositionTopic {
     }
 
     /** The open transaction of a dead task hides all later records from other consumers than {@code uncommitted}. */
-    void waitUntilVacant(Takeover takeover, Consumer<byte[], byte[]> uncommitted) throws InterruptedException {
+    void waitUntilVacant(Takeover takeover, Consumer<byte[], byte[]> uncommitted, Runnable warmUp) throws InterruptedException {
         long endOffset = fetchEndOffset(uncommitted);
         if (endOffset == 0 && !task.isStandby()) {
             return;
@@ -81,7 +81,7 @@ final class PositionTopic {
                     uncommitted, Map.of(partition, lastOffset), record -> writers.add(BridgeTask.parseHeader(record)));
             writers.removeIf(writer -> !sharesPartition(writer));
             return writers;
-        });
+        }, warmUp);
     }
 
     private boolean sharesPartition(BridgeTask other) {

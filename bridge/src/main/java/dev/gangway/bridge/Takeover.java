@@ -33,8 +33,10 @@ final class Takeover {
      * processes do not start together.
      *
      * @param pollWriters returns those that have written to the task's partitions since its last call
+     * @param warmUp runs when the task becomes a standby. It does the reads of a start, so that a takeover finds their
+     *     connections open and their code compiled
      */
-    void waitUntilVacant(String topic, Supplier<Collection<BridgeTask>> pollWriters) throws InterruptedException {
+    void waitUntilVacant(String topic, Supplier<Collection<BridgeTask>> pollWriters, Runnable warmUp) throws InterruptedException {
         long lastWriteMs = SourceMonitor.getMonotonicTimeMs();
         startTimesMs.removeIf(startMs -> SourceMonitor.getMonotonicTimeMs() - startMs > RECENT_START_MS);
         long minTimeoutMs = MIN_TIMEOUT_MS << Math.min(Math.max(0, startTimesMs.size() - 1), MAX_DOUBLING_COUNT);
@@ -48,6 +50,7 @@ final class Takeover {
                 if (!reported) {
                     reported = true;
                     Sessions.printStatus(task.prefixMessage("on standby: another process writes to topic=" + topic));
+                    warmUp.run();
                 }
             } else if (pollMs - lastWriteMs >= timeoutMs) {
                 startTimesMs.add(pollMs);
