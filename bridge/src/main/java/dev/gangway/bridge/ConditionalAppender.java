@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
@@ -41,24 +40,24 @@ final class ConditionalAppender implements AutoCloseable {
         client = new BrokerClient(target, Integer.MAX_VALUE);
     }
 
-    /** Returns once all batches are committed. After an exception, any of them may be. */
-    void appendBatches(Map<Integer, List<SimpleRecord>> batches) {
-        sendBatches(batches, this::encodeBatch);
+    /** Modifies the batches' headers, and returns once all are committed. After an exception, any of them may be. */
+    void appendBatches(Map<Integer, MemoryRecords> batches) {
+        batches.forEach(this::setExpectedOffset);
+        sendBatches(batches);
     }
 
     /** Appends {@code fence} unconditionally, so that the next append of each partition's writer is refused. */
     void fenceWriters(List<TopicPartition> partitions, SimpleRecord fence) {
-        sendBatches(
-                partitions.stream().collect(Collectors.toMap(TopicPartition::partition, partition -> List.of(fence))),
-                (partition, records) -> MemoryRecords.withRecords(Compression.NONE, fence));
+        sendBatches(partitions.stream()
+                .collect(Collectors.toMap(
+                        TopicPartition::partition, partition -> MemoryRecords.withRecords(Compression.NONE, fence))));
     }
 
-    private void sendBatches(
-            Map<Integer, List<SimpleRecord>> batches, BiFunction<Integer, List<SimpleRecord>, MemoryRecords> encoder) {
+    private void sendBatches(Map<Integer, MemoryRecords> batches) {
         Map<Node, List<PartitionProduceData>> batchesByLeader = new HashMap<>();
         batches.forEach((partition, records) -> batchesByLeader
                 .computeIfAbsent(BrokerClient.findLeader(topic, partition), leader -> new ArrayList<>())
-                .add(new PartitionProduceData().setIndex(partition).setRecords(encoder.apply(partition, records))));
+                .add(new PartitionProduceData().setIndex(partition).setRecords(records)));
         Map<Node, AbstractRequest.Builder<?>> requests = new HashMap<>();
         batchesByLeader.forEach((leader, leaderBatches) -> requests.put(leader, createRequest(leaderBatches)));
         client.sendRequests(requests, ProduceResponse.class).forEach(response -> applyResponse(response, batches));
@@ -69,14 +68,12 @@ final class ConditionalAppender implements AutoCloseable {
         return monotonicTimeMs + clockOffsetMs;
     }
 
-    private MemoryRecords encodeBatch(int partition, List<SimpleRecord> records) {
+    private void setExpectedOffset(int partition, MemoryRecords records) {
         long endOffset = endOffsets.getOrDefault(new TopicPartition(topic.name(), partition), 0L);
-        MemoryRecords encoded =
-                MemoryRecords.withRecords(endOffset, Compression.NONE, records.toArray(SimpleRecord[]::new));
-        ByteBuf batch = Unpooled.wrappedBuffer(encoded.buffer());
+        ByteBuf batch = Unpooled.wrappedBuffer(records.buffer());
+        batch.setLong(RecordBatches.BASE_OFFSET_OFFSET, endOffset);
         batch.setShort(RecordBatches.ATTRIBUTES_OFFSET, RecordBatches.EXPECTED_OFFSET_FLAG);
         batch.setInt(RecordBatches.CRC_OFFSET, RecordBatches.computeCrc(batch, 0));
-        return encoded;
     }
 
     private ProduceRequest.Builder createRequest(List<PartitionProduceData> batches) {
@@ -90,7 +87,7 @@ final class ConditionalAppender implements AutoCloseable {
         return ProduceRequest.builder(request);
     }
 
-    private void applyResponse(ProduceResponse produced, Map<Integer, List<SimpleRecord>> batches) {
+    private void applyResponse(ProduceResponse produced, Map<Integer, MemoryRecords> batches) {
         for (PartitionProduceResponse result :
                 produced.data().responses().iterator().next().partitionResponses()) {
             Errors error = Errors.forCode(result.errorCode());
@@ -101,7 +98,7 @@ final class ConditionalAppender implements AutoCloseable {
             }
             // After an accepted loss, the base offset is above the former end.
             int recordCount =
-                    Objects.requireNonNull(batches.get(result.index())).size();
+                    Objects.requireNonNull(batches.get(result.index())).buffer().getInt(RecordBatches.RECORD_COUNT_OFFSET);
             endOffsets.put(new TopicPartition(topic.name(), result.index()), result.baseOffset() + recordCount);
             clockOffsetMs = result.logAppendTimeMs() - SourceMonitor.getMonotonicTimeMs();
         }

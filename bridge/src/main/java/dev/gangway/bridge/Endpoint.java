@@ -23,6 +23,7 @@ import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -41,7 +42,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One side of a bridge: a topic, and the clients of its cluster. */
 public final class Endpoint implements AutoCloseable {
-    static final int MAX_POLL_RECORDS = 20_000;
+    /** A poll's objects take about 1 KB for each record. They should fit into the CPU's cache, and seldom survive a collection. */
+    static final int MAX_POLL_RECORDS = 2_000;
 
     /** Each thread holds up to two responses of each broker. */
     private static final int MAX_FETCH_BYTES = 8 << 20;
@@ -122,7 +124,13 @@ public final class Endpoint implements AutoCloseable {
         consumerConfig.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
         consumerConfig.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
         consumerConfig.putAll(overrides);
-        return new KafkaConsumer<>(consumerConfig, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+        return new KafkaConsumer<>(consumerConfig, new ByteArrayDeserializer(), new ByteArrayDeserializer()) {
+            /** It has no offsets to commit, so it need not wait for its brokers. */
+            @Override
+            public void close() {
+                close(CloseOptions.timeout(Duration.ZERO));
+            }
+        };
     }
 
     TopicDescription describeTopic() {

@@ -11,7 +11,6 @@ import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -92,7 +91,7 @@ public final class Exporter {
                 readers.add(
                         new SourceReader(source, sourceTopic, range::contains, settings, /* usesFingerprints= */ true));
             }
-            var positions = takeOverPositions(producer, positionTopic, sequences, targetTopic, partitionCount);
+            var positions = takeOverPositions(producer, readers, positionTopic, sequences, targetTopic, partitionCount);
             readers.forEach(reader -> reader.seekPositions(partition -> positions.get(partition)));
             ExportTransactions transactions = new ExportTransactions(producer, positionTopic, readers, sequences);
             transactions.commitInitialPosition();
@@ -117,6 +116,7 @@ public final class Exporter {
     /** Returns the last position of each source partition that has one, and raises {@code sequences} to those of all copied records. */
     private Map<Integer, SourcePosition> takeOverPositions(
             Producer<byte[], byte[]> producer,
+            List<SourceReader> readers,
             PositionTopic positionTopic,
             ExportSequences sequences,
             TopicDescription targetTopic,
@@ -127,7 +127,7 @@ public final class Exporter {
             positionTopic.waitUntilVacant(takeover, uncommitted, () -> {
                 producer.partitionsFor(exportId);
                 producer.partitionsFor(targetTopic.name());
-                source.fetchPositions(source.describeTopic(), OffsetSpec.latest());
+                readers.forEach(SourceReader::openConnections);
                 LastRecords.warmUpSearch(committed, committed.endOffsets(Endpoint.listPartitions(targetTopic)));
             });
             producer.initTransactions();

@@ -13,10 +13,18 @@ import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.AbstractRecords;
 import org.apache.kafka.common.record.CompressionType;
+import org.apache.kafka.common.record.MemoryRecords;
+import org.apache.kafka.common.record.MemoryRecordsBuilder;
+import org.apache.kafka.common.record.RecordBatch;
 import org.apache.kafka.common.record.SimpleRecord;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.utils.ByteBufferOutputStream;
+import org.apache.kafka.common.compress.Compression;
+import org.jspecify.annotations.Nullable;
 
-/** Builds the batches of one target partition. The last record of each carries the position and the progress. */
+/** Encodes the batches of one target partition as their records arrive. The last record of each carries the position and the progress. */
 final class ImportedPartition {
+    private static final int INITIAL_BATCH_BYTES = 512;
     private static final int TARGET_BATCH_BYTES = 512 << 10;
 
     /** Leaves space for the bridge's headers in a batch of 1 MiB. */
@@ -25,10 +33,14 @@ final class ImportedPartition {
     /** The batch header and the length prefixes, which do not count as content. */
     private static final int MAX_FRAMING_BYTES = 4_096;
 
-    private final ArrayDeque<ConsumerRecord<byte[], byte[]>> pendingRecords = new ArrayDeque<>();
+    private final ArrayDeque<MemoryRecords> fullBatches = new ArrayDeque<>();
     private final BridgeTask task;
     private final SourcePosition position;
     private long progressMs;
+    private MemoryRecordsBuilder builder = createBuilder();
+
+    /** It is encoded once it is known whether it ends a batch. */
+    private @Nullable SimpleRecord lastRecord;
 
     /** {@code position} has the source partitions of this partition, and is updated in place. */
     ImportedPartition(BridgeTask task, SourcePosition position, long progressMs) {
@@ -38,44 +50,66 @@ final class ImportedPartition {
     }
 
     void addRecord(ConsumerRecord<byte[], byte[]> record) {
-        pendingRecords.add(record);
+        SimpleRecord converted = convertRecord(record);
+        if (lastRecord != null) {
+            if (builder.estimatedSizeInBytes() + estimateBytes(lastRecord) + estimateBytes(converted) > TARGET_BATCH_BYTES) {
+                fullBatches.add(finishBatch());
+            } else {
+                builder.append(lastRecord);
+            }
+        }
+        lastRecord = converted;
+        position.nextOffsets()
+                .put(record.partition(), new OffsetAndMetadata(record.offset() + 1, record.leaderEpoch(), ""));
     }
 
     boolean hasPendingRecords() {
-        return !pendingRecords.isEmpty();
+        return lastRecord != null;
     }
 
-    /** {@code polled} and {@code polledProgressMs} are valid after all pending records. */
-    List<SimpleRecord> takeBatch(SourcePosition polled, long polledProgressMs) {
-        List<SimpleRecord> batch = new ArrayList<>();
-        for (long batchBytes = 0; hasPendingRecords(); ) {
-            SimpleRecord converted = convertRecord(pendingRecords.element());
-            batchBytes += estimateBytes(converted);
-            if (batchBytes > TARGET_BATCH_BYTES && !batch.isEmpty()) {
-                break;
-            }
-            ConsumerRecord<byte[], byte[]> record = pendingRecords.remove();
-            position.nextOffsets()
-                    .put(record.partition(), new OffsetAndMetadata(record.offset() + 1, record.leaderEpoch(), ""));
-            batch.add(converted);
+    /** {@code polled} and {@code polledProgressMs} are valid after all pending records. The batch's base offset is 0. */
+    MemoryRecords takeBatch(SourcePosition polled, long polledProgressMs) {
+        if (!fullBatches.isEmpty()) {
+            return fullBatches.remove();
         }
-        if (!hasPendingRecords()) {
-            position.nextOffsets().replaceAll(polled.nextOffsets()::getOrDefault);
-            progressMs = Math.max(progressMs, polledProgressMs);
-        }
-        addHeaders(batch);
-        return batch;
+        position.nextOffsets().replaceAll(polled.nextOffsets()::getOrDefault);
+        progressMs = Math.max(progressMs, polledProgressMs);
+        return finishBatch();
     }
 
     /** A job skips a record with progress and no value, so a source record without a value cannot carry the headers. */
-    private void addHeaders(List<SimpleRecord> batch) {
-        SimpleRecord last = batch.isEmpty() || batch.get(batch.size() - 1).value() == null
-                ? new SimpleRecord(System.currentTimeMillis(), (byte[]) null)
-                : batch.remove(batch.size() - 1);
+    private MemoryRecords finishBatch() {
+        SimpleRecord last = lastRecord;
+        lastRecord = null;
+        if (last == null || last.value() == null) {
+            if (last != null) {
+                builder.append(last);
+            }
+            last = new SimpleRecord(System.currentTimeMillis(), (byte[]) null);
+        }
         List<Header> headers = new ArrayList<>(List.of(last.headers()));
         headers.add(position.formatHeader());
         headers.addAll(formatProgressHeaders(task, progressMs));
-        batch.add(new SimpleRecord(last.timestamp(), last.key(), last.value(), headers.toArray(Header[]::new)));
+        builder.append(new SimpleRecord(last.timestamp(), last.key(), last.value(), headers.toArray(Header[]::new)));
+        MemoryRecords batch = builder.build();
+        builder = createBuilder();
+        return batch;
+    }
+
+    private static MemoryRecordsBuilder createBuilder() {
+        ByteBufferOutputStream output = new ByteBufferOutputStream(INITIAL_BATCH_BYTES) {
+            /** Kafka's own growth by a tenth would copy a batch eleven times. */
+            @Override
+            public void ensureRemaining(int byteCount) {
+                if (byteCount > remaining()) {
+                    super.ensureRemaining(byteCount + position());
+                }
+            }
+        };
+        return new MemoryRecordsBuilder(
+                output, RecordBatches.MAGIC, Compression.NONE, TimestampType.CREATE_TIME, /* baseOffset= */ 0, RecordBatch.NO_TIMESTAMP,
+                RecordBatch.NO_PRODUCER_ID, RecordBatch.NO_PRODUCER_EPOCH, RecordBatch.NO_SEQUENCE, /* isTransactional= */ false,
+                /* isControlBatch= */ false, RecordBatch.NO_PARTITION_LEADER_EPOCH, /* writeLimit= */ Integer.MAX_VALUE);
     }
 
     private static List<Header> formatProgressHeaders(BridgeTask task, long progressMs) {
@@ -110,7 +144,7 @@ final class ImportedPartition {
         return new SimpleRecord(timestampMs, (byte[]) null);
     }
 
-    static int estimateBytes(SimpleRecord record) {
+    private static int estimateBytes(SimpleRecord record) {
         return AbstractRecords.estimateSizeInBytesUpperBound(
                 RecordBatches.MAGIC, CompressionType.NONE, record.key(), record.value(), record.headers());
     }

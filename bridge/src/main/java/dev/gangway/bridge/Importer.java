@@ -13,7 +13,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
-import org.apache.kafka.common.record.SimpleRecord;
+import org.apache.kafka.common.record.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,15 +77,18 @@ final class Importer {
     void copyRecords() {
         long lastReportMs = SourceMonitor.getMonotonicTimeMs();
         while (true) {
-            ConsumerRecords<byte[], byte[]> records = reader.pollRecords(POLL_TIMEOUT);
-            for (TopicPartition source : records.partitions()) {
-                records.records(source).forEach(getPartition(source.partition() % partitionCount)::addRecord);
-            }
+            reader.drainRecords(reader.pollRecords(POLL_TIMEOUT), this::addRecords);
             long nowMs = SourceMonitor.getMonotonicTimeMs();
             // A heartbeat also keeps the position within retention.
             boolean reportDue = advanceProgress() || nowMs - lastReportMs > Takeover.HEARTBEAT_INTERVAL_MS;
             lastReportMs = reportDue ? nowMs : lastReportMs;
             appendRecords(reportDue);
+        }
+    }
+
+    private void addRecords(ConsumerRecords<byte[], byte[]> records) {
+        for (TopicPartition source : records.partitions()) {
+            records.records(source).forEach(getPartition(source.partition() % partitionCount)::addRecord);
         }
     }
 
@@ -121,14 +124,12 @@ final class Importer {
             }
         }
         while (!dueIndexes.isEmpty()) {
-            Map<Integer, List<SimpleRecord>> batches = new HashMap<>();
+            Map<Integer, MemoryRecords> batches = new HashMap<>();
             long roundBytes = 0;
             while (!dueIndexes.isEmpty() && roundBytes < MAX_ROUND_BYTES) {
                 int index = dueIndexes.remove();
-                List<SimpleRecord> batch = getPartition(index).takeBatch(reader.getPosition(), progressMs);
-                roundBytes += batch.stream()
-                        .mapToLong(ImportedPartition::estimateBytes)
-                        .sum();
+                MemoryRecords batch = getPartition(index).takeBatch(reader.getPosition(), progressMs);
+                roundBytes += batch.sizeInBytes();
                 batches.put(index, batch);
             }
             appender.appendBatches(batches);

@@ -16,9 +16,6 @@ import org.apache.kafka.common.TopicPartition;
 final class RecordSender {
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(500);
 
-    /** While more records are available, a thread keeps the transaction open for this long. */
-    private static final long MAX_SEND_MS = 50;
-
     private record Copy(ProducerRecord<byte[], byte[]> record, ConsumerRecord<?, ?> original, long sequence) {}
 
     private final Producer<byte[], byte[]> producer;
@@ -47,15 +44,7 @@ final class RecordSender {
             ConsumerRecords<byte[], byte[]> polled = reader.pollRecords(POLL_TIMEOUT);
             // An accepted loss changes the position without a record.
             if (!reader.getPosition().equals(previous)) {
-                transactions.addRecords(reader, () -> {
-                    long endMs = SourceMonitor.getMonotonicTimeMs() + MAX_SEND_MS;
-                    ConsumerRecords<byte[], byte[]> records = polled;
-                    sendRecords(records);
-                    while (records.count() == Endpoint.MAX_POLL_RECORDS && SourceMonitor.getMonotonicTimeMs() < endMs) {
-                        records = reader.pollRecords(Duration.ZERO);
-                        sendRecords(records);
-                    }
-                });
+                transactions.addRecords(reader, () -> reader.drainRecords(polled, this::sendRecords));
             }
         }
     }

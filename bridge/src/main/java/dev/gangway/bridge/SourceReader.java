@@ -12,12 +12,12 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -36,6 +36,9 @@ final class SourceReader implements AutoCloseable {
     private static final long TOPIC_CHECK_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
     private static final long FINGERPRINT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(15);
     private static final Duration FINGERPRINT_POLL_TIMEOUT = Duration.ofMillis(100);
+
+    /** The records of this time share one append or transaction. */
+    private static final long MAX_DRAIN_MS = 50;
 
     private final Endpoint source;
     private final TopicDescription topic;
@@ -75,6 +78,12 @@ final class SourceReader implements AutoCloseable {
                 .filter(metric -> metric.metricName().name().equals("connection-creation-total"))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    /** Opens the connections that {@link #seekPositions} and the first poll need. */
+    void openConnections() {
+        source.fetchPositions(topic, OffsetSpec.latest());
+        consumer.endOffsets(partitions);
     }
 
     /**
@@ -150,6 +159,7 @@ final class SourceReader implements AutoCloseable {
 
     /** Discards the prefetched records. */
     private void assignPartitions() {
+        connectionCount = countConnections();
         consumer.unsubscribe();
         consumer.assign(partitions);
         partitions.forEach(this::seekPartition);
@@ -193,15 +203,28 @@ final class SourceReader implements AutoCloseable {
         }
     }
 
+    /** Passes {@code polled} to {@code visitor}, and then further polls while records are available, for up to {@link #MAX_DRAIN_MS}. */
+    void drainRecords(ConsumerRecords<byte[], byte[]> polled, Consumer<ConsumerRecords<byte[], byte[]>> visitor) {
+        long endMs = SourceMonitor.getMonotonicTimeMs() + MAX_DRAIN_MS;
+        ConsumerRecords<byte[], byte[]> records = polled;
+        visitor.accept(records);
+        while (records.count() >= Endpoint.MAX_POLL_RECORDS && SourceMonitor.getMonotonicTimeMs() < endMs) {
+            records = pollRecords(Duration.ZERO);
+            visitor.accept(records);
+        }
+    }
+
     /** The consumer reconnects without an error, and a new connection may lead to a restored cluster. */
     private boolean rewindAfterReconnect() {
-        long previousCount = connectionCount;
-        connectionCount = ((Number) connectionCountMetric.metricValue()).longValue();
-        if (connectionCount == previousCount) {
+        if (countConnections() == connectionCount) {
             return false;
         }
         assignPartitions();
         return true;
+    }
+
+    private long countConnections() {
+        return ((Number) connectionCountMetric.metricValue()).longValue();
     }
 
     /** Returns the records that continue the copied ones, and updates the fingerprints. */
@@ -347,6 +370,6 @@ final class SourceReader implements AutoCloseable {
 
     @Override
     public void close() {
-        consumer.close(CloseOptions.timeout(Duration.ZERO));
+        consumer.close();
     }
 }

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 
 class ImportedPartitionTest {
@@ -46,7 +47,7 @@ class ImportedPartitionTest {
     }
 
     private List<String> describeNextBatch() {
-        return partition.takeBatch(POLLED, 2000).stream()
+        return Utils.toList(partition.takeBatch(POLLED, 2000).records()).stream()
                 .map(record -> (record.value() == null ? null : record.value().remaining()) + " "
                         + Stream.of(record.headers())
                                 .map(header -> new String(header.value(), US_ASCII))
