@@ -97,8 +97,9 @@ final class ConditionalAppender implements AutoCloseable {
                 throw error.exception(result.errorMessage());
             }
             // After an accepted loss, the base offset is above the former end.
-            int recordCount =
-                    Objects.requireNonNull(batches.get(result.index())).buffer().getInt(RecordBatches.RECORD_COUNT_OFFSET);
+            int recordCount = Objects.requireNonNull(batches.get(result.index()))
+                    .buffer()
+                    .getInt(RecordBatches.RECORD_COUNT_OFFSET);
             endOffsets.put(new TopicPartition(topic.name(), result.index()), result.baseOffset() + recordCount);
             clockOffsetMs = result.logAppendTimeMs() - SourceMonitor.getMonotonicTimeMs();
         }

@@ -43,7 +43,10 @@ public final class ImportSessions {
         try (KafkaConsumer<byte[], byte[]> consumer = target.createSearchConsumer(IsolationLevel.READ_COMMITTED)) {
             WriterMonitor writers = new WriterMonitor(consumer, listPartitions(targetTopic));
             if (task.isStandby() || writers.endOffsets.values().stream().anyMatch(offset -> offset > 0)) {
-                takeover.waitUntilVacant(target.getTopic(), writers::pollWriters, () -> warmUp(consumer, writers.endOffsets, sourceTopic));
+                takeover.waitUntilVacant(
+                        target.getTopic(),
+                        writers::pollWriters,
+                        () -> warmUp(consumer, writers.endOffsets, sourceTopic));
             }
             // Appends name this topic id, so they fail if the topic is created again after this line.
             targetTopic = target.describeTopic();
@@ -58,7 +61,10 @@ public final class ImportSessions {
         copyPartitions(source.describeTopic(), targetTopic, endOffsets, stored);
     }
 
-    private void warmUp(KafkaConsumer<byte[], byte[]> consumer, Map<TopicPartition, Long> endOffsets, TopicDescription sourceTopic) {
+    private void warmUp(
+            KafkaConsumer<byte[], byte[]> consumer,
+            Map<TopicPartition, Long> endOffsets,
+            TopicDescription sourceTopic) {
         LastRecords.warmUpSearch(consumer, endOffsets);
         source.fetchPositions(sourceTopic, OffsetSpec.latest());
     }

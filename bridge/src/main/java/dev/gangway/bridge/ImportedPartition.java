@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.AbstractRecords;
@@ -19,7 +20,6 @@ import org.apache.kafka.common.record.RecordBatch;
 import org.apache.kafka.common.record.SimpleRecord;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.utils.ByteBufferOutputStream;
-import org.apache.kafka.common.compress.Compression;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the batches of one target partition as their records arrive. The last record of each carries the position and the progress. */
@@ -52,7 +52,8 @@ final class ImportedPartition {
     void addRecord(ConsumerRecord<byte[], byte[]> record) {
         SimpleRecord converted = convertRecord(record);
         if (lastRecord != null) {
-            if (builder.estimatedSizeInBytes() + estimateBytes(lastRecord) + estimateBytes(converted) > TARGET_BATCH_BYTES) {
+            if (builder.estimatedSizeInBytes() + estimateBytes(lastRecord) + estimateBytes(converted)
+                    > TARGET_BATCH_BYTES) {
                 fullBatches.add(finishBatch());
             } else {
                 builder.append(lastRecord);
@@ -107,9 +108,19 @@ final class ImportedPartition {
             }
         };
         return new MemoryRecordsBuilder(
-                output, RecordBatches.MAGIC, Compression.NONE, TimestampType.CREATE_TIME, /* baseOffset= */ 0, RecordBatch.NO_TIMESTAMP,
-                RecordBatch.NO_PRODUCER_ID, RecordBatch.NO_PRODUCER_EPOCH, RecordBatch.NO_SEQUENCE, /* isTransactional= */ false,
-                /* isControlBatch= */ false, RecordBatch.NO_PARTITION_LEADER_EPOCH, /* writeLimit= */ Integer.MAX_VALUE);
+                output,
+                RecordBatches.MAGIC,
+                Compression.NONE,
+                TimestampType.CREATE_TIME,
+                /* baseOffset= */ 0,
+                RecordBatch.NO_TIMESTAMP,
+                RecordBatch.NO_PRODUCER_ID,
+                RecordBatch.NO_PRODUCER_EPOCH,
+                RecordBatch.NO_SEQUENCE,
+                /* isTransactional= */ false,
+                /* isControlBatch= */ false,
+                RecordBatch.NO_PARTITION_LEADER_EPOCH,
+                /* writeLimit= */ Integer.MAX_VALUE);
     }
 
     private static List<Header> formatProgressHeaders(BridgeTask task, long progressMs) {

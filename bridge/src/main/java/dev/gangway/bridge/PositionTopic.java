@@ -66,22 +66,28 @@ final class PositionTopic {
     }
 
     /** The open transaction of a dead task hides all later records from other consumers than {@code uncommitted}. */
-    void waitUntilVacant(Takeover takeover, Consumer<byte[], byte[]> uncommitted, Runnable warmUp) throws InterruptedException {
+    void waitUntilVacant(Takeover takeover, Consumer<byte[], byte[]> uncommitted, Runnable warmUp)
+            throws InterruptedException {
         long endOffset = fetchEndOffset(uncommitted);
         if (endOffset == 0 && !task.isStandby()) {
             return;
         }
         uncommitted.assign(List.of(partition));
         uncommitted.seek(partition, endOffset);
-        takeover.waitUntilVacant(partition.topic(), () -> {
-            // A broker that does not answer fails the session, instead of seeming to have no writer.
-            long lastOffset = fetchEndOffset(uncommitted);
-            Set<BridgeTask> writers = new HashSet<>();
-            LastRecords.readUntil(
-                    uncommitted, Map.of(partition, lastOffset), record -> writers.add(BridgeTask.parseHeader(record)));
-            writers.removeIf(writer -> !sharesPartition(writer));
-            return writers;
-        }, warmUp);
+        takeover.waitUntilVacant(
+                partition.topic(),
+                () -> {
+                    // A broker that does not answer fails the session, instead of seeming to have no writer.
+                    long lastOffset = fetchEndOffset(uncommitted);
+                    Set<BridgeTask> writers = new HashSet<>();
+                    LastRecords.readUntil(
+                            uncommitted,
+                            Map.of(partition, lastOffset),
+                            record -> writers.add(BridgeTask.parseHeader(record)));
+                    writers.removeIf(writer -> !sharesPartition(writer));
+                    return writers;
+                },
+                warmUp);
     }
 
     private boolean sharesPartition(BridgeTask other) {

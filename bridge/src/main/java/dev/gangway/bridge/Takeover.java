@@ -36,7 +36,8 @@ final class Takeover {
      * @param warmUp runs when the task becomes a standby. It does the reads of a start, so that a takeover finds their
      *     connections open and their code compiled
      */
-    void waitUntilVacant(String topic, Supplier<Collection<BridgeTask>> pollWriters, Runnable warmUp) throws InterruptedException {
+    void waitUntilVacant(String topic, Supplier<Collection<BridgeTask>> pollWriters, Runnable warmUp)
+            throws InterruptedException {
         long lastWriteMs = SourceMonitor.getMonotonicTimeMs();
         startTimesMs.removeIf(startMs -> SourceMonitor.getMonotonicTimeMs() - startMs > RECENT_START_MS);
         long minTimeoutMs = MIN_TIMEOUT_MS << Math.min(Math.max(0, startTimesMs.size() - 1), MAX_DOUBLING_COUNT);

@@ -168,7 +168,8 @@ public final class NodeAssembly {
         if (lookupAddress != null) {
             LookupRouter router = worker.createLookupRouter(createEnvironment("lookup", 0));
             try {
-                new LookupServer(router, credentials).start(new Address(config.getBindAddress().host(), lookupAddress.port()));
+                new LookupServer(router, credentials)
+                        .start(new Address(config.getBindAddress().host(), lookupAddress.port()));
             } catch (UncheckedIOException error) {
                 throw CommandException.createFailure(String.valueOf(error.getMessage()));
             }

@@ -79,7 +79,10 @@ final class SampleLookups {
     /** Each answer is one flat JSON object. */
     private void discardReplies() {
         for (ByteBuf replies = channel.readOutbound(); replies != null; replies = channel.readOutbound()) {
-            answerCount += replies.toString(US_ASCII).chars().filter(character -> character == '{').count();
+            answerCount += replies.toString(US_ASCII)
+                    .chars()
+                    .filter(character -> character == '{')
+                    .count();
             replies.release();
         }
     }

@@ -135,7 +135,12 @@ public final class SampleWarmUp {
                     job, new Deployment.CommittedEpoch(0, 0, Watermarks.MIN, List.of(), List.of()));
             Environment environment = new Environment(loop, new InMemoryNetwork(loop, allocator));
             run = new WarmUpRun(
-                    environment, MAX_LOOKUP_COUNT - lookupAnswerCount, createServices(environment, deployment), deployment, remainingNs, runRecordCount -> {
+                    environment,
+                    MAX_LOOKUP_COUNT - lookupAnswerCount,
+                    createServices(environment, deployment),
+                    deployment,
+                    remainingNs,
+                    runRecordCount -> {
                         recordCount += runRecordCount;
                         startNextRun();
                     });

@@ -48,7 +48,8 @@ class RecentAnswersTest {
         lookup.keyHash = new Key().setLong(key).computeHash();
         lookup.windowEnd = windowEnd;
         // Each slot gets inline and large entries, of several lengths.
-        lookup.results = (key + " at " + windowEnd).repeat(Math.floorMod(windowEnd, 11)).getBytes(UTF_8);
+        lookup.results =
+                (key + " at " + windowEnd).repeat(Math.floorMod(windowEnd, 11)).getBytes(UTF_8);
         return lookup;
     }
 }
