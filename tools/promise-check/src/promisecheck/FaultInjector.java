@@ -44,7 +44,9 @@ final class FaultInjector {
         ROLLING_RESTART,
         FINALIZE_UPGRADE,
         /** The next fault does not wait until the updated stage has caught up. */
-        UPDATE_RULES
+        UPDATE_RULES,
+        /** No fault. The JVMs compile their code in the first two thirds of {@code durationMs}, and the rest is measured. */
+        MEASURE_LATENCY
     }
 
     static final List<Action> FAILURES = List.of(Action.KILL, Action.PAUSE, Action.EMPTY_DIRECTORY, Action.OLD_DIRECTORY);
@@ -61,6 +63,7 @@ final class FaultInjector {
     private final Random random;
     private final Report report;
     private final List<Interval> intervals = new ArrayList<>();
+    private final List<Interval> steadyPeriods = new ArrayList<>();
 
     FaultInjector(Cluster cluster, Random random, Report report) {
         this.cluster = cluster;
@@ -70,6 +73,10 @@ final class FaultInjector {
 
     List<Interval> getIntervals() {
         return intervals;
+    }
+
+    List<Interval> getSteadyPeriods() {
+        return steadyPeriods;
     }
 
     /** Copies each data directory while its node is paused, for a later {@code OLD_DIRECTORY}. */
@@ -88,6 +95,12 @@ final class FaultInjector {
     }
 
     void injectFault(Fault fault) throws Exception {
+        if (fault.action() == Action.MEASURE_LATENCY) {
+            Thread.sleep(fault.durationMs());
+            long endTime = System.currentTimeMillis();
+            steadyPeriods.add(new Interval(fault, endTime - fault.durationMs() / 3, endTime));
+            return;
+        }
         if (!FAILURES.contains(fault.action())) {
             runUpgradeStep(fault);
             return;

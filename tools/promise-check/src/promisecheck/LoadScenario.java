@@ -66,7 +66,11 @@ record LoadScenario(Cluster.Shape shape, Workload workload, int producerPauseCou
                 : null;
         var committedConsumer = new RecordingConsumer(servers, workload.listOutputTopics(), "read_committed", report);
         var uncommittedConsumer = new RecordingConsumer(servers, allTopics, "read_uncommitted", report);
-        var sampler = new WatermarkSampler(cluster, servers, Workload.JOB_NAME, workload.listOutputTopics());
+        List<String> sampledTopics = new ArrayList<>(workload.listOutputTopics());
+        if (correctionConsumer != null) {
+            sampledTopics.addAll(correctionTopics);
+        }
+        var sampler = new WatermarkSampler(cluster, servers, Workload.JOB_NAME, sampledTopics);
 
         List<LookupRecorder> lookups = Stream.of(cluster.getStatus().path("lookup_servers").asText().split(","))
                 .filter(server -> !server.isEmpty())
@@ -107,10 +111,15 @@ record LoadScenario(Cluster.Shape shape, Workload workload, int producerPauseCou
         Map<TopicPartition, List<Row>> corrections = new RecordingConsumer(
                         servers, List.of(settings.required("output_topic").asText()), "read_committed", report)
                 .finishReading();
-        if (correctionConsumer != null) {
-            logChecker.compareReads("corrections", correctionConsumer.finishReading(), corrections);
-        }
         ResultChecker jobChecker = new ResultChecker(workload, output, sampler.finishSampling(), Long.MAX_VALUE, report);
+        if (correctionConsumer != null) {
+            Map<TopicPartition, List<Row>> received = correctionConsumer.finishReading();
+            logChecker.compareReads("corrections", received, corrections);
+            received.forEach((partition, rows) -> rows.forEach(row -> jobChecker.checkVisibility(partition, row, row.timestamp())));
+            List<Row> countRows = workload.windows().stream().flatMap(window -> jobChecker.listRows(window.getTopic()).stream()).toList();
+            injector.getSteadyPeriods()
+                    .forEach(new LatencyChecker(workload, countRows, received.values().stream().flatMap(List::stream).toList(), report)::checkLatency);
+        }
         ResultChecker resultChecker =
                 successors.isEmpty() ? jobChecker : successors.get(0).finishRecording(lastWindowEnd);
         if (workload.traffic().partitioner() == Workload.Partitioner.RANDOM) {
@@ -149,6 +158,7 @@ record LoadScenario(Cluster.Shape shape, Workload workload, int producerPauseCou
         workload.findRules().selectNextDefinition();
         Path jobFile = Files.writeString(cluster.directory.resolve("job.yaml"), workload.formatJobFile());
         Report.printLine("%s", cluster.requireSuccess("job", "update", jobFile.toString()).stdout().lines().findFirst().orElse(""));
+        workload.findRules().recordReturnTime(System.currentTimeMillis());
     }
 
     /** No status says what has left memory, so it compares the state's size with that of the retained ids. */

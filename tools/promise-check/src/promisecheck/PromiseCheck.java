@@ -19,6 +19,7 @@ import promisecheck.Workload.Traffic;
 public final class PromiseCheck {
     private static final List<String> SCENARIO_NAMES = List.of(
             "commands",
+            "no-faults",
             "producer-pause",
             "log-failover",
             "stock-timeouts",
@@ -103,6 +104,11 @@ public final class PromiseCheck {
                 new Fault(Target.LOG_LEADER, Action.PAUSE, random.nextInt(200, 1_500)));
         return switch (name) {
             case "commands" -> new CommandScenario();
+            case "no-faults" ->
+                new LoadScenario(
+                        Workload.createRandom(random, 6, lowRate).addRules(),
+                        0,
+                        List.of(new Fault(Target.WHOLE_CLUSTER, Action.MEASURE_LATENCY, 90_000)));
             case "producer-pause" ->
                 new LoadScenario(Workload.createRandom(random, partitionCount, irregular), 6, List.of());
             case "log-failover" -> new LoadScenario(Workload.createRandom(random, 7, irregular), 0, logFailovers);

@@ -270,7 +270,7 @@ record ResultChecker(
         return rows;
     }
 
-    private void checkVisibility(TopicPartition partition, Row row, long dueWatermark) {
+    void checkVisibility(TopicPartition partition, Row row, long dueWatermark) {
         var sample = endOffsetsByWatermark.ceilingEntry(dueWatermark);
         if (sample != null) {
             long endOffset = sample.getValue().get(partition);

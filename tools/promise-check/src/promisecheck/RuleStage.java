@@ -26,15 +26,22 @@ final class RuleStage {
 
     private static final List<String> FIELDS = List.of("count", "total", "top", "terminals", "mean", "last", "gap");
     private static final int SCALE = 4;
+    private static final long MAX_SWITCH_DELAY_MS = 5_000;
     private static final long NULL = Long.MIN_VALUE;
 
     static final int UPDATE_COUNT = DEFINITIONS.size() - 1;
 
     private final List<Long> switchTimes = new ArrayList<>();
+    private final List<Long> returnTimes = new ArrayList<>();
     private int updateCount;
 
     void selectNextDefinition() {
         updateCount++;
+    }
+
+    /** {@code time} is when {@code job update} returned. */
+    void recordReturnTime(long time) {
+        returnTimes.add(time);
     }
 
     String formatRules(Workload.Window window) {
@@ -55,7 +62,13 @@ final class RuleStage {
         JsonNode formerWindows = status.requiredAt("/history/former_windows");
         formerWindows.forEach(former -> switchTimes.add(former.required("through_ms").asLong()));
         report.checkPromise("the status has each former definition", switchTimes.size() == updateCount, formerWindows::toString);
-        Report.printLine("the rules changed after %s", switchTimes);
+        Report.printLine("the rules changed after %s, and the commands returned at %s", switchTimes, returnTimes);
+        for (int index = 0; index < Math.min(updateCount, switchTimes.size()); index++) {
+            report.checkPromise(
+                    "a new having applies at once, and another rule within 5 s",
+                    switchTimes.get(index) <= returnTimes.get(index) + (index == 0 ? 0 : MAX_SWITCH_DELAY_MS),
+                    formerWindows::toString);
+        }
     }
 
     private Definition findDefinition(long windowEnd) {
