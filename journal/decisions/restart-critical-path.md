@@ -73,7 +73,6 @@ A source requests more input only when it has decoded a response, which is proba
 
 ## Not built
 
-- **Members in a fixed order**, so that no cell shifts. With ranked relays on 150 hosts, about 40% of the losses change no other reader, and with that order about 70% would (computed).
 - **A handover of a log leader without `retry_timeout`.** Steady producers already need none. For others, the hold could end once every refused batch has reached the new leader, which needs evidence from all nodes.
   The drained node's end would still count as refusing batches for 10 s, so a rolling restart would gain nothing until that has evidence too.
 
@@ -81,3 +80,55 @@ A source requests more input only when it has decoded a response, which is proba
 
 The equal shares of time broke `SaturatedMemberTest.rowsOfABacklogLeaveBeforeTheRestOfTheirResponseIsDecoded`, because the simulated clock does not advance within a slice, so decoding never had a lead.
 A slice now counts as at least 200 µs, which bounds the lead to 15 slices; with 100 µs the test still failed. The drain was not timed again with that minimum.
+
+## New readers
+
+A later run on 150 hosts (`8d864c9f`, full state) recorded every member's steps through a kill and a pause, which stalled the consumers for 0.87 and 1.7 s. Its clocks were up to 46 ms apart.
+Times are in ms after the fault, for the barrier just above the old attempt's last row.
+
+| | started | the former readers have decoded their first responses | new readers | the last of them has | first shuffle, median | second shuffle | durable, last |
+|---|---|---|---|---|---|---|---|
+| kill | about 150 | 215 to 285 | 2 | 525 | 500 | 561 | 712 |
+| pause | about 800 | 805 to 855 | 6 | 1,252, and the second ones at 1,609 | 1,546 | 1,610 | 1,810 |
+
+So three things were ours. The operators and the promotions took under 70 ms after the kill.
+
+| cause | change | gain by itself |
+|---|---|---|
+| cells were ranges of member indexes, so a loss shifted them, and members began to read with cold code | the cells are formed around the members with the lowest hashes (`Cells`). Readers get equal ranges of partitions, whatever their cell | no new reader unless a reader was lost, and then one; `CellsTest` tries every loss. From the table, 240 ms of the kill |
+| a reader decoded partition after partition, so its first barrier waited for nearly the whole response. After the pause, that ended 150 ms before the first new row | decoding in time order (`FetchedInput`), and a first fetch of half a barrier's input instead of a quarter | not measured by itself |
+| the warm-up had ended with an exception on 143 of the 150 workers | `c2a35857` | in one profile of each on one host, a promotion no longer deoptimized the loop that adds window entries |
+
+Between shards, time order applies only until one barrier's input is released. In a drain, all responses would otherwise end together, and their next fetches would overlap no decoding (reasoned).
+
+The new cells ignore the order of host names, which may have kept a cell within one zone. They also showed that the [detours](shuffle-detours.md) of several links to one host started one after another:
+81 ms in `DetourTest`, and 51 ms now that they start together.
+
+### What lost
+
+Two alternating runs each on 32 quiet cores, before the changes above. All were exact.
+
+```sh
+benchmarks/recovery --workers 20 --rate 267000 --partitions 60 --max-parallelism 80 --state-seconds 62 --ramp 6 --warm-up 40 \
+  --scenarios kill,pause,log-cut --data-parent /dev/shm --cluster-options='--worker-heap 1500m'
+benchmarks/recovery --workers 3 --rate 200000 --partitions 24 --state-seconds 22 --ramp 6 --warm-up 15 --scenarios rolling \
+  --data-parent /dev/shm --cluster-options='--worker-heap 4g --data-loops 2'
+```
+
+| stall, ms | kill | pause | cut from a log node | rolling restart, on 10 cores | state, MiB | worker µs per event: 20 workers; 3 |
+|---|---|---|---|---|---|---|
+| as released | 262, 194 | 827, 864 | 632, 647 | 596, 639 | 1,414, 1,420 | 6.8, 6.5; 4.2, 4.3 |
+| window copies counted from 512 KiB on (committed and removed again), and 5 s between the log nodes' restarts | 175, 163 | 761, 795 | 719, 618 | 450, 613 | 1,810, 1,808 | 6.7, 6.7; 4.8, 4.6 |
+
+- **Wrong guess:** that counting a promoted window limits a restart. It took 150 to 190 ms in a trace of 5 workers with an unfinished warm-up, but at most 24 ms in any step after the kill on 150 hosts. The 60 ms do not justify the memory.
+- **Wrong guess:** that a drain's successor is too cold to lead. On seven crowded cores a rolling restart stalled for 2.1 s, while the producers' backlog reached a node that had run for 8 s. With enough cores, the wait gained nothing certain.
+- Larger bursts in the warm-up left a new reader's deoptimizations unchanged, in one run each.
+- An earlier check of the path to a log node would save 100 ms of a cut, but would then fire after 350 ms. The network of the 150 hosts holds packets for up to 390 ms, so it was not built.
+  An exclusion now moves the leaders at once, 20 ms later in the runs above, instead of at the next check of every 100 ms.
+
+The stall that `benchmarks/run` prints for a rolling restart ends when the rows have first caught up: 73 ms in the crowded run. `benchmarks/recovery` reports the longest one.
+
+### What remains
+
+A pause costs its timeout of 600 ms, up to 50 ms until the next check, and then the slowest of 150 preparations, which took 113 and 136 ms on the same host.
+With the two shuffles and the append of an ordinary barrier there, 110 ms, that leaves about 100 ms of the target for the replay.
