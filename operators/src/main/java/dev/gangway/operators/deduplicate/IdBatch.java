@@ -2,6 +2,7 @@ package dev.gangway.operators.deduplicate;
 
 import dev.gangway.operators.format.bytes.Bytes;
 import dev.gangway.operators.format.value.Key;
+import dev.gangway.operators.state.PagePrefetcher;
 import dev.gangway.operators.state.ReleasedRecords;
 
 /** Reusable arguments and results of {@link IdSet#addIds}: ids in one array, in order of effective time. */
@@ -16,6 +17,7 @@ final class IdBatch {
     final int[] offsets = new int[CAPACITY];
     final int[] lengths = new int[CAPACITY];
     final int[] hashes = new int[CAPACITY];
+    final PagePrefetcher prefetcher = new PagePrefetcher(CAPACITY);
     /** The effective time of the copy that each id repeats, or {@link #NEW}. */
     final long[] canonicalTimes = new long[CAPACITY];
 

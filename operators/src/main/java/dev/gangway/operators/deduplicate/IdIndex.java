@@ -46,10 +46,6 @@ final class IdIndex {
     private int movedPageCount;
     private long idsSinceMove;
 
-    /** Stored only so that the compiler keeps the prefetching loads. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchSum;
-
     IdIndex(IdLog log, MemoryAccount memory) {
         this.log = log;
         this.memory = memory;
@@ -70,13 +66,12 @@ final class IdIndex {
                 : formerTable.addUnseenIds(batch, startIndex, movedEndHash, HASH_COUNT, log);
     }
 
-    /** Overlaps the cache misses of the following operations on these hashes. */
-    void prefetchBuckets(int[] hashes, int count) {
-        long sum = 0;
-        for (int index = 0; index < count; index++) {
-            sum += selectTable(hashes[index]).prefetchBucket(hashes[index]);
+    /** Overlaps the cache misses of the following operations on the hashes of {@code batch}. */
+    void prefetchBuckets(IdBatch batch) {
+        table.prefetchBuckets(batch, 0, movedEndHash);
+        if (movedEndHash < HASH_COUNT) {
+            formerTable.prefetchBuckets(batch, movedEndHash, HASH_COUNT);
         }
-        prefetchSum = sum;
     }
 
     /** Frees all pages. */

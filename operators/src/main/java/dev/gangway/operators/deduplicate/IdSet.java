@@ -82,7 +82,7 @@ final class IdSet {
         if (unindexedPosition != ALL_INDEXED && maxIdCount > 0) {
             indexIds(maxIdCount, (batch, positions) -> {
                 index.prepareForIds(batch.idCount);
-                index.prefetchBuckets(batch.hashes, batch.idCount);
+                index.prefetchBuckets(batch);
                 for (int idIndex = 0; idIndex < batch.idCount; idIndex++) {
                     index.selectTable(batch.hashes[idIndex]).addPosition(batch.hashes[idIndex], positions[idIndex]);
                 }
@@ -132,7 +132,7 @@ final class IdSet {
     void addIds(IdBatch batch) {
         completeIndex();
         index.prepareForIds(batch.idCount);
-        index.prefetchBuckets(batch.hashes, batch.idCount);
+        index.prefetchBuckets(batch);
         for (int idIndex = 0; idIndex < batch.idCount; ) {
             int nextIndex = index.addUnseenIds(batch, idIndex);
             if (nextIndex == idIndex) {

@@ -100,12 +100,20 @@ final class IdTable {
         return (int) (((scaledHash & 0xFFFFFFFFL) * pageBucketCount) >>> Integer.SIZE) * BUCKET_WORDS;
     }
 
-    /** Loads the cache lines of the hash's bucket. The caller must store the result, or the compiler drops the loads. */
-    long prefetchBucket(int hash) {
-        long scaledHash = scaleHash(hash);
-        long[] page = pages[(int) (scaledHash >>> Integer.SIZE)];
-        int bucket = findBucket(scaledHash);
-        return page[bucket] + page[bucket + BUCKET_WORDS] + page[bucket + BUCKET_WORDS + SLOT_COUNT];
+    /** Loads the bucket, and the next one, of each hash of {@code batch} in the unsigned range. */
+    void prefetchBuckets(IdBatch batch, long firstHash, long endHash) {
+        int[] hashes = batch.hashes;
+        int[] pageIndexes = batch.prefetcher.pageIndexes;
+        int[] wordIndexes = batch.prefetcher.wordIndexes;
+        int count = 0;
+        for (int index = 0; index < batch.idCount; index++) {
+            long hash = hashes[index] & 0xFFFFFFFFL;
+            long scaledHash = hash * pages.length;
+            pageIndexes[count] = (int) (scaledHash >>> Integer.SIZE);
+            wordIndexes[count] = findBucket(scaledHash);
+            count += (int) ((~(hash - firstHash) & (hash - endHash)) >>> (Long.SIZE - 1));
+        }
+        batch.prefetcher.loadThreeLines(pages, count);
     }
 
     /**

@@ -3,6 +3,7 @@ package dev.gangway.operators.window;
 import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.state.MemoryAccount;
+import dev.gangway.operators.state.PagePrefetcher;
 import java.util.Arrays;
 
 /**
@@ -27,7 +28,6 @@ final class KeyTable {
     private static final int MAX_SEGMENT_WORDS = 32_000;
 
     private static final int MIN_SLOT_COUNT = 8;
-    private static final int PREFETCHED_SLOT_COUNT = 5;
     private static final int MAX_DEPTH = 18;
     private static final int MIN_SLOTS_PER_KEY_TO_SHRINK = 5;
     private static final int RESIZED_SLOTS_PER_KEY = 2;
@@ -44,24 +44,21 @@ final class KeyTable {
     private final MemoryAccount memory;
     private final int slotWords;
 
-    /** How far after its home slot a probe usually ends. */
-    private final int prefetchedWords;
     /** The only segment of an empty table. It has no space for a key, and is not accounted. */
     private final long[] emptySegment;
 
     private long[][] directory;
+
+    /** The slot count (upper half) and depth of each directory entry's segment, whose own header is seldom cached. */
+    private long[] directoryShapes = new long[1];
+
     private int directoryDepth;
     private long keyCount;
-
-    /** Stored only so that the compiler keeps the prefetching loads. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchSum;
 
     KeyTable(int fieldCount, KeyRecords records, MemoryAccount memory) {
         this.records = records;
         this.memory = memory;
         slotWords = 1 + fieldCount;
-        prefetchedWords = Math.min(KeyRecords.CACHE_LINE_WORDS, PREFETCHED_SLOT_COUNT * slotWords);
         emptySegment = new long[FIRST_SLOT_INDEX + slotWords];
         emptySegment[SLOT_COUNT_INDEX] = 1;
         directory = new long[][] {emptySegment};
@@ -221,28 +218,26 @@ final class KeyTable {
         } while (sourceIndex != end);
     }
 
-    /**
-     * Loads the cache lines that probes for {@code words} will read. The CPU overlaps as many misses as its reorder
-     * buffer holds, so the indexes are computed first, and the loop with the loads has few instructions.
-     */
+    /** Loads the cache lines that probes for {@code words} will read. */
     void prefetchSlots(long[] words, int wordCount) {
-        int[] targets = scratch.prefetchTargets;
-        long[][] segments = directory;
-        int length = 0;
-        for (int wordIndex = 0; wordIndex < wordCount; wordIndex++, length += 3) {
-            int directoryIndex = getDirectoryIndex(words[wordIndex]);
-            long[] segment = segments[directoryIndex];
-            int index = getHomeIndex(segment, words[wordIndex]);
-            targets[length] = directoryIndex;
-            targets[length + 1] = index;
-            targets[length + 2] = Math.min(index + prefetchedWords, segment.length - 1);
+        if (directory[0] == emptySegment) {
+            return;
         }
-        long sum = 0;
-        for (int offset = 0; offset < length; offset += 3) {
-            long[] segment = segments[targets[offset]];
-            sum += segment[targets[offset + 1]] + segment[targets[offset + 2]];
+        PagePrefetcher prefetcher = scratch.prefetcher;
+        int[] pageIndexes = prefetcher.pageIndexes;
+        int[] wordIndexes = prefetcher.wordIndexes;
+        long[] shapes = directoryShapes;
+        for (int index = 0; index < wordCount; index++) {
+            int directoryIndex = getDirectoryIndex(words[index]);
+            long shape = shapes[directoryIndex];
+            long fraction = (words[index] >>> Integer.SIZE << shape) & 0xFFFFFFFFL;
+            long slotCount = shape >>> Integer.SIZE;
+            pageIndexes[index] = directoryIndex;
+            wordIndexes[index] = Math.min(
+                    FIRST_SLOT_INDEX + slotWords * (int) ((fraction * slotCount) >>> Integer.SIZE),
+                    FIRST_SLOT_INDEX + slotWords * (int) slotCount - 1 - PagePrefetcher.CACHE_LINE_WORDS);
         }
-        prefetchSum = sum;
+        prefetcher.loadTwoLines(directory, wordCount);
     }
 
     /**
@@ -310,6 +305,7 @@ final class KeyTable {
             directoryDepth++;
         }
         directory = new long[1 << directoryDepth][];
+        directoryShapes = new long[directory.length];
         for (int index = 0; index < directory.length; index++) {
             long prefix = (long) index << (Integer.SIZE - directoryDepth) << Integer.SIZE;
             installSegment(
@@ -327,6 +323,7 @@ final class KeyTable {
                 memory.addBytes(-countBytes(directory[index]));
             }
             directory = new long[][] {emptySegment};
+            directoryShapes = new long[1];
             directoryDepth = 0;
         }
     }
@@ -350,7 +347,10 @@ final class KeyTable {
             if (depth == directoryDepth) {
                 long[][] doubled = new long[2 * directory.length][];
                 Arrays.setAll(doubled, index -> directory[index / 2]);
+                long[] doubledShapes = new long[doubled.length];
+                Arrays.setAll(doubledShapes, index -> directoryShapes[index / 2]);
                 directory = doubled;
+                directoryShapes = doubledShapes;
                 directoryDepth++;
             }
             long splitBit = Long.MIN_VALUE >>> depth;
@@ -389,6 +389,7 @@ final class KeyTable {
         int entryCount = countDirectoryEntries(segment);
         int first = getDirectoryIndex(word) & -entryCount;
         Arrays.fill(directory, first, first + entryCount, segment);
+        Arrays.fill(directoryShapes, first, first + entryCount, (long) slotCount << Integer.SIZE | depth);
         memory.addBytes(countBytes(segment));
     }
 }

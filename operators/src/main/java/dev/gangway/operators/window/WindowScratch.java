@@ -3,6 +3,7 @@ package dev.gangway.operators.window;
 import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.format.encoder.RecordBatchWriter;
 import dev.gangway.operators.state.ChangelogReader;
+import dev.gangway.operators.state.PagePrefetcher;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,6 +17,7 @@ final class WindowScratch {
     final ByteWriter lateEntries = new ByteWriter(0);
     final ByteWriter tuple = new ByteWriter(0);
     final int[] prefetchTargets = new int[3 * EntryBlock.CAPACITY];
+    final PagePrefetcher prefetcher = new PagePrefetcher(EntryBlock.CAPACITY);
     final long[] prefetchWords = new long[EntryBlock.CAPACITY];
 
     /** For each key that is due for a row at the current window end, its slot's word and last known index. */
