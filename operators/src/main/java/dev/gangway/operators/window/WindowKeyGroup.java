@@ -142,15 +142,20 @@ public final class WindowKeyGroup implements DeferredState {
         emittedThrough = Math.max(emittedThrough, watermark);
         followedThrough = watermark;
         if (cold != null && cold.hasColdState()) {
-            return emitRows(watermark, Math.max(maxWork, COPY_SLICE_WORK), NO_ROWS);
+            return advanceWindow(watermark, Math.max(maxWork, COPY_SLICE_WORK), false, NO_ROWS);
         }
         return maxWork == 0
                 ? expireThrough(slide.findStart(watermark), Long.MAX_VALUE)
-                : emitRows(watermark, maxWork, NO_ROWS);
+                : advanceWindow(watermark, maxWork, maxWork == Integer.MAX_VALUE, NO_ROWS);
     }
 
     @Override
     public boolean emitRows(long watermark, int maxWork, BatchSink rows) {
+        return advanceWindow(watermark, maxWork, true, rows);
+    }
+
+    /** With {@code isUrgent}, rows wait for a restore, which then exceeds {@code maxWork} once to size its tables. */
+    private boolean advanceWindow(long watermark, int maxWork, boolean isUrgent, BatchSink rows) {
         if (cold != null && watermark == Watermarks.MAX && findNextRowEnd() > Watermarks.MAX) {
             // A backfill has ended, and no row depends on the entries that would be read back to expire them.
             emittedThrough = watermark;
@@ -162,7 +167,7 @@ public final class WindowKeyGroup implements DeferredState {
         long suppressedEnd = findHorizon(emittedThrough);
         boolean isComplete = expireThrough(Math.min(suppressedEnd, maxHorizon), workLimit)
                 && (suppressedEnd > maxHorizon
-                        || (addThrough(Math.min(targetEnd, suppressedEnd), workLimit)
+                        || (addThrough(Math.min(targetEnd, suppressedEnd), workLimit, isUrgent)
                                 && (targetEnd <= suppressedEnd || writeRows(targetEnd, workLimit, rows))));
         slidingWindow.unloadBlocks();
         if (cold != null) {
@@ -198,7 +203,10 @@ public final class WindowKeyGroup implements DeferredState {
     }
 
     /** Moves the window end to at least {@code targetEnd} without rows, or returns false after some work. */
-    private boolean addThrough(long targetEnd, long workLimit) {
+    private boolean addThrough(long targetEnd, long workLimit, boolean isUrgent) {
+        if (isUrgent) {
+            slidingWindow.reserveKeys(targetEnd);
+        }
         while (slidingWindow.getWindowEnd() < targetEnd) {
             long windowEnd = findStepEnd(slidingWindow.findNextEntryTime(), targetEnd);
             slidingWindow.addEntries(windowEnd, targetEnd);
@@ -314,7 +322,7 @@ public final class WindowKeyGroup implements DeferredState {
 
         @Override
         public boolean continueCopy() {
-            return !emitRows(followedThrough, COPY_SLICE_WORK, NO_ROWS) && !isWaiting();
+            return !advanceWindow(followedThrough, COPY_SLICE_WORK, false, NO_ROWS) && !isWaiting();
         }
     }
 
