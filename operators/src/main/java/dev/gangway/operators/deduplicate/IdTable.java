@@ -24,6 +24,9 @@ final class IdTable {
     /** Just under 256 KiB: few array headers to cache, and no humongous object for the garbage collector. */
     private static final int MAX_PAGE_BUCKETS = 4000;
 
+    /** From this size on, a table is rounded to whole pages, so that it can reuse those of its predecessor. */
+    private static final int MIN_FULL_PAGE_COUNT = 6;
+
     private static final int PAGE_OVERHEAD_BYTES = 24;
     private static final long[] NO_PAGE = new long[0];
 
@@ -31,6 +34,7 @@ final class IdTable {
     private final long[][] pages;
     private final int pageBucketCount;
     private final long basePosition;
+    private int allocatedPageCount;
 
     /** Slots with a lower relative position are dead. It is positive, so a slot of 0 is dead. */
     private long minRelativePosition = 1;
@@ -38,9 +42,11 @@ final class IdTable {
     /** The table has no page until {@link #allocatePages}. */
     IdTable(long bucketCount, long headPosition, MemoryAccount memory) {
         this.memory = memory;
-        pages = new long[(int) ((bucketCount + MAX_PAGE_BUCKETS - 1) / MAX_PAGE_BUCKETS)][];
+        boolean hasFullPages = bucketCount >= (long) MIN_FULL_PAGE_COUNT * MAX_PAGE_BUCKETS;
+        long roundedCount = bucketCount + (hasFullPages ? MAX_PAGE_BUCKETS / 2 : MAX_PAGE_BUCKETS - 1);
+        pages = new long[(int) (roundedCount / MAX_PAGE_BUCKETS)][];
         Arrays.fill(pages, NO_PAGE);
-        pageBucketCount = (int) (bucketCount / pages.length);
+        pageBucketCount = hasFullPages ? MAX_PAGE_BUCKETS : (int) (bucketCount / pages.length);
         basePosition = headPosition - 1;
     }
 
@@ -68,14 +74,25 @@ final class IdTable {
 
     /** Allocates the missing pages of the hashes below {@code endHash}. */
     void allocatePages(long endHash) {
-        for (int index = (int) (((endHash - 1) * pages.length) >>> Integer.SIZE);
-                index >= 0 && pages[index].length == 0;
-                index--) {
-            replacePage(index, new long[BUCKET_WORDS * (pageBucketCount + 1)]);
+        while (allocatedPageCount <= ((endHash - 1) * pages.length) >>> Integer.SIZE) {
+            replacePage(allocatedPageCount++, new long[countPageWords()]);
+        }
+    }
+
+    private int countPageWords() {
+        return BUCKET_WORDS * (pageBucketCount + 1);
+    }
+
+    /** Makes a page of another table the next missing one, if it has the size. */
+    private void reusePage(long[] page) {
+        if (allocatedPageCount < pages.length && page.length == countPageWords()) {
+            Arrays.fill(page, 0);
+            replacePage(allocatedPageCount++, page);
         }
     }
 
     void freePages() {
+        allocatedPageCount = 0;
         for (int index = 0; index < pages.length; index++) {
             replacePage(index, NO_PAGE);
         }
@@ -259,7 +276,7 @@ final class IdTable {
                 : replacePage(pageIndex, Arrays.copyOf(page, 2 * page.length - BUCKET_WORDS * pageBucketCount));
     }
 
-    /** Adds the live slots of a page to {@code target}, and frees the page. */
+    /** Adds the live slots of a page to {@code target}, which may then reuse the page. */
     void movePage(int pageIndex, IdTable target) {
         long[] page = pages[pageIndex];
         int liveCount = 0;
@@ -274,6 +291,7 @@ final class IdTable {
         }
         replacePage(pageIndex, NO_PAGE);
         target.addSlots(page, liveCount, basePosition);
+        target.reusePage(page);
     }
 
     private void addSlots(long[] slots, int slotCount, long slotBasePosition) {

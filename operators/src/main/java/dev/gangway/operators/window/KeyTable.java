@@ -31,8 +31,9 @@ final class KeyTable {
     private static final int MAX_DEPTH = 18;
     private static final int MIN_SLOTS_PER_KEY_TO_SHRINK = 5;
     private static final int RESIZED_SLOTS_PER_KEY = 2;
+    private static final double MIN_SPLIT_LOAD = 0.6;
     private static final double MIN_FULL_LOAD = 0.64;
-    private static final double MAX_FULL_LOAD = 0.76;
+    private static final double MAX_FULL_LOAD = 0.8;
 
     /** Visits the slots of a table, and must not insert or remove one. */
     interface SlotVisitor {
@@ -43,6 +44,7 @@ final class KeyTable {
     private final KeyRecords records;
     private final MemoryAccount memory;
     private final int slotWords;
+    private final int fullSlotCount;
 
     /** The only segment of an empty table. It has no space for a key, and is not accounted. */
     private final long[] emptySegment;
@@ -59,6 +61,7 @@ final class KeyTable {
         this.records = records;
         this.memory = memory;
         slotWords = 1 + fieldCount;
+        fullSlotCount = MAX_SEGMENT_WORDS / slotWords;
         emptySegment = new long[FIRST_SLOT_INDEX + slotWords];
         emptySegment[SLOT_COUNT_INDEX] = 1;
         directory = new long[][] {emptySegment};
@@ -309,10 +312,10 @@ final class KeyTable {
         for (int index = 0; index < directory.length; index++) {
             long prefix = (long) index << (Integer.SIZE - directoryDepth) << Integer.SIZE;
             installSegment(
+                    createSegment(RESIZED_SLOTS_PER_KEY * (expectedCount >> directoryDepth)),
                     prefix | KeyWords.encodeInline(index) >>> MAX_DEPTH,
                     directoryDepth,
-                    expectedCount >> directoryDepth);
-            directory[index][KEY_COUNT_INDEX] = 0;
+                    0);
         }
     }
 
@@ -336,37 +339,65 @@ final class KeyTable {
         return segment == emptySegment ? 0 : ARRAY_HEADER_BYTES + (long) segment.length * Long.BYTES;
     }
 
-    /** Replaces {@code segment} by one that suits its number of keys, or by two. Returns that of {@code word}. */
+    /**
+     * Replaces {@code segment} by one that suits its number of keys, or by two. Returns that of {@code word}.
+     *
+     * <p>The halves have the full size, and one reuses the array. So a large table grows without garbage, which the collector
+     * would have copied to the old generation first.
+     */
     private long[] resizeSegment(long[] segment, long word) {
         int depth = (int) segment[DEPTH_INDEX];
         long segmentKeyCount = segment[KEY_COUNT_INDEX];
         memory.addBytes(-countBytes(segment));
-        if (RESIZED_SLOTS_PER_KEY * segmentKeyCount * slotWords <= MAX_SEGMENT_WORDS || depth == MAX_DEPTH) {
-            installSegment(word, depth, segmentKeyCount);
-        } else {
-            if (depth == directoryDepth) {
-                long[][] doubled = new long[2 * directory.length][];
-                Arrays.setAll(doubled, index -> directory[index / 2]);
-                long[] doubledShapes = new long[doubled.length];
-                Arrays.setAll(doubledShapes, index -> directoryShapes[index / 2]);
-                directory = doubled;
-                directoryShapes = doubledShapes;
-                directoryDepth++;
-            }
-            long splitBit = Long.MIN_VALUE >>> depth;
-            long upperCount = 0;
-            for (int index = FIRST_SLOT_INDEX; index < segment.length; index += slotWords) {
-                upperCount += segment[index] << depth >>> (Long.SIZE - 1);
-            }
-            installSegment(word & ~splitBit, depth + 1, segmentKeyCount - upperCount);
-            installSegment(word | splitBit, depth + 1, upperCount);
+        if (segmentKeyCount < MIN_SPLIT_LOAD * fullSlotCount || depth == MAX_DEPTH) {
+            long slotCount = RESIZED_SLOTS_PER_KEY * segmentKeyCount;
+            slotCount = depth == MAX_DEPTH ? slotCount : Math.min(slotCount, fullSlotCount);
+            installSegment(createSegment(slotCount), word, depth, segmentKeyCount);
+            moveSlots(segment, segment.length);
+            return getSegment(word);
         }
-        moveSlots(segment);
+        if (depth == directoryDepth) {
+            doubleDirectory();
+        }
+        long splitBit = Long.MIN_VALUE >>> depth;
+        long upperCount = 0;
+        for (int index = FIRST_SLOT_INDEX; index < segment.length; index += slotWords) {
+            upperCount += segment[index] << depth >>> (Long.SIZE - 1);
+        }
+        long lowerCount = segmentKeyCount - upperCount;
+        long[] source = segment;
+        long[] lower = segment;
+        if (segment[SLOT_COUNT_INDEX] == fullSlotCount && countHalfSlots(lowerCount) == fullSlotCount) {
+            source = scratch.copySegment(segment);
+            Arrays.fill(lower, FIRST_SLOT_INDEX, lower.length, 0);
+        } else {
+            lower = createSegment(countHalfSlots(lowerCount));
+        }
+        installSegment(lower, word & ~splitBit, depth + 1, lowerCount);
+        installSegment(createSegment(countHalfSlots(upperCount)), word | splitBit, depth + 1, upperCount);
+        moveSlots(source, segment.length);
         return getSegment(word);
     }
 
-    private void moveSlots(long[] source) {
-        for (int index = FIRST_SLOT_INDEX; index < source.length; index += slotWords) {
+    /** The full size, unless the hashes are skewed. */
+    private long countHalfSlots(long halfKeyCount) {
+        return MIN_SLOTS_PER_KEY_TO_SHRINK * halfKeyCount < fullSlotCount
+                ? RESIZED_SLOTS_PER_KEY * halfKeyCount
+                : Math.max(fullSlotCount, RESIZED_SLOTS_PER_KEY * halfKeyCount);
+    }
+
+    private void doubleDirectory() {
+        long[][] segments = directory;
+        long[] shapes = directoryShapes;
+        directory = new long[2 * segments.length][];
+        directoryShapes = new long[directory.length];
+        Arrays.setAll(directory, index -> segments[index / 2]);
+        Arrays.setAll(directoryShapes, index -> shapes[index / 2]);
+        directoryDepth++;
+    }
+
+    private void moveSlots(long[] source, int length) {
+        for (int index = FIRST_SLOT_INDEX; index < length; index += slotWords) {
             long word = source[index];
             if (word != 0) {
                 long[] target = getSegment(word);
@@ -376,10 +407,13 @@ final class KeyTable {
         }
     }
 
-    /** Creates the segment for the {@code segmentKeyCount} keys that share {@code depth} leading bits with {@code word}. */
-    private void installSegment(long word, int depth, long segmentKeyCount) {
-        int slotCount = Math.toIntExact(Math.max(MIN_SLOT_COUNT, RESIZED_SLOTS_PER_KEY * segmentKeyCount));
-        long[] segment = new long[FIRST_SLOT_INDEX + slotCount * slotWords];
+    private long[] createSegment(long minSlotCount) {
+        return new long[FIRST_SLOT_INDEX + Math.toIntExact(Math.max(MIN_SLOT_COUNT, minSlotCount)) * slotWords];
+    }
+
+    /** Assigns empty slots to the {@code segmentKeyCount} keys that share {@code depth} leading bits with {@code word}. */
+    private void installSegment(long[] segment, long word, int depth, long segmentKeyCount) {
+        int slotCount = (segment.length - FIRST_SLOT_INDEX) / slotWords;
         // The limit varies, since segments that fill at the same rate would all be resized in the same barriers.
         double fullLoad = MIN_FULL_LOAD + (MAX_FULL_LOAD - MIN_FULL_LOAD) * (word >>> (Integer.SIZE + 1) & 0xFF) / 0xFF;
         segment[SLOT_COUNT_INDEX] = slotCount;

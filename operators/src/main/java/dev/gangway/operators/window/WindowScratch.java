@@ -25,7 +25,18 @@ final class WindowScratch {
 
     private final List<EntryBlock> blocks = new ArrayList<>();
 
+    private long[] segmentCopy = new long[0];
+
     private WindowScratch() {}
+
+    /** The result may be longer, and is valid until the next call. */
+    long[] copySegment(long[] segment) {
+        if (segmentCopy.length < segment.length) {
+            segmentCopy = new long[segment.length];
+        }
+        System.arraycopy(segment, 0, segmentCopy, 0, segment.length);
+        return segmentCopy;
+    }
 
     static WindowScratch getCurrent() {
         return CURRENT.get();
