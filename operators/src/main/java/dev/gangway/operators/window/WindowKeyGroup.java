@@ -27,7 +27,7 @@ public final class WindowKeyGroup implements DeferredState {
     /** Only a mass expiry stops a call before the next row, so that small slices of work still write rows. */
     private static final int MAX_EXTRA_EXPIRY_WORK = 64;
 
-    private static final long MAX_PROMOTED_BYTES = 4 << 20;
+    private static final long MAX_PROMOTED_BYTES = 8 << 20;
     private static final BatchSink NO_ROWS = (partition, batch, offset, length) -> {
         throw new IllegalStateException("a copy of keyGroup=" + partition + " wrote rows");
     };
