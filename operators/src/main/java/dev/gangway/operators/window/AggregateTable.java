@@ -158,19 +158,6 @@ final class AggregateTable {
         prefetchSum = sum;
     }
 
-    /** Loads what an expiry changes in the records. Only one from the largest size may clear an aggregate without an inverse. */
-    void prefetchExpiry(int[] addresses, int addressCount, int sizeIndex, boolean isLargest) {
-        for (int index = 0; index < accumulators.length; index++) {
-            if (accumulators[index].isInvertible()) {
-                int sizeWordCount = accumulators[index].getWordCount() / sizeCount;
-                int field = wordIndexes[index] + sizeIndex * sizeWordCount;
-                records.prefetchFields(addresses, addressCount, field, field + sizeWordCount - 1);
-            } else if (isLargest) {
-                records.prefetchFields(addresses, addressCount, wordIndexes[index], wordIndexes[index] + 1);
-            }
-        }
-    }
-
     void prefetchValues(EntryBlock block, byte[] array, boolean leavesLargestSize) {
         for (int index = 0; index < accumulators.length; index++) {
             accumulators[index].prefetchValues(block, array, tuples, index, leavesLargestSize);

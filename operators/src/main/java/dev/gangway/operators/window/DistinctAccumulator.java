@@ -117,7 +117,7 @@ final class DistinctAccumulator implements Accumulator {
                 words[index] = computePairWord(array, valueOffset, block.keyWords[index]);
             }
             pairs.prefetchSlots(words, block.entryCount);
-            records.prefetchRecords(addresses, pairs.findCandidates(words, block.entryCount));
+            records.prefetchRecords(addresses, pairs.findCandidates(words, block.entryCount), 1);
             return;
         }
         int count = 0;
@@ -125,7 +125,7 @@ final class DistinctAccumulator implements Accumulator {
             addresses[count] = block.valueAddresses[index * block.valueAddressCount + addressIndex];
             count += addresses[count] == NO_ADDRESS ? 0 : 1;
         }
-        records.prefetchFields(addresses, count, 0, sizeCount);
+        records.prefetchRecords(addresses, count, 0);
         if (leavesLargestSize) {
             for (int index = 0; index < count; index++) {
                 words[index] = readHeaderWord(addresses[index]);

@@ -3,6 +3,7 @@ package dev.gangway.operators.window;
 import dev.gangway.operators.format.bytes.Bytes;
 import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.state.MemoryAccount;
+import dev.gangway.operators.state.PagePrefetcher;
 import java.util.function.IntConsumer;
 
 /**
@@ -11,14 +12,12 @@ import java.util.function.IntConsumer;
  * <p>Layout in longs: a header, which is 0 in a new record; the key's words.
  */
 final class KeyRecords {
-    static final int CACHE_LINE_WORDS = 8;
+
+    /** Enough for a UUID or a card number. */
+    static final int COMPARED_KEY_WORDS = RecordPages.PADDING_WORDS;
 
     private final RecordPages pages;
     private final int headerWordCount;
-
-    /** Stored only so that the compiler keeps the prefetching loads. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchSum;
 
     KeyRecords(int headerWordCount, MemoryAccount memory) {
         this.headerWordCount = headerWordCount;
@@ -68,22 +67,15 @@ final class KeyRecords {
         return words[index] == Bytes.getPartialWord(array, keyOffset, end - keyOffset);
     }
 
-    /** Loads each record up to the start of its key. */
-    void prefetchRecords(int[] addresses, int addressCount) {
-        int lastField = headerWordCount + (headerWordCount < CACHE_LINE_WORDS / 2 ? 2 : 0);
-        for (int field = 0; field < lastField; field += CACHE_LINE_WORDS) {
-            prefetchFields(addresses, addressCount, field, lastField <= field + CACHE_LINE_WORDS ? lastField : field);
+    /** Loads the header of each record, and the first {@code keyWordCount} words of its key, up to {@link RecordPages#PADDING_WORDS}. */
+    void prefetchRecords(int[] addresses, int addressCount, int keyWordCount) {
+        int lastWord = headerWordCount + keyWordCount - 1;
+        for (int firstWord = 0; firstWord <= lastWord; firstWord += 2 * PagePrefetcher.CACHE_LINE_WORDS + 1) {
+            pages.prefetchWords(
+                    addresses,
+                    addressCount,
+                    firstWord,
+                    Math.min(lastWord, firstWord + 2 * PagePrefetcher.CACHE_LINE_WORDS));
         }
-    }
-
-    /** Loads two longs of each record. The short loop overlaps the cache misses. */
-    void prefetchFields(int[] addresses, int addressCount, int firstField, int lastField) {
-        long sum = 0;
-        for (int index = 0; index < addressCount; index++) {
-            long[] words = pages.getWords(addresses[index]);
-            int offset = RecordPages.getOffset(addresses[index]);
-            sum += words[offset + firstField] + words[Math.min(offset + lastField, words.length - 1)];
-        }
-        prefetchSum = sum;
     }
 }

@@ -1,6 +1,7 @@
 package dev.gangway.operators.window;
 
 import dev.gangway.operators.state.MemoryAccount;
+import dev.gangway.operators.state.PagePrefetcher;
 import dev.gangway.operators.state.StateLimitException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,6 +16,9 @@ import java.util.function.IntConsumer;
  * <p>An address is non-negative: {@code pageIndex << PAGE_BITS | offset}, with the offset in longs.
  */
 final class RecordPages {
+    /** After the last record of a page, so that a prefetch beyond a record needs no bound that depends on a cache miss. */
+    static final int PADDING_WORDS = 3;
+
     private static final int PAGE_BITS = 13;
     private static final int PAGE_WORDS = 1 << PAGE_BITS;
     private static final int MAX_PAGE_COUNT = 1 << (Integer.SIZE - 1 - PAGE_BITS);
@@ -45,6 +49,10 @@ final class RecordPages {
 
     private long[][] wordsByPage = new long[0][];
 
+    /** Stored only so that the compiler keeps the prefetching loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSum;
+
     RecordPages(MemoryAccount memory) {
         this.memory = memory;
     }
@@ -56,6 +64,27 @@ final class RecordPages {
     /** The array that holds the record. Allocating or freeing a record may replace it. */
     long[] getWords(int address) {
         return wordsByPage[address >>> PAGE_BITS];
+    }
+
+    /** Loads up to three cache lines of each record; see {@link PagePrefetcher}. */
+    void prefetchWords(int[] addresses, int addressCount, int firstWord, int lastWord) {
+        long[][] arrays = wordsByPage;
+        int middleWord = (firstWord + lastWord) >>> 1;
+        long sum = 0;
+        if (lastWord - firstWord <= PagePrefetcher.CACHE_LINE_WORDS) {
+            for (int index = 0; index < addressCount; index++) {
+                long[] words = arrays[addresses[index] >>> PAGE_BITS];
+                int offset = getOffset(addresses[index]);
+                sum += words[offset + firstWord] + words[offset + lastWord];
+            }
+        } else {
+            for (int index = 0; index < addressCount; index++) {
+                long[] words = arrays[addresses[index] >>> PAGE_BITS];
+                int offset = getOffset(addresses[index]);
+                sum += words[offset + firstWord] + words[offset + middleWord] + words[offset + lastWord];
+            }
+        }
+        prefetchSum = sum;
     }
 
     int getRecordWords(int address) {
@@ -82,7 +111,7 @@ final class RecordPages {
             openPages.clear(pageIndex);
         }
         int endOffset = (recordIndex + 1) * recordWords;
-        if (endOffset > wordsByPage[pageIndex].length) {
+        if (endOffset + PADDING_WORDS > wordsByPage[pageIndex].length) {
             // A page starts small only while it is one of the first, since doubling it makes garbage.
             resizePage(pageIndex, pageIndex < SMALL_PAGE_COUNT ? Math.min(PAGE_WORDS, 2 * endOffset) : PAGE_WORDS);
         }
@@ -103,7 +132,7 @@ final class RecordPages {
             memory.addBytes(-PAGE_OVERHEAD_BYTES);
         } else if (pageIndex < SMALL_PAGE_COUNT) {
             int usedWords = page.usedRecords.length() * page.recordWords;
-            if (8 * usedWords < wordsByPage[pageIndex].length) {
+            if (8 * usedWords + PADDING_WORDS < wordsByPage[pageIndex].length) {
                 resizePage(pageIndex, 2 * usedWords);
             }
         }
@@ -144,7 +173,8 @@ final class RecordPages {
         return pageIndex;
     }
 
-    private void resizePage(int pageIndex, int wordCount) {
+    private void resizePage(int pageIndex, int recordWordCount) {
+        int wordCount = recordWordCount == 0 ? 0 : recordWordCount + PADDING_WORDS;
         memory.addBytes((long) (wordCount - wordsByPage[pageIndex].length) * Long.BYTES);
         wordsByPage[pageIndex] = Arrays.copyOf(wordsByPage[pageIndex], wordCount);
     }

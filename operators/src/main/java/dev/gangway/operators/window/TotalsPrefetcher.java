@@ -29,7 +29,7 @@ final class TotalsPrefetcher {
         prefetchInlineKeys(block);
         if (block.recordCount > 0) {
             int addressCount = findAddresses(block);
-            records.prefetchRecords(scratch.prefetchTargets, addressCount);
+            records.prefetchRecords(scratch.prefetchTargets, addressCount, KeyRecords.COMPARED_KEY_WORDS);
             if (aggregates != null) {
                 aggregates.prefetchWords(scratch.prefetchTargets, addressCount);
                 aggregates.prefetchValues(block, array, false);
@@ -46,10 +46,7 @@ final class TotalsPrefetcher {
         int[] addresses = scratch.prefetchTargets;
         int addressCount = findAddresses(block);
         boolean isLargest = 1 + sizeIndex == largestCountField;
-        records.prefetchFields(addresses, addressCount, 0, Math.max(1 + sizeIndex, largestCountField));
-        if (aggregates != null) {
-            aggregates.prefetchExpiry(addresses, addressCount, sizeIndex, isLargest);
-        }
+        records.prefetchRecords(addresses, addressCount, block.hasAddresses ? 0 : KeyRecords.COMPARED_KEY_WORDS);
         if (block.hasAddresses) {
             int emptiedCount = readSlotWords(block);
             recordIndex.prefetchSlots(scratch.prefetchWords, isLargest ? emptiedCount : 0);
