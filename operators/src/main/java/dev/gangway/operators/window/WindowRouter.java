@@ -22,7 +22,7 @@ final class WindowRouter {
     private static final int MAX_BUFFERED_BYTES = 60 << 10;
 
     /** The state tables would evict a larger index from the CPU's cache. The receiver sums what it misses. */
-    private static final int COMBINER_SLOT_COUNT = 1024;
+    private static final int MAX_COMBINER_SLOT_COUNT = 4096;
 
     private static final int MAX_RECORD_BYTES = 4000;
     /** The number of consecutive steps whose runs can be open at once. */
@@ -59,7 +59,7 @@ final class WindowRouter {
 
     WindowRouter(JobSpec job, JobSpec.Window window, RecordRouter router, boolean combine) {
         this.router = router;
-        entries = new EntryCombiner(new TupleLayout(window.rules()), combine, COMBINER_SLOT_COUNT);
+        entries = new EntryCombiner(new TupleLayout(window.rules()), combine, MAX_COMBINER_SLOT_COUNT);
         stageId = window.stageId();
         keyGroupCount = job.maxParallelism();
         largestSizeMs = window.findLargestSizeMs();
