@@ -97,7 +97,7 @@ So three things were ours. The operators and the promotions took under 70 ms aft
 |---|---|---|
 | cells were ranges of member indexes, so a loss shifted them, and members began to read with cold code | the cells are formed around the members with the lowest hashes (`Cells`). Readers get equal ranges of partitions, whatever their cell | no new reader unless a reader was lost, and then one; `CellsTest` tries every loss. From the table, 240 ms of the kill |
 | a reader decoded partition after partition, so its first barrier waited for nearly the whole response. After the pause, that ended 150 ms before the first new row | decoding in time order (`FetchedInput`), and a first fetch of half a barrier's input instead of a quarter | not measured by itself |
-| the warm-up had ended with an exception on 143 of the 150 workers | `c2a35857` | in one profile of each on one host, a promotion no longer deoptimized the loop that adds window entries |
+| the warm-up had ended with an exception on 143 of the 150 workers | `a91a75ee` | in one profile of each on one host, a promotion no longer deoptimized the loop that adds window entries |
 
 Between shards, time order applies only until one barrier's input is released. In a drain, all responses would otherwise end together, and their next fetches would overlap no decoding (reasoned).
 
@@ -118,7 +118,7 @@ benchmarks/recovery --workers 3 --rate 200000 --partitions 24 --state-seconds 22
 | stall, ms | kill | pause | cut from a log node | rolling restart, on 10 cores | state, MiB | worker µs per event: 20 workers; 3 |
 |---|---|---|---|---|---|---|
 | as released | 262, 194 | 827, 864 | 632, 647 | 596, 639 | 1,414, 1,420 | 6.8, 6.5; 4.2, 4.3 |
-| window copies counted from 512 KiB on (committed and removed again), and 5 s between the log nodes' restarts | 175, 163 | 761, 795 | 719, 618 | 450, 613 | 1,810, 1,808 | 6.7, 6.7; 4.8, 4.6 |
+| window copies counted from 512 KiB on (`8fc9e38c`, removed by the next commit), and 5 s between the log nodes' restarts | 175, 163 | 761, 795 | 719, 618 | 450, 613 | 1,810, 1,808 | 6.7, 6.7; 4.8, 4.6 |
 
 - **Wrong guess:** that counting a promoted window limits a restart. It took 150 to 190 ms in a trace of 5 workers with an unfinished warm-up, but at most 24 ms in any step after the kill on 150 hosts. The 60 ms do not justify the memory.
 - **Wrong guess:** that a drain's successor is too cold to lead. On seven crowded cores a rolling restart stalled for 2.1 s, while the producers' backlog reached a node that had run for 8 s. With enough cores, the wait gained nothing certain.
