@@ -60,6 +60,8 @@ class Benchmark:
         print(f"starting a cluster in {self.cluster.directory}", file=sys.stderr)
         self.cleanup.callback(self.cluster.stop_cluster)
         self.cluster.start_log(options, self.input_topic)
+        if options.separate_hosts:
+            self.cluster.separate_workers()
         self.cluster.start_job(options, write_append_time_job(self.job_file) if options.append_time else self.job_file)
         status = self.cluster.fetch_status()
         tools = Tools(REPOSITORY / "bin/gangway", self.report_directory, self.cluster.create_client_arguments(), options.tool_cores)
@@ -203,7 +205,7 @@ def has_failed(summary: dict[str, Any]) -> bool:
 
 def main() -> int:
     options = parse_options()
-    if any(fault.action == "cut" for fault in options.fault):
+    if any(fault.action in ("cut", "stall") for fault in options.fault):
         enter_network_namespace()
     summary = run_in_temporary_directory(
         options.data_parent, lambda directory, cleanup: Benchmark(options, directory, cleanup).run_benchmark()

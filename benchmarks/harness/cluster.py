@@ -2,6 +2,9 @@
 
 import argparse
 import json
+import os
+import re
+import signal
 import subprocess
 import tempfile
 import urllib.error
@@ -9,6 +12,7 @@ import urllib.request
 from contextlib import contextmanager
 from dataclasses import dataclass
 from http import HTTPStatus
+from ipaddress import IPv4Address
 from pathlib import Path
 from typing import Any, Iterator, Optional
 
@@ -61,6 +65,22 @@ class Cluster:
             "--coordinators", options.coordinators, "--base-port", options.base_port, *options.cluster_options,
         )
         self.run_command("topic", "create", topic, "--partitions", options.partitions)
+
+    def separate_workers(self) -> None:
+        """Restarts each worker on its own loopback address, so that the engine treats it as another host."""
+        for index, (node_id, pid) in enumerate(self.find_pids("worker").items()):
+            command, variables = (Path(f"/proc/{pid}/{name}").read_bytes().split(b"\0")[:-1] for name in ("cmdline", "environ"))
+            cores = ",".join(map(str, os.sched_getaffinity(pid)))
+            os.kill(pid, signal.SIGKILL)
+            config_file = self.directory / f"config/{node_id}.yaml"
+            host = IPv4Address("127.0.1.1") + index
+            config_file.write_text(re.sub(r"(?m)^(address: \W?)127\.0\.0\.1", rf"\g<1>{host}", config_file.read_text()))
+            with (self.directory / f"logs/{node_id}.log").open("a") as log:
+                subprocess.run(
+                    ["setsid", "--fork", *pin_command(cores, []), *command],
+                    env=dict(variable.split(b"=", 1) for variable in variables), stdout=log, stderr=log, check=True,
+                )
+        self.run_command("cluster", "start")
 
     def start_job(self, options: argparse.Namespace, job_file: Path) -> None:
         self.run_command("job", "submit", job_file)

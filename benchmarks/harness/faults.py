@@ -15,14 +15,15 @@ from typing import Any, Optional
 
 from .cluster import Cluster
 from .critical_path import Pause
-from .firewall import drop_packets, list_cut_rules
+from .firewall import drop_packets, list_connection_rules, list_cut_rules
 
 FAULT_SYNTAX = (
-    "ACTION:TARGET@SECOND[+DURATION]; repeatable. ACTION is kill, pause, slow, jitter, cut, drain, remove, suspend or restart. "
+    "ACTION:TARGET@SECOND[+DURATION]; repeatable. ACTION is kill, pause, slow, jitter, cut, stall, drain, remove, suspend or restart. "
     "TARGET is worker, all-workers, log-leader, all-logs, coordinator-leader, load, zone (a third of each role, with the active coordinator), "
     "or node ids separated by commas; that of suspend is job, and that of the rolling restart is cluster. "
-    "cut isolates a worker, or drops the workers' packets to a log node; it needs root and nftables. "
-    "After DURATION seconds the nodes restart, resume or are undrained; slow, jitter, cut and suspend need it"
+    "cut isolates a worker, or drops the workers' packets to a log node; stall drops those of one connection between its targets at a time. "
+    "Both need root and nftables. "
+    "After DURATION seconds the nodes restart, resume or are undrained; slow, jitter, cut, stall and suspend need it"
 )
 # A status command takes time, so targets are chosen ahead of the fault.
 SELECTION_LEAD_S = 4
@@ -32,6 +33,8 @@ SLOW_RUN_S = 0.03
 # Jitter stops one of the targets at a time, for a random duration and after a random interval.
 JITTER_PAUSE_RANGE_S = (0.02, 0.2)
 JITTER_INTERVAL_RANGE_S = (1, 3)
+# A stall drops one connection's packets for this long, after the same interval. TCP retransmits after 200 and 600 ms.
+STALL_S = 0.35
 # As with `cluster start --zones 3`, node i of each role is in zone i modulo this count.
 ZONE_COUNT = 3
 
@@ -45,8 +48,8 @@ class Fault:
 
 
 def parse_fault(text: str) -> Fault:
-    match = re.fullmatch(r"(kill|pause|slow|jitter|cut|drain|remove|suspend|restart):([\w,-]+)@(\d+(?:\.\d+)?)(?:\+(\d+(?:\.\d+)?))?", text)
-    if not match or (match[1] in ("slow", "jitter", "cut", "suspend") and not match[4]):
+    match = re.fullmatch(r"(kill|pause|slow|jitter|cut|stall|drain|remove|suspend|restart):([\w,-]+)@(\d+(?:\.\d+)?)(?:\+(\d+(?:\.\d+)?))?", text)
+    if not match or (match[1] in ("slow", "jitter", "cut", "stall", "suspend") and not match[4]):
         raise argparse.ArgumentTypeError(f"'{text}' is not {FAULT_SYNTAX}")
     return Fault(match[1], match[2], float(match[3]), float(match[4]) if match[4] else None)
 
@@ -89,6 +92,8 @@ class FaultInjector:
             self.slow_nodes(nodes, label, start_s + (fault.duration_s or 0))
         elif fault.action == "jitter":
             self.jitter_nodes(nodes, label, start_s + (fault.duration_s or 0))
+        elif fault.action == "stall":
+            self.stall_connections(nodes, label, start_s + (fault.duration_s or 0))
         elif fault.action in ("drain", "remove"):
             self.drain_nodes(nodes, label, fault)
         else:
@@ -116,6 +121,16 @@ class FaultInjector:
         generator = random.Random(label)
         while self.wait_until(time.time() + generator.uniform(*JITTER_INTERVAL_RANGE_S)) and time.time() < end_s:
             self.pause_briefly([generator.choice(nodes)], generator.uniform(*JITTER_PAUSE_RANGE_S))
+
+    def stall_connections(self, nodes: list[dict[str, Any]], label: str, end_s: float) -> None:
+        rules_by_connection = list_connection_rules(nodes)
+        if not rules_by_connection:
+            raise ValueError(f"the nodes of the fault target '{label}' have no connection to each other")
+        self.record_event(f"stall {label}")
+        generator = random.Random(label)
+        while self.wait_until(time.time() + generator.uniform(*JITTER_INTERVAL_RANGE_S)) and time.time() < end_s:
+            with drop_packets(generator.choice(rules_by_connection)):
+                time.sleep(STALL_S)
 
     def pause_briefly(self, nodes: list[dict[str, Any]], duration_s: float) -> None:
         start_ms = 1000 * time.time()

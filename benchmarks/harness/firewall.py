@@ -52,6 +52,20 @@ def list_cut_rules(targets: list[dict[str, Any]], nodes: list[dict[str, Any]]) -
     return rules
 
 
+def list_connection_rules(nodes: list[dict[str, Any]]) -> list[list[str]]:
+    """For each open connection between two of the nodes, the rules that match its two directions."""
+    pids = {str(node["pid"]) for node in nodes}
+    lines = subprocess.run(["ss", "-Htnp"], capture_output=True, text=True, check=True).stdout.splitlines()
+    port_pairs = {
+        tuple(int(address.rpartition(":")[2]) for address in line.split()[3:5])
+        for line in lines if pids.intersection(re.findall(r"pid=(\d+)", line))
+    }
+    return [
+        [f"tcp sport {low} tcp dport {high}", f"tcp sport {high} tcp dport {low}"]
+        for low, high in sorted(port_pairs) if low < high and (high, low) in port_pairs
+    ]
+
+
 @contextmanager
 def drop_packets(rules: list[str]) -> Iterator[None]:
     chain = "type filter hook input priority 0;" + "".join(f" {rule} drop;" for rule in rules)

@@ -60,6 +60,7 @@ def parse_options() -> argparse.Namespace:
     cluster.add_argument("--peer-interval-ms", type=int, help="replaces a peer's checkpoint or commit interval")
     cluster.add_argument("--workers", type=int, default=8, help="worker processes")
     cluster.add_argument("--slots", type=int, help="slots per worker; by default enough to lose one worker")
+    cluster.add_argument("--separate-hosts", action="store_true", help="gives each worker its own loopback address, until a fault restarts it")
     cluster.add_argument("--log-nodes", type=int, default=3, help="log node processes")
     cluster.add_argument("--coordinators", type=int, default=3, help="coordinator processes")
     cluster.add_argument("--base-port", type=int, default=19000, help="first of 1,000 ports")
@@ -90,6 +91,8 @@ def parse_options() -> argparse.Namespace:
     options.source_mode = "bridged" if options.engine == BRIDGED_GANGWAY else None
     if options.engine != GANGWAY:
         configure_peer(parser, options)
+    if options.separate_hosts and options.engine != GANGWAY:
+        parser.error(f"--separate-hosts requires --engine={GANGWAY}")
     if options.append_time:
         if options.engine != GANGWAY or options.recount != "none":
             parser.error(f"--append-time requires --engine={GANGWAY} and --recount=none")
