@@ -28,7 +28,7 @@ final class Detour {
         int byteCount = frame.writerIndex();
         event.exhausted = event.exhausted
                 || links.getLoop().getNanoTime() - startNs > MAX_DURATION_NS
-                || !links.tryReserveDetourBytes(byteCount);
+                || !links.trySpendDetourBytes(byteCount);
         if (!event.exhausted) {
             event.sentFrameCount++;
             event.sentBytes += byteCount;
@@ -41,7 +41,6 @@ final class Detour {
     }
 
     void close() {
-        links.releaseDetourBytes(event.sentBytes);
         event.commit();
     }
 }

@@ -45,6 +45,7 @@ final class PeerLink {
 
     private boolean requestPending;
     private int requestSequence;
+    private long requestNs;
     private EventLoop.@Nullable Timer requestTimer;
     private @Nullable Detour detour;
 
@@ -134,6 +135,7 @@ final class PeerLink {
         frame.setByte(FrameHeader.FLAGS_OFFSET, FrameHeader.REQUEST_FLAG);
         requestPending = true;
         requestSequence = sequence;
+        requestNs = nowNs;
         if (detour == null) {
             requestTimer = loop.scheduleTask(timeout.getTimeoutNs(nowNs), timeoutTask);
         }
@@ -177,6 +179,7 @@ final class PeerLink {
             retainedFrames.remove().frame().release();
         }
         if (requestPending && acknowledgedCount - requestSequence > 0) {
+            timeout.addRoundTrip(requestNs, loop.getNanoTime());
             finishRequest();
         }
     }

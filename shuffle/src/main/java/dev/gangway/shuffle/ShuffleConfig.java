@@ -24,7 +24,7 @@ public record ShuffleConfig(
         return (int) Math.max(2, Math.min(1 << 30, memoryBytes / (2L * cells.countMaxChannels(roundCount))));
     }
 
-    /** What a member's open detours may duplicate, in addition to {@code memoryBytes}. */
+    /** What a member may duplicate at once. The queues of late connections hold it, in addition to {@code memoryBytes}. */
     long computeDetourBytes() {
         return memoryBytes / 2;
     }

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link PeerLink}s of one member in one attempt, and its part in the detours of other members. */
 final class ShuffleLinks {
+    /** In the long run a member duplicates at most one in this many bytes, so detours cannot saturate a host. */
+    private static final int SENT_BYTES_PER_DUPLICATE = 16;
+
     private final ShuffleTransport transport;
     private final ShuffleConfig config;
     private final DetourRoutes routes;
@@ -17,7 +20,7 @@ final class ShuffleLinks {
     private final int creditBytes;
     private final SectionReader reader = new SectionReader();
 
-    /** What this member's open detours may still duplicate. */
+    /** A token bucket for all detours of this member. */
     private long availableDetourBytes;
 
     private boolean closed;
@@ -57,6 +60,9 @@ final class ShuffleLinks {
         if (closed) {
             frame.release();
         } else {
+            availableDetourBytes = Math.min(
+                    config.computeDetourBytes(),
+                    availableDetourBytes + frame.readableBytes() / SENT_BYTES_PER_DUPLICATE);
             getPeerLink(peer).sendFrame(frame);
         }
     }
@@ -125,16 +131,12 @@ final class ShuffleLinks {
         getOrConnect(member).sendFrameNow(duplicate.setByte(FrameHeader.FLAGS_OFFSET, FrameHeader.DETOUR_FLAG));
     }
 
-    boolean tryReserveDetourBytes(int byteCount) {
+    boolean trySpendDetourBytes(int byteCount) {
         if (byteCount > availableDetourBytes) {
             return false;
         }
         availableDetourBytes -= byteCount;
         return true;
-    }
-
-    void releaseDetourBytes(long byteCount) {
-        availableDetourBytes += byteCount;
     }
 
     private ByteBuf allocateFrame(int capacity) {

@@ -90,14 +90,30 @@ final class DetourTest {
         assertThat(new SteadyGroup(1, 50, 1, 2).countFrames(1_000)).isBetween(oneHostCount, oneHostCount * 5 / 4);
     }
 
-    @Test
-    void duplicatesFewFramesIfEveryRoundTripIsLong() {
+    @ParameterizedTest
+    @ValueSource(longs = {20, 200})
+    void duplicatesAlmostNothingIfEveryFrameIsLate(long delayMs) {
         SteadyGroup group = new SteadyGroup(1, 17, 1, 2);
-        long usualCount = group.countFrames(5_000);
-        group.simulator.getNetwork().setLatency(Duration.ofMillis(20), Duration.ofMillis(25));
-        group.countFrames(2_000);
+        group.simulator.getNetwork().setLatency(Duration.ofMillis(delayMs), Duration.ofMillis(delayMs * 3 / 2));
+        // The timeout adapts within three round trips, and the duplicates of that time take another.
+        group.countFrames(4 * 3 * delayMs + 100);
 
-        assertThat(group.countFrames(5_000)).isLessThan(usualCount * 3 / 2);
+        assertThat(group.measureDuplicateShare(() -> group.countFrames(10_000))).isLessThan(0.01);
+    }
+
+    @Test
+    void limitsTheShareOfDuplicatesIfStallsAreFrequent() {
+        SteadyGroup group = new SteadyGroup(1, 3, 1, 2);
+        group.setRecordBytes(20_000);
+        Runnable stallRepeatedly = () -> {
+            for (int count = 0; count < 30; count++) {
+                group.stallHosts(count % 3, (count + 1) % 3, STALL_MS);
+                group.countFrames(400);
+            }
+        };
+        stallRepeatedly.run();
+
+        assertThat(group.measureDuplicateShare(stallRepeatedly)).isBetween(0.05, 0.14);
     }
 
     @Test

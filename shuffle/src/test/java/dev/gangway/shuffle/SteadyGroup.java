@@ -41,6 +41,8 @@ final class SteadyGroup {
     private final List<Member> members = new ArrayList<>();
     private final int roundCount;
     private long frameCount;
+    private long directBytes;
+    private long duplicateBytes;
     private int recordBytes = 16;
 
     SteadyGroup(long seed, int memberCount, int membersPerHost, int roundCount) {
@@ -82,6 +84,14 @@ final class SteadyGroup {
         long startCount = frameCount;
         simulator.runFor(Duration.ofMillis(durationMs));
         return frameCount - startCount;
+    }
+
+    /** Runs {@code task}, and returns the bytes on both hops of all detours for each byte that arrived directly. */
+    double measureDuplicateShare(Runnable task) {
+        directBytes = 0;
+        duplicateBytes = 0;
+        task.run();
+        return (double) duplicateBytes / directBytes;
     }
 
     /** Runs for {@code durationMs}, and returns the longest latency since the last call, including that of a pending barrier. */
@@ -224,6 +234,11 @@ final class SteadyGroup {
                 @Override
                 public void onFrame(ByteBuf frame) {
                     frameCount++;
+                    if (frame.getByte(FrameHeader.TYPE_OFFSET) == FrameHeader.DATA) {
+                        boolean duplicate = FrameHeader.hasFlag(frame, FrameHeader.DETOUR_FLAG);
+                        duplicateBytes += duplicate ? frame.readableBytes() : 0;
+                        directBytes += duplicate ? 0 : frame.readableBytes();
+                    }
                     listener.onFrame(frame);
                 }
 
