@@ -2,10 +2,12 @@ package dev.gangway.shuffle;
 
 import dev.gangway.runtime.Address;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -38,12 +40,11 @@ public final class Cells {
     /** In ascending order. */
     private final int[] readers;
 
-    private Cells(List<Address> addresses, int maxCellSize, int readersPerCell, long relayShift) {
+    private Cells(List<Address> addresses, int maxCellSize, int readersPerCell, Comparator<Integer> rankOrder) {
         this.addresses = addresses;
         this.maxCellSize = maxCellSize;
         this.readersPerCell = readersPerCell;
-        rankOrder = Comparator.<Integer>comparingInt(member -> hashAddress(addresses.get(member), relayShift))
-                .thenComparing(Comparator.naturalOrder());
+        this.rankOrder = rankOrder;
         Map<String, List<List<Integer>>> membersByHost = IntStream.range(0, addresses.size())
                 .mapToObj(List::of)
                 .collect(Collectors.groupingBy(
@@ -69,7 +70,7 @@ public final class Cells {
         int memberCount = addresses.size();
         int maxCellSize = memberCount <= MAX_MESH_MEMBERS ? 1 : (int) Math.ceil(Math.sqrt(memberCount));
         int readersPerCell = divideRoundingUp(MIN_READER_COUNT, divideRoundingUp(memberCount, maxCellSize));
-        return new Cells(addresses, maxCellSize, readersPerCell, 0);
+        return new Cells(addresses, maxCellSize, readersPerCell, orderByHash(addresses, 0));
     }
 
     /**
@@ -80,12 +81,28 @@ public final class Cells {
         if (maxCellSize < 1) {
             throw new IllegalArgumentException("maxCellSize=" + maxCellSize + " must be positive");
         }
-        return new Cells(addresses, maxCellSize, 1, 0);
+        return new Cells(addresses, maxCellSize, 1, orderByHash(addresses, 0));
     }
 
     /** Cells with other relays, so that jobs on the same members share that work. */
     public Cells shiftRelays(long shift) {
-        return new Cells(addresses, maxCellSize, readersPerCell, shift);
+        return new Cells(addresses, maxCellSize, readersPerCell, orderByHash(addresses, shift));
+    }
+
+    /** Cells in which the members that match {@code isDemoted} have the highest ranks. */
+    public Cells demoteMembers(IntPredicate isDemoted) {
+        return IntStream.range(0, addresses.size()).noneMatch(isDemoted)
+                ? this
+                : new Cells(
+                        addresses,
+                        maxCellSize,
+                        readersPerCell,
+                        Comparator.<Integer, Boolean>comparing(isDemoted::test).thenComparing(rankOrder));
+    }
+
+    private static Comparator<Integer> orderByHash(List<Address> addresses, long shift) {
+        return Comparator.<Integer>comparingInt(member -> hashAddress(addresses.get(member), shift))
+                .thenComparing(Comparator.naturalOrder());
     }
 
     /**
@@ -160,6 +177,15 @@ public final class Cells {
      */
     public int findReader(int member) {
         return readers[member * readers.length / cellsByMember.length];
+    }
+
+    /** Whether {@code member} reads or relays in one of {@code roundCount} rounds, and its cell has another host that could. */
+    public boolean isMovableRelay(int member, int roundCount) {
+        String host = addresses.get(member).host();
+        return (Arrays.binarySearch(readers, member) >= 0
+                        || IntStream.range(0, roundCount).anyMatch(round -> findRelay(round, member) == member))
+                && IntStream.of(listCellMembers(member))
+                        .anyMatch(other -> !addresses.get(other).host().equals(host));
     }
 
     /** Whether two different members exchange frames in one of {@code roundCount} rounds. */

@@ -1,6 +1,7 @@
 package dev.gangway.simulatedruntime;
 
 import dev.gangway.runtime.EventLoop;
+import dev.gangway.runtime.ProcessUsage;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,11 @@ final class SimulatedEventLoop implements EventLoop {
     @Override
     public long getNetworkNamespaceId() {
         return process.getHost().getNetworkNamespaceId();
+    }
+
+    @Override
+    public @Nullable ProcessUsage readProcessUsage() {
+        return process.getHost().getUsage();
     }
 
     @Override

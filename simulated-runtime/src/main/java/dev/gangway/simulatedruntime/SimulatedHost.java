@@ -1,5 +1,6 @@
 package dev.gangway.simulatedruntime;
 
+import dev.gangway.runtime.ProcessUsage;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -16,6 +17,7 @@ public final class SimulatedHost {
     private final SimulatedNetwork network;
     private final SplittableRandom random;
     private final SimulatedDisk disk;
+    private @Nullable ProcessUsage usage;
     private @Nullable Program program;
     private @Nullable SimulatedProcess process;
     private @Nullable Consumer<Throwable> crashListener;
@@ -126,6 +128,16 @@ public final class SimulatedHost {
     }
 
     /** Whether a process exists, paused or not. */
+    /** What {@link dev.gangway.runtime.EventLoop#readProcessUsage} returns. It slows nothing. */
+    public void setUsage(ProcessUsage usage) {
+        this.usage = usage;
+    }
+
+    @Nullable
+    ProcessUsage getUsage() {
+        return usage;
+    }
+
     public boolean isRunning() {
         return process != null;
     }

@@ -23,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Aggregates the measurements of the members of one attempt, and measures its commits. */
@@ -105,6 +106,14 @@ public final class AttemptMetrics {
                 hotSpots.listPartitions(),
                 hotSpots.listKeyGroups(),
                 computeBackfillRatio(counts));
+    }
+
+    /** The indexes of the members that have reported {@link MemberMetrics#movableRelay}. */
+    public IntStream streamMovableRelays() {
+        return samples.values().stream()
+                .map(Sample::metrics)
+                .filter(MemberMetrics::movableRelay)
+                .mapToInt(MemberMetrics::memberIndex);
     }
 
     private @Nullable Double computeBackfillRatio(RecordCounts counts) {

@@ -27,7 +27,11 @@ final class Deployments {
         List<Deployment.Member> members = new ArrayList<>();
         for (TaskGroup.Member member : group.members()) {
             members.add(new Deployment.Member(
-                    member.workerId(), member.loopIndex(), member.address(), group.countTasks(members.size())));
+                    member.workerId(),
+                    member.loopIndex(),
+                    member.address(),
+                    group.countTasks(members.size()),
+                    group.starvedWorkerIds().contains(member.workerId())));
         }
         JobDefinition definition = job.findRunningDefinition();
         List<Deployment.Stage> stages = definition.stages().stream()

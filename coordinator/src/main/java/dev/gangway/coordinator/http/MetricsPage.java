@@ -94,6 +94,11 @@ final class MetricsPage {
                     "Recent CPU use of the busiest thread",
                     labels,
                     usage.busiestThreadRatio());
+            metrics.addGauge(
+                    "node_steal_ratio",
+                    "Recent share of the host's CPU demand that its hypervisor withheld",
+                    labels,
+                    usage.stealRatio());
             metrics.addGauge("node_heap_bytes", "Used heap, garbage included", labels, usage.heapBytes());
             metrics.addGauge("node_heap_limit_bytes", "The largest heap", labels, usage.heapLimitBytes());
         }

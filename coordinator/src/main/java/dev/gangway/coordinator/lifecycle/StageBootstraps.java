@@ -304,7 +304,7 @@ public final class StageBootstraps {
                 bootstrap.id(),
                 JobState.RECOVERING,
                 "",
-                new TaskGroup(group.parallelism(), group.members(), stages),
+                new TaskGroup(group.parallelism(), group.members(), stages, group.starvedWorkerIds()),
                 null));
     }
 }

@@ -114,6 +114,9 @@ final class MetadataUpgrade {
             record.findParents("historyMs")
                     .forEach(stage -> ((ObjectNode) stage).set("correctionsStart", stage.get("historyStart")));
             LossUpgrade.convertLosses(record);
+            record.findParents("parallelism").stream()
+                    .filter(group -> group.has("members"))
+                    .forEach(group -> ((ObjectNode) group).putArray("starvedWorkerIds"));
         }
         if (version < 9) {
             record.findParents("legacyStages").forEach(rules -> ((ObjectNode) rules).remove("legacyStages"));

@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param members ordered by host, except where one has replaced a lost member
  * @param stages the source, then the keyed stages
+ * @param starvedWorkerIds the last choice as readers and shuffle relays
  */
-public record TaskGroup(int parallelism, List<Member> members, List<Stage> stages) {
+public record TaskGroup(int parallelism, List<Member> members, List<Stage> stages, List<String> starvedWorkerIds) {
     public static final int SOURCE_STAGE_ID = -1;
 
     /** One data loop of one worker process. */

@@ -255,7 +255,13 @@ public final class GroupPlanner {
                                     taskCounts, owners, List.of(previousStandbys, previousOwners));
             stages.add(new TaskGroup.Stage(stageId, toList(taskCounts), toList(owners), toList(standbys)));
         }
-        return new TaskGroup(draft.parallelism(), members, List.copyOf(stages));
+        // A restart keeps its readers and relays, whose code is compiled.
+        TaskGroup previousGroup = draft.job().attempt().group();
+        return new TaskGroup(
+                draft.parallelism(),
+                members,
+                List.copyOf(stages),
+                previousGroup == null ? List.of() : previousGroup.starvedWorkerIds());
     }
 
     private static List<Integer> listStageIds(Job job) {

@@ -63,6 +63,7 @@ public final class MovePlanner {
     private final Membership membership;
     private final JobExecutor executor;
     private final WorkerPool pool;
+    private final StarvedRelays starvedRelays;
     private final RecentMaximum recentWorkerCounts;
     private final Map<Long, PlannedMove> movesByJobId = new TreeMap<>();
     /** Attempts that were balanced, and that only an added worker gives a reason to balance again. */
@@ -88,6 +89,7 @@ public final class MovePlanner {
         this.membership = membership;
         this.executor = executor;
         pool = new WorkerPool(membership);
+        starvedRelays = new StarvedRelays(clock, membership);
         recentWorkerCounts = new RecentMaximum(clock, WORKER_RETURN_PERIOD_MS);
         clock.schedulePeriodicTask(CHECK_INTERVAL_MS, this::planMoves);
         clock.scheduleMs(ORPHAN_DELAY_MS, this::endOrphanedPreloads);
@@ -171,6 +173,9 @@ public final class MovePlanner {
         movesByJobId.forEach((jobId, move) -> currentTargets.put(jobId, move.getTarget()));
         if (!targets.equals(currentTargets)) {
             replaceMoves(targets, workers);
+        }
+        if (movesByJobId.isEmpty() && runningJobs.stream().anyMatch(this::moveStarvedRelays)) {
+            return;
         }
         if ((movesByJobId.values().stream().allMatch(PlannedMove::isPreloaded)
                         && movesByJobId.keySet().stream().allMatch(this::mayInterruptCopy))
@@ -267,6 +272,24 @@ public final class MovePlanner {
     private static boolean mustMove(Job job, List<WorkerSlots> workers) {
         TaskGroup group = job.findActiveGroup();
         return group != null && findUnusableWorker(group, workers) != null;
+    }
+
+    /** Returns whether it has restarted the job. No key group moves, so nothing is preloaded. */
+    private boolean moveStarvedRelays(Job job) {
+        Execution execution = executor.findExecution(job);
+        if (execution == null
+                || !isSteady(job)
+                || execution.countRestoringMembers() > 0
+                || !mayInterruptCopy(job.id())) {
+            return false;
+        }
+        StarvedRelays.Move move = starvedRelays.takeMove(job.id(), execution.getDriver());
+        if (move != null) {
+            String cause = "planned move: worker " + move.workerId() + " is a relay, and its host loses CPU time";
+            Scheduler.Trigger trigger = new Scheduler.Trigger(move.workerId(), cause, true);
+            store.proposeChanges(List.of(Scheduler.buildAttempt(job, move.group(), trigger, clock.getWallClockMs())));
+        }
+        return move != null;
     }
 
     /** Returns whether it has made such a copy wait for slots. */

@@ -98,7 +98,7 @@ final class StatusFixtures {
                 1_900_000_000_000L,
                 state == NodeStatus.State.DOWN
                         ? null
-                        : new ProcessUsage(1.25, 8, id.equals("worker-1") ? 0.97 : 0.4, GIB / 4, GIB),
+                        : new ProcessUsage(1.25, 8, id.equals("worker-1") ? 0.97 : 0.4, GIB / 4, GIB, 0),
                 role == NodeStatus.NodeRole.WORKER ? new LookupCounts(12, Map.of("overloaded", 3L)) : null);
     }
 

@@ -87,8 +87,8 @@ class MetadataStateMachineTest {
     }
 
     private static Change createAttempt(JobStatus.Restart restart) {
-        TaskGroup group =
-                new TaskGroup(1, List.of(new TaskGroup.Member("worker", 1, 0, new Address("host", 1))), List.of());
+        TaskGroup group = new TaskGroup(
+                1, List.of(new TaskGroup.Member("worker", 1, 0, new Address("host", 1))), List.of(), List.of());
         return new Change.BeginAttempt(1, JobState.RECOVERING, "", group, restart);
     }
 

@@ -101,8 +101,12 @@ public record Deployment(
                 new Bounds(Long.MIN_VALUE, Watermarks.MIN, Watermarks.MIN, Watermarks.MAX, false);
     }
 
-    /** The tasks on data loop {@code loopIndex} of a worker. Each task takes one slot. */
-    public record Member(String workerId, int loopIndex, Address address, int taskCount) {}
+    /**
+     * The tasks on data loop {@code loopIndex} of a worker. Each task takes one slot.
+     *
+     * @param starved whether it is the last choice as a reader or shuffle relay
+     */
+    public record Member(String workerId, int loopIndex, Address address, int taskCount, boolean starved) {}
 
     /**
      * One keyed stage. Partition k of its topics belongs to key group k.

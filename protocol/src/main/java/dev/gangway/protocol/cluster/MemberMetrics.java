@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param backpressureNs time during which the sources waited for shuffle credits
  * @param busyNs time spent in operators
  * @param loads the highest of each stage, and of the input
+ * @param movableRelay whether it reads or relays for other members, one of which is on another host
  */
 public record MemberMetrics(
         int memberIndex,
@@ -30,7 +31,8 @@ public record MemberMetrics(
         long stateBytes,
         long backpressureNs,
         long busyNs,
-        List<Load> loads) {
+        List<Load> loads,
+        boolean movableRelay) {
     /**
      * The recent events of one input partition, or of one key group of a window stage.
      *

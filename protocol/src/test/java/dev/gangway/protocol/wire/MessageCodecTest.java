@@ -98,7 +98,7 @@ final class MessageCodecTest {
                 1,
                 2,
                 new JobSpec("job", 1, 1, 1, source, new JobSpec.Deduplicate("id", 6, null), List.of(), "exceptions"),
-                List.of(new Deployment.Member("worker", 3, new Address("host", 4), 5)),
+                List.of(new Deployment.Member("worker", 3, new Address("host", 4), 5, false)),
                 6,
                 7,
                 70,

@@ -20,6 +20,7 @@ final class ProcessMeter {
     private long readNs = System.nanoTime();
     private long processCpuNs = system.getProcessCpuTime();
     private Map<Long, Long> cpuNsByThreadId = readThreadTimes();
+    private HostCpuTimes hostTimes = HostCpuTimes.readTimes();
     private @Nullable ProcessUsage usage;
 
     private ProcessMeter() {}
@@ -29,7 +30,9 @@ final class ProcessMeter {
         if (elapsedNs >= INTERVAL_NS) {
             long previousCpuNs = processCpuNs;
             Map<Long, Long> previousThreadTimes = cpuNsByThreadId;
+            HostCpuTimes previousHostTimes = hostTimes;
             readNs += elapsedNs;
+            hostTimes = HostCpuTimes.readTimes();
             processCpuNs = system.getProcessCpuTime();
             cpuNsByThreadId = readThreadTimes();
             long busiestNs = cpuNsByThreadId.entrySet().stream()
@@ -41,7 +44,8 @@ final class ProcessMeter {
                     runtime.availableProcessors(),
                     Math.min(1, (double) busiestNs / (double) elapsedNs),
                     runtime.totalMemory() - runtime.freeMemory(),
-                    runtime.maxMemory());
+                    runtime.maxMemory(),
+                    hostTimes.computeStealRatio(previousHostTimes, elapsedNs));
         }
         return usage;
     }

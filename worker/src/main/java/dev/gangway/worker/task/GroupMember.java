@@ -104,7 +104,10 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         plan = JobPlan.compileJob(deployment.spec(), deployment.listRunningWindows());
         List<Address> addresses =
                 deployment.members().stream().map(Deployment.Member::address).toList();
-        Cells cells = services.policy().chooseCells(addresses).shiftRelays(deployment.jobId());
+        Cells cells = services.policy()
+                .chooseCells(addresses)
+                .shiftRelays(deployment.jobId())
+                .demoteMembers(member -> deployment.members().get(member).starved());
         SourceAssignment input = SourceAssignment.assignPartitions(deployment.partitionOwners(), cells, memberIndex);
         MemberBudget budget =
                 new MemberBudget(services.memoryLimitBytes(), addresses.size(), Math.max(1, input.ownerCount()));
@@ -136,7 +139,12 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
             source = new SourceTask(this, stopwatch, input, budget);
             stages = new PlanTasks(this, changelog, stopwatch, replicas, budget);
             epochs = new EpochReporter(this, source, stages, stopwatch);
-            meter = new MemberMeter(services.loop(), memberIndex, source, stages);
+            meter = new MemberMeter(
+                    services.loop(),
+                    memberIndex,
+                    source,
+                    stages,
+                    cells.isMovableRelay(memberIndex, plan.getRounds().size()));
         } catch (RuntimeException | StackOverflowError error) {
             shuffle.close();
             memory.close();

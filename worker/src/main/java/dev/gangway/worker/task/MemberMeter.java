@@ -13,6 +13,7 @@ final class MemberMeter {
     private final int memberIndex;
     private final SourceTask source;
     private final PlanTasks stages;
+    private final boolean movableRelay;
     private final LoadMeter loads = new LoadMeter();
 
     /** Deferred state outlives attempts, and so do its counters. */
@@ -20,7 +21,8 @@ final class MemberMeter {
 
     private long busyNs;
 
-    MemberMeter(EventLoop loop, int memberIndex, SourceTask source, PlanTasks stages) {
+    MemberMeter(EventLoop loop, int memberIndex, SourceTask source, PlanTasks stages, boolean movableRelay) {
+        this.movableRelay = movableRelay;
         this.loop = loop;
         this.memberIndex = memberIndex;
         this.source = source;
@@ -56,7 +58,8 @@ final class MemberMeter {
                 stateBytes,
                 source.getBackpressureNs(),
                 busyNs,
-                loads.findHighestLoads(countEvents(), loop.getNanoTime()));
+                loads.findHighestLoads(countEvents(), loop.getNanoTime()),
+                movableRelay);
     }
 
     private Map<Integer, Map<Integer, Long>> countEvents() {

@@ -95,8 +95,8 @@ final class SampleJobs {
                 attempt,
                 job,
                 IntStream.range(0, MEMBER_COUNT)
-                        .mapToObj(
-                                index -> new Deployment.Member("warm-up", index, new Address("warm-up-" + index, 1), 0))
+                        .mapToObj(index ->
+                                new Deployment.Member("warm-up", index, new Address("warm-up-" + index, 1), 0, false))
                         .toList(),
                 INPUT_TOPIC.id(),
                 EXCEPTIONS_TOPIC.id(),

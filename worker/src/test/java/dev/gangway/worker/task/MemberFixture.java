@@ -143,7 +143,7 @@ final class MemberFixture {
     static Deployment buildWindowDeployment(JobSpec.Window window, Deployment.CommittedEpoch base) {
         return buildDeployment(
                 new JobSpec("job", 1, 1, 1, SOURCE, null, List.of(window), "exceptions"),
-                List.of(new Deployment.Member("worker", 0, new Address("worker", 1), 2)),
+                List.of(new Deployment.Member("worker", 0, new Address("worker", 1), 2, false)),
                 new Deployment.Stage(1, OUTPUT_TOPIC_ID, CHANGELOG_TOPIC_ID, Watermarks.MIN, new int[] {0}, new int[0]),
                 base);
     }

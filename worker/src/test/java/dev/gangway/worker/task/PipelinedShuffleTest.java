@@ -24,8 +24,8 @@ import org.junit.jupiter.api.Test;
 /** A source task on one worker and a deduplicate task on another, with a log that has one record. */
 final class PipelinedShuffleTest {
     private static final List<Deployment.Member> MEMBERS = List.of(
-            new Deployment.Member("upstream", 0, new Address("upstream", 1), 1),
-            new Deployment.Member("downstream", 0, new Address("downstream", 1), 1));
+            new Deployment.Member("upstream", 0, new Address("upstream", 1), 1, false),
+            new Deployment.Member("downstream", 0, new Address("downstream", 1), 1, false));
 
     private final MemberFixture fixture = new MemberFixture();
 
