@@ -24,6 +24,7 @@ The [manual](../README.md) describes the present.
 - [member-cost](decisions/member-cost.md): A barrier costs a member 1.1 ms of cache misses. Fewer wake-ups, compiler options, readers, and why standbys stay indexed.
 - [shuffle-routing](decisions/shuffle-routing.md): A mesh up to 16 members, and relays in cells above that; a grid was tried first.
 - [shuffle-detours](decisions/shuffle-detours.md): A late connection's frames are duplicated through a third host; acknowledgements ride on the reverse traffic.
+- [starved-relays](decisions/starved-relays.md): One rare restart takes readers and relays off hosts with steal; key groups stay.
 - [hot-keys](decisions/hot-keys.md): Counts are combined before the second shuffle, and a lagging window key group delays no commit.
 - [held-records](decisions/held-records.md): Records wait for the watermark in time buckets, and are copied once. **Partly superseded** by [large-steps](decisions/large-steps.md): deduplication sorts the records of each millisecond. [event-path](decisions/event-path.md) replaced the buckets.
 - [deferred-input](decisions/deferred-input.md): Beyond a budget, a source scans held input and leaves it in the log.

@@ -97,7 +97,18 @@ class StarvedRelayTest {
         Experiments experiments = new Experiments(
                 true, maxCellSize, null, Experiments.NONE.maxRangeBytes(), Experiments.NONE.spillPolicy());
         ClusterShape shape = new ClusterShape(
-                1, 1, WORKER_COUNT, 1, JOB.countStages(), ClusterShape.AMPLE_MEMORY_BYTES, 1 << 20, 1 << 20, 50, 30_000, true, experiments);
+                1,
+                1,
+                WORKER_COUNT,
+                1,
+                JOB.countStages(),
+                ClusterShape.AMPLE_MEMORY_BYTES,
+                1 << 20,
+                1 << 20,
+                50,
+                30_000,
+                true,
+                experiments);
         Scenario scenario = new Scenario(shape, List.of(JOB), 1, 60_000, 1, 1_000, 0, false, false, Set.of());
         cluster = new SimulatedCluster(simulator, shape, workersPerHost);
         monitor = new StatusMonitor(cluster, scenario, job -> {});

@@ -1,0 +1,38 @@
+# Readers and relays on hosts that lose CPU time
+
+## Problem
+
+With [detours](shuffle-detours.md), two of 150 hosts were the last member in 38 to 49% of every phase's tail, in one traced run at 2M events/s. Both were relays. Steal is in cores of the host's two, and the delay is in ms behind the median member.
+
+| worker | role | steal | busy | delay of its slower stage, P50 | P95 |
+|---|---|---|---|---|---|
+| 32 | reader and first relay | 0.73 | 0.72 | 9 | 53 |
+| 26 | second relay | 0.50 | 0.69 | 15 | 43 |
+| 115 | none | 0.66 | 0.40 | 2 | 17 |
+| 59 | none | 0.38 | 0.36 | 5 | 20 |
+
+Worker 32 also sent its barriers 163 ms after their time at P90, where most readers took 85 to 115, and its whole cell followed it. So steal hurts where the traffic is. No existing rule applied: the delays are far below the 50 ms of an exclusion.
+
+Steal lasts. In five runs over 25 minutes, workers 115 and 59 had over 0.2 cores in four and five, and worker 26 in the last three. But worker 32 had 0.02 three minutes earlier.
+
+## Options
+
+Only the last was built.
+
+| option | judgement |
+|---|---|
+| exclude such workers | two restarts and a move of state, for key groups that keep up. [Draining 18 of them](../measurements/separate-hosts-0.6.0.md#the-tail) gained nothing |
+| change relays between two barriers, without a restart | a second tree of channels, while the first ends with a final barrier. It could react within 2 s, but not move a reader, whose records beyond the watermark are already pushed. The reader was the larger part |
+| choose again at every restart | free of stalls, but new readers have cold code, which is [a restart's critical path](restart-critical-path.md). And an idle host shows no steal before the job's first start |
+| a probe's round trip as the signal | a relay's own traffic raises it, so the role would keep moving |
+| **one planned restart, on the host's steal** | it ranks every host with noticeable steal last, so the next relays are likely to stay healthy |
+
+A restart delays about 1.5 s of rows, so one in 5 minutes is 0.5% of them. That is the price: a run of 90 s that contains the move has a worse P99 than one that keeps its starved relay. The first move usually comes 10 s after the load begins.
+
+The ranking is stored with the attempt's placement, since a new coordinator may repeat `Prepare`, and all members must form the same cells.
+
+## Limits
+
+- The gain is inferred from the table above. `StarvedRelayTest` checks only the decisions.
+- A host that becomes starved after a move keeps its role for up to 5 minutes.
+- Other processes on the host and a CPU quota are no steal, so only the rules for slow workers cover them.
