@@ -15,7 +15,7 @@ import promisecheck.FaultInjector.Target;
 import promisecheck.Workload.Partitioner;
 import promisecheck.Workload.Traffic;
 
-/** Runs the named scenarios, or all. Exits with 1 if a promise is broken. */
+/** Runs the named scenarios, or all. Exits with 1 after the first one that breaks a promise. */
 public final class PromiseCheck {
     private static final List<String> SCENARIO_NAMES = List.of(
             "commands",
@@ -66,11 +66,13 @@ public final class PromiseCheck {
                 System.exit(2);
             }
         }
-        boolean hasPassed = true;
         for (String name : names.isEmpty() ? SCENARIO_NAMES : names) {
-            hasPassed &= runScenario(name, seed, basePort, new Report(isHostBusy));
+            // The clients of a failed scenario may still run, and would connect to the next cluster.
+            if (!runScenario(name, seed, basePort, new Report(isHostBusy))) {
+                System.exit(1);
+            }
         }
-        System.exit(hasPassed ? 0 : 1);
+        System.exit(0);
     }
 
     private static boolean runScenario(String name, long seed, int basePort, Report report) throws Exception {
