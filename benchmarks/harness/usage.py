@@ -91,7 +91,10 @@ def compute_usage(first: Snapshot, last: Snapshot, rate: int) -> dict[str, Any]:
         "seconds": seconds,
         "roles": {role: dict(total) for role, total in totals.items()},
         "thread_pools": [
-            {"name": name, "cores": sum(cores), "busiest_thread_cores": max(cores), "max_run_queue_share": max(wait_shares[name])}
+            {
+                "name": name, "thread_count": len(cores), "cores": sum(cores), "busiest_thread_cores": max(cores),
+                "run_queue_cores": sum(wait_shares[name]), "max_run_queue_share": max(wait_shares[name]),
+            }
             for name, cores in sorted(thread_cores.items(), key=lambda item: -sum(item[1]))
         ],
         "disk_written_bytes_per_second": (last.disk_written_bytes - first.disk_written_bytes) / seconds,
