@@ -16,6 +16,8 @@ enum FaultKind {
     ZOMBIE_WORKER,
     CONNECTION_RESET,
     PACKET_LOSS,
+    /** The connections of random pairs of workers deliver nothing for up to 400 ms, so shuffle frames take detours. */
+    LINK_STALLS,
     CLOCK_JUMP,
     /** The clocks of any number of running nodes step together, and are then corrected. */
     CLOCK_STEP,

@@ -172,6 +172,7 @@ public final class FaultSchedule {
                 network.setLossProbability(random.nextDouble(0.05));
                 scheduleRepair("end packet loss", () -> network.setLossProbability(0));
             }
+            case LINK_STALLS -> stallLinks();
             case CLOCK_JUMP -> shiftClock(host);
             case CLOCK_STEP -> stepClocks();
             case ELECTION -> cluster.getConsensus().forceElection();
@@ -225,6 +226,16 @@ public final class FaultSchedule {
         LOG.info("Cutting the links between {} and {}", side, peers);
         side.forEach(host -> peers.forEach(peer -> cut.accept(host, peer)));
         scheduleRepair("heal " + side, () -> side.forEach(host -> peers.forEach(peer -> network.healLink(host, peer))));
+    }
+
+    private void stallLinks() {
+        for (int count = random.nextInt(1, 10); count > 0; count--) {
+            network.stallConnections(
+                    chooseElement(random, cluster.getWorkers()),
+                    chooseElement(random, cluster.getWorkers()),
+                    Duration.ofMillis(random.nextInt(400)));
+            runForMs(random.nextInt(100));
+        }
     }
 
     private void shiftClock(SimulatedHost chosenHost) {
