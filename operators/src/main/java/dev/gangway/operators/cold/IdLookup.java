@@ -13,6 +13,9 @@ public final class IdLookup {
 
     private static final int MAX_REQUEST_COUNT = 16;
 
+    /** The hits of a batch are the bits of one word. */
+    private static final int BATCH_CAPACITY = Long.SIZE;
+
     private final ColdStore store;
     private final IdRun[] runs;
     private final TreeSet<Long> blockAddresses = new TreeSet<>();
@@ -20,6 +23,10 @@ public final class IdLookup {
     /** The newest stored time of each hit. */
     private final Map<ByteBuffer, Long> timesById = new HashMap<>();
 
+    private final byte[][] arrays = new byte[BATCH_CAPACITY][];
+    private final int[] offsets = new int[BATCH_CAPACITY];
+    private final long[] hashes = new long[BATCH_CAPACITY];
+    private int batchSize;
     private boolean isFinished;
 
     IdLookup(ColdStore store, IdRun[] runs) {
@@ -27,20 +34,31 @@ public final class IdLookup {
         this.runs = runs;
     }
 
-    /** {@code offset} is that of a key's encoding. */
+    /** {@code offset} is that of a key's encoding, which must not change before {@link #readBlocks}. */
     public void addId(byte[] array, int offset) {
-        int length = Key.getEncodedLength(array, offset);
-        long hash = Key.computeHash(array, offset, length);
+        arrays[batchSize] = array;
+        offsets[batchSize] = offset;
+        hashes[batchSize] = Key.computeHash(array, offset, Key.getEncodedLength(array, offset));
+        if (++batchSize == BATCH_CAPACITY) {
+            probeFilters();
+        }
+    }
+
+    private void probeFilters() {
         for (IdRun run : runs) {
-            if (run.filter.mayContainHash(hash)) {
-                blockAddresses.add(run.findBlockAddress(hash));
-                timesById.put(ByteBuffer.wrap(Arrays.copyOfRange(array, offset, offset + length)), ABSENT);
+            for (long hits = run.filter.probeHashes(hashes, batchSize); hits != 0; hits &= hits - 1) {
+                int index = Long.numberOfTrailingZeros(hits);
+                int end = offsets[index] + Key.getEncodedLength(arrays[index], offsets[index]);
+                blockAddresses.add(run.findBlockAddress(hashes[index]));
+                timesById.put(ByteBuffer.wrap(Arrays.copyOfRange(arrays[index], offsets[index], end)), ABSENT);
             }
         }
+        batchSize = 0;
     }
 
     /** Follows the last {@link #addId}. If there are hits, {@link ColdStore#reportProgress} reports the end. */
     public void readBlocks() {
+        probeFilters();
         isFinished = blockAddresses.isEmpty();
         if (isFinished) {
             return;
