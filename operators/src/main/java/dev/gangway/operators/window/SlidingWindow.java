@@ -96,6 +96,15 @@ final class SlidingWindow {
         return Math.min(addCursor.getTime(), lateCursor.getTime());
     }
 
+    /** At most one block of entries is below the returned time. {@link #addEntries} must follow, with the same {@code prefetchEnd}. */
+    long findBlockEndTime(long prefetchEnd) {
+        if (addCursor.getTime() >= prefetchEnd) {
+            return findNextEntryTime();
+        }
+        loadBlock(addCursor, prefetchEnd);
+        return Math.min(addCursor.block.times[addCursor.block.entryCount - 1], lateCursor.getTime());
+    }
+
     /** No entry expires while the horizon is at most the returned time. */
     long findNextExpiryTime() {
         long expiryTime = EntryCursor.END_TIME;

@@ -208,7 +208,7 @@ public final class WindowKeyGroup implements DeferredState {
             slidingWindow.reserveKeys(targetEnd);
         }
         while (slidingWindow.getWindowEnd() < targetEnd) {
-            long windowEnd = findStepEnd(slidingWindow.findNextEntryTime(), targetEnd);
+            long windowEnd = findStepEnd(slidingWindow.findBlockEndTime(targetEnd), targetEnd);
             slidingWindow.addEntries(windowEnd, targetEnd);
             if (windowEnd < targetEnd && countWork() >= workLimit) {
                 return false;

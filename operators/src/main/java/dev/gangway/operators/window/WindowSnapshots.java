@@ -32,6 +32,9 @@ final class WindowSnapshots {
     /** The changelog that a restore reads is at most 3 to 5 times the snapshot. It varies, so that key groups take turns. */
     private static final double MIN_REPLAY_FACTOR = 3;
 
+    /** Multiplies that while the window adds history without rows, since a restore then delays no row for much longer. */
+    private static final double HISTORY_REPLAY_FACTOR = 4;
+
     private static final double GOLDEN_RATIO = 0.618;
 
     /** A stored snapshot, with the chunks that are not loaded yet. */
@@ -116,8 +119,9 @@ final class WindowSnapshots {
             return false;
         }
         double expectedBytes = (double) byteCount * (double) countItems() / (double) Math.max(1, itemCount);
+        double factor = newWindowEnd < newHorizon ? HISTORY_REPLAY_FACTOR * replayFactor : replayFactor;
         return horizon < newHorizon - window.computeMaxSnapshotAgeMs() / 2
-                || (replayBytes > minReplayBytes && (double) replayBytes > replayFactor * expectedBytes);
+                || (replayBytes > minReplayBytes && (double) replayBytes > factor * expectedBytes);
     }
 
     private long countItems() {
