@@ -7,6 +7,9 @@ import java.nio.ByteBuffer;
  * miss. About 1 in 11,000 probes for an absent id is positive. Stored filters depend on how the bits are chosen.
  */
 final class IdFilter {
+    /** The hits of a batch are the bits of one word. */
+    static final int BATCH_CAPACITY = Long.SIZE;
+
     private static final int BITS_PER_ID = 24;
     private static final int LINE_WORDS = 8;
     private static final int CHUNK_WORDS = ColdStore.CHUNK_BYTES / Long.BYTES;
@@ -20,7 +23,17 @@ final class IdFilter {
         words = new long[(int) lineCount * LINE_WORDS];
     }
 
-    void addHash(long hash) {
+    /** Adds the first {@code count} hashes, up to {@link #BATCH_CAPACITY}. The probe loads their lines. */
+    void addHashes(long[] hashes, int count) {
+        long hits = probeHashes(hashes, count);
+        for (int index = 0; index < count; index++) {
+            if ((hits >>> index & 1) == 0) {
+                addHash(hashes[index]);
+            }
+        }
+    }
+
+    private void addHash(long hash) {
         int line = findLine(hash);
         long bits = hash * MULTIPLIER;
         for (int index = 0; index < LINE_WORDS; index++) {
@@ -28,7 +41,7 @@ final class IdFilter {
         }
     }
 
-    /** Returns a bit for each of the first {@code count} hashes, up to 64, that the filter may contain. */
+    /** Returns a bit for each of the first {@code count} hashes, up to {@link #BATCH_CAPACITY}, that the filter may contain. */
     long probeHashes(long[] hashes, int count) {
         // This loop is short and has no branch, so the processor overlaps its cache misses. One id in 12 passes it.
         long candidates = 0;

@@ -13,9 +13,6 @@ public final class IdLookup {
 
     private static final int MAX_REQUEST_COUNT = 16;
 
-    /** The hits of a batch are the bits of one word. */
-    private static final int BATCH_CAPACITY = Long.SIZE;
-
     private final ColdStore store;
     private final IdRun[] runs;
     private final TreeSet<Long> blockAddresses = new TreeSet<>();
@@ -23,9 +20,9 @@ public final class IdLookup {
     /** The newest stored time of each hit. */
     private final Map<ByteBuffer, Long> timesById = new HashMap<>();
 
-    private final byte[][] arrays = new byte[BATCH_CAPACITY][];
-    private final int[] offsets = new int[BATCH_CAPACITY];
-    private final long[] hashes = new long[BATCH_CAPACITY];
+    private final byte[][] arrays = new byte[IdFilter.BATCH_CAPACITY][];
+    private final int[] offsets = new int[IdFilter.BATCH_CAPACITY];
+    private final long[] hashes = new long[IdFilter.BATCH_CAPACITY];
     private int batchSize;
     private boolean isFinished;
 
@@ -39,7 +36,7 @@ public final class IdLookup {
         arrays[batchSize] = array;
         offsets[batchSize] = offset;
         hashes[batchSize] = Key.computeHash(array, offset, Key.getEncodedLength(array, offset));
-        if (++batchSize == BATCH_CAPACITY) {
+        if (++batchSize == IdFilter.BATCH_CAPACITY) {
             probeFilters();
         }
     }
