@@ -121,13 +121,13 @@ final class IdTable {
     void prefetchBuckets(IdBatch batch, long firstHash, long endHash) {
         int[] hashes = batch.hashes;
         int[] pageIndexes = batch.prefetcher.pageIndexes;
-        int[] wordIndexes = batch.prefetcher.wordIndexes;
+        int[] offsets = batch.prefetcher.offsets;
         int count = 0;
         for (int index = 0; index < batch.idCount; index++) {
             long hash = hashes[index] & 0xFFFFFFFFL;
             long scaledHash = hash * pages.length;
             pageIndexes[count] = (int) (scaledHash >>> Integer.SIZE);
-            wordIndexes[count] = findBucket(scaledHash);
+            offsets[count] = findBucket(scaledHash);
             count += (int) ((~(hash - firstHash) & (hash - endHash)) >>> (Long.SIZE - 1));
         }
         batch.prefetcher.loadThreeLines(pages, count);

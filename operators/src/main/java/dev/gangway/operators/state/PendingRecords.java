@@ -30,6 +30,7 @@ public final class PendingRecords {
 
     private static final int SAMPLES_PER_PASS = 64;
     private static final int MAX_SAMPLE_COUNT = 8192;
+    private static final byte[][] NO_ARRAYS = new byte[0][];
 
     private final MemoryAccount memory;
     private final boolean hasSequences;
@@ -44,6 +45,12 @@ public final class PendingRecords {
 
     private int[] groupEnds = new int[0];
     private int unreleasedCount;
+
+    /** In a large pass, the array of each chunk to which {@link #due} refers. */
+    private byte[][] dueArrays = NO_ARRAYS;
+
+    private final PagePrefetcher prefetcher = new PagePrefetcher(ReleasedRecords.MAX_RECORD_COUNT);
+
     private CanonicalPosition collectedBarrier = CanonicalPosition.MIN;
     private long collectedTime = Watermarks.MIN;
     /** The sum of {@link RecordChunk#getPendingBytes}. */
@@ -193,6 +200,9 @@ public final class PendingRecords {
             }
         }
         unreleasedCount = due.getCount();
+        if (unreleasedCount > RecordChunk.MAX_PREFETCHED_COUNT) {
+            dueArrays = chunks.stream().map(chunk -> chunk.array).toArray(byte[][]::new);
+        }
         if (unreleasedCount > 0) {
             due.groupEntries(groupEnds);
             groupStarts[0] = 0;
@@ -209,6 +219,9 @@ public final class PendingRecords {
         released.clearRecords();
         int start = groupStarts[groupIndex];
         int end = groupEnds[groupIndex];
+        if (due.getCount() > RecordChunk.MAX_PREFETCHED_COUNT) {
+            prefetchBodies(start, Math.min(end, start + ReleasedRecords.MAX_RECORD_COUNT));
+        }
         int index = start;
         for (;
                 index < end && !released.isFull() && barrier.isAfter(due.getTime(index), due.getSequence(index));
@@ -231,9 +244,20 @@ public final class PendingRecords {
         return index > start;
     }
 
+    private void prefetchBodies(int start, int end) {
+        for (int index = start; index < end; index++) {
+            long location = due.getLocation(index);
+            prefetcher.pageIndexes[index - start] = RecordLocations.getChunkIndex(location);
+            prefetcher.offsets[index - start] = RecordLocations.getOffset(location);
+            prefetcher.lengths[index - start] = RecordLocations.getLength(location);
+        }
+        prefetcher.loadRanges(dueArrays, end - start);
+    }
+
     /** Frees the chunks without records, and those with few while too much space is unused. */
     private void freeChunks() {
         due.clearEntries(pendingBytes > 0);
+        dueArrays = NO_ARRAYS;
         accountEntryBytes();
         long slackBytes = Math.min(MAX_SLACK_BYTES, memory.getLimitBytes() / 256) + RecordChunk.MAX_SHARED_CHUNK_BYTES;
         long excessBytes = chunkBytes - pendingBytes - pendingBytes / 2 - slackBytes;

@@ -19,6 +19,9 @@ final class RecordChunk {
     /** A chunk whose times are spread over more barriers than this is sorted, and then searched only at its end. */
     private static final int MAX_FULL_SCAN_COUNT = 6;
 
+    /** The bodies of more due records would leave the CPU's cache before their release. */
+    static final int MAX_PREFETCHED_COUNT = 2048;
+
     private static final int CACHE_LINE_BYTES = 64;
 
     final byte[] array;
@@ -152,7 +155,7 @@ final class RecordChunk {
         int byteCount = 0;
         for (int index = firstIndex; index < due.getCount(); index++) {
             long location = due.getLocation(index);
-            sum += touchBody(location);
+            sum += index < MAX_PREFETCHED_COUNT ? touchBody(location) : 0;
             byteCount += ENTRY_BYTES + RecordLocations.getLength(location);
         }
         pendingBytes -= byteCount;
@@ -160,7 +163,7 @@ final class RecordChunk {
     }
 
     /** Loads each cache line of a body. The caller must store the result, or the compiler drops the loads. */
-    int touchBody(long location) {
+    private int touchBody(long location) {
         int offset = RecordLocations.getOffset(location);
         int end = offset + RecordLocations.getLength(location);
         int sum = array[offset] + array[end];

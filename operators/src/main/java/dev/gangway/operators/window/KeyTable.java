@@ -228,7 +228,7 @@ final class KeyTable {
         }
         PagePrefetcher prefetcher = scratch.prefetcher;
         int[] pageIndexes = prefetcher.pageIndexes;
-        int[] wordIndexes = prefetcher.wordIndexes;
+        int[] offsets = prefetcher.offsets;
         long[] shapes = directoryShapes;
         for (int index = 0; index < wordCount; index++) {
             int directoryIndex = getDirectoryIndex(words[index]);
@@ -236,7 +236,7 @@ final class KeyTable {
             long fraction = (words[index] >>> Integer.SIZE << shape) & 0xFFFFFFFFL;
             long slotCount = shape >>> Integer.SIZE;
             pageIndexes[index] = directoryIndex;
-            wordIndexes[index] = Math.min(
+            offsets[index] = Math.min(
                     FIRST_SLOT_INDEX + slotWords * (int) ((fraction * slotCount) >>> Integer.SIZE),
                     FIRST_SLOT_INDEX + slotWords * (int) slotCount - 1 - PagePrefetcher.CACHE_LINE_WORDS);
         }
