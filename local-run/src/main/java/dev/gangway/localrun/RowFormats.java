@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.gangway.commandsupport.codec.AvroJsonPrinter;
 import dev.gangway.commandsupport.codec.ValueCodec;
 import dev.gangway.operators.format.bytes.ByteWriter;
+import dev.gangway.operators.format.bytes.Bytes;
 import dev.gangway.protocol.admin.OutputSchemas;
 import dev.gangway.protocol.admin.TopicSchema;
 import dev.gangway.protocol.job.AvroSchemas;
@@ -78,8 +79,9 @@ final class RowFormats {
                 AvroSchemas.parseSchema(requireNonNull(schema.schema())),
                 name -> name.equals("topic") ? RowFormatter.RENAMED_TOPIC_FIELD : name,
                 keyFieldCount);
+        byte[] paddedPrefix = Bytes.addCopyPadding(prefix);
         return (value, offset, length, output) -> {
-            output.writeBytes(prefix);
+            output.writeBytes(paddedPrefix, 0, prefix.length);
             printer.writeMembers(value, offset, length, output);
             output.writeByte('}');
         };

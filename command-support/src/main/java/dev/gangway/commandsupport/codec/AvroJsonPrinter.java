@@ -55,6 +55,7 @@ public final class AvroJsonPrinter {
         fields = compileSchema(record).children;
         prefixes = record.getFields().stream()
                 .map(field -> JsonText.encodeFieldPrefix(',', naming.apply(field.name())))
+                .map(Bytes::addCopyPadding)
                 .toArray(byte[][]::new);
     }
 
@@ -91,7 +92,7 @@ public final class AvroJsonPrinter {
     public void writeMembers(byte[] value, int offset, int length, ByteWriter output) {
         input.wrapArray(value, offset, length);
         for (int index = 0; index < fields.length; index++) {
-            output.writeBytes(prefixes[index]);
+            output.writeBytes(prefixes[index], 0, prefixes[index].length - Bytes.COPY_PADDING_BYTES);
             if (fields[index].type == Schema.Type.LONG) {
                 long number = input.readZigzag();
                 if (index < keyFieldCount && !JsonText.isSafeInteger(number)) {

@@ -3,6 +3,7 @@ package dev.gangway.operators.format.bytes;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
  * Integers in byte arrays. Fixed-width values are little-endian unless the name says otherwise. Varints are unsigned
@@ -10,6 +11,7 @@ import java.nio.ByteOrder;
  */
 public final class Bytes {
     public static final int MAX_VARINT_BYTES = 10;
+    public static final int COPY_PADDING_BYTES = 3 * Long.BYTES;
 
     private static final VarHandle LONG = createView(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INT = createView(int[].class, ByteOrder.LITTLE_ENDIAN);
@@ -54,6 +56,11 @@ public final class Bytes {
         } else {
             System.arraycopy(source, sourceOffset, target, targetOffset, length);
         }
+    }
+
+    /** Appends {@link #COPY_PADDING_BYTES}, so that {@link #copyPadded} can read a short constant in whole words. */
+    public static byte[] addCopyPadding(byte[] constant) {
+        return Arrays.copyOf(constant, constant.length + COPY_PADDING_BYTES);
     }
 
     public static int getInt(byte[] array, int offset) {
