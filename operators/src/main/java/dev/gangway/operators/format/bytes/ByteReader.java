@@ -68,6 +68,11 @@ public final class ByteReader {
         return skipBytes(readZigzag());
     }
 
+    /** Like {@link #readZigzag}, but faster for a field whose size is predictable, and usually one byte. */
+    public long readShortZigzag() {
+        return position < limit && array[position] >= 0 ? Bytes.decodeZigzag(array[position++]) : readZigzag();
+    }
+
     public long readVarint() {
         int start = position;
         if (start <= array.length - Long.BYTES) {

@@ -55,9 +55,9 @@ public final class RecordCursor {
     /** The next record's timestamp minus the batch's first, without moving the cursor. */
     public long peekTimestampDelta() {
         record.wrapArray(records.getArray(), records.getPosition(), records.getRemaining());
-        record.readZigzag(); // length
+        record.readShortZigzag(); // length
         record.skipBytes(1); // attributes
-        return record.readZigzag();
+        return record.readShortZigzag();
     }
 
     /** After a failure within a record of valid length, the next call reads the following record. */
@@ -100,11 +100,11 @@ public final class RecordCursor {
     private void findValue(int start, int end) {
         record.wrapArray(records.getArray(), start, end - start);
         record.skipBytes(1); // attributes
-        record.readZigzag(); // timestamp delta
-        record.readZigzag(); // offset delta
-        long keyLength = record.readZigzag();
+        record.readShortZigzag(); // timestamp delta
+        record.readShortZigzag(); // offset delta
+        long keyLength = record.readShortZigzag();
         record.skipBytes(keyLength == -1 ? 0 : keyLength);
-        long valueLengthField = record.readZigzag();
+        long valueLengthField = record.readShortZigzag();
         valueOffset = record.skipBytes(valueLengthField == -1 ? 0 : valueLengthField);
         valueLength = (int) valueLengthField;
     }
@@ -116,11 +116,11 @@ public final class RecordCursor {
         long progressMs = ProgressHeader.NONE;
         try {
             record.wrapArray(array, start, records.getPosition() - start);
-            for (long headerCount = record.readZigzag(); headerCount > 0; headerCount--) {
+            for (long headerCount = record.readShortZigzag(); headerCount > 0; headerCount--) {
                 int nameOffset = record.skipPrefixedBytes();
                 boolean matches = Arrays.equals(
                         array, nameOffset, record.getPosition(), PROGRESS_HEADER_NAME, 0, PROGRESS_HEADER_NAME.length);
-                long length = record.readZigzag();
+                long length = record.readShortZigzag();
                 int offset = record.skipBytes(length == -1 ? 0 : length);
                 progressMs = matches ? ProgressHeader.parseValue(array, offset, (int) length) : progressMs;
             }
