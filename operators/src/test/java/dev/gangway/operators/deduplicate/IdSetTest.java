@@ -1,5 +1,6 @@
 package dev.gangway.operators.deduplicate;
 
+import static dev.gangway.operators.Allocations.measureAllocatedBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.operators.format.bytes.ByteWriter;
@@ -74,6 +75,25 @@ class IdSetTest {
         }
         assertThat(wrongResultCount).isZero();
         assertThat(memory.getUsedBytes()).isLessThan(10_000);
+    }
+
+    @Test
+    void growingIndexReusesItsPagesAndFindsEveryId() {
+        IdSet ids = new IdSet(1000, memory);
+        int idCount = 2_000_000;
+        long allocatedBytes = measureAllocatedBytes(
+                () -> assertThat(countNewIds(ids, idCount)).isEqualTo(idCount));
+
+        assertThat(allocatedBytes).isLessThan(memory.getUsedBytes() * 5 / 4);
+        assertThat(countNewIds(ids, idCount)).isZero();
+    }
+
+    private long countNewIds(IdSet ids, int idCount) {
+        long newCount = 0;
+        for (int value = 0; value < idCount; value++) {
+            newCount += addId(ids, id.setLong(value), 0) ? 1 : 0;
+        }
+        return newCount;
     }
 
     @Test

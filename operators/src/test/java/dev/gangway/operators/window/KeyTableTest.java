@@ -1,5 +1,6 @@
 package dev.gangway.operators.window;
 
+import static dev.gangway.operators.Allocations.measureAllocatedBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.operators.format.value.Key;
@@ -35,6 +36,34 @@ class KeyTableTest {
         assertThat(memory.getUsedBytes()).isLessThan(fullBytes / 100);
         table.releaseIfEmpty();
         assertThat(memory.getUsedBytes()).isZero();
+    }
+
+    @Test
+    void growingTableAllocatesLittleMoreThanItsSize() {
+        long allocatedBytes = measureAllocatedBytes(() -> {
+            for (long number = 0; number < 500_000; number++) {
+                long word = KeyWords.encodeInline(number << Byte.SIZE);
+                table.findOrInsertWord(table.reserveSegment(word), word);
+            }
+        });
+
+        assertThat(table.getKeyCount()).isEqualTo(500_000);
+        assertThat(allocatedBytes).isLessThan(memory.getUsedBytes() * 5 / 4);
+    }
+
+    @Test
+    void wordsWithACommonPrefixKeepTheirSlots() {
+        long[] words = new Random(1).longs(60_000).map(word -> word >>> 6 | 1).toArray();
+        for (long word : words) {
+            long[] segment = table.reserveSegment(word);
+            segment[table.findOrInsertWord(segment, word) + 1] = ~word;
+        }
+
+        for (long word : words) {
+            long[] segment = table.getSegment(word);
+            assertThat(segment[table.findExistingWord(segment, word) + 1]).isEqualTo(~word);
+        }
+        assertThat(memory.getUsedBytes()).isLessThan(48L * words.length);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.gangway.operators.format.avro;
 
+import static dev.gangway.operators.Allocations.measureAllocatedBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,7 +12,6 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -59,11 +59,11 @@ public class AvroTranscoderTest {
         Schema schema = parseRecord(IntStream.range(0, 2_000)
                 .mapToObj(index -> "{'name':'f" + index + "','type':['null','R']}")
                 .collect(Collectors.joining(",")));
-        var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
-        long initialBytes = threads.getCurrentThreadAllocatedBytes();
 
-        assertThat(convertDatum(schema, schema, new byte[2_000])).hasSize(2_000);
-        assertThat(threads.getCurrentThreadAllocatedBytes() - initialBytes).isLessThan(64 << 20);
+        long allocatedBytes = measureAllocatedBytes(
+                () -> assertThat(convertDatum(schema, schema, new byte[2_000])).hasSize(2_000));
+
+        assertThat(allocatedBytes).isLessThan(64 << 20);
     }
 
     @Test
