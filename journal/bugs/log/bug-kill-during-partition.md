@@ -13,8 +13,19 @@ Raising the test's limit for such a kill was wrong too, and is reverted.
 The silence then ends as a partition does, with `reconnect_timeout`.
 
 The kernel resets a connection with unread data only once, and the partition drops that packet. So a peer probes a host whose process has not answered for 50 ms. If the host acknowledges, the process was paused, and the silence continues as before.
-A pause that begins less than about 100 ms before the partition is not detected.
+That missed [a later pause](#a-pause-just-before-the-partition), and has been replaced.
 
 **What failed.** Comparing only the uptime with the silence: a replacement host that has run for long passed that check.
 
 **Tests.** `FaultEventsTest.silenceOfANodeThatEndsInAPartitionEndsIfItsHostClosesItsConnections`, and `OverlappingFaultsTest` with its former limit.
+
+## A pause just before the partition
+
+**Found by** reading, and reproduced with a pause 5 ms before the cut. The probe had shown only that a process was paused, so the lack of an answer counted as evidence that it was not.
+
+**Fix.** The evidence is now positive, and the probe is deleted (`UnobservedEnd`). A node that has had no answer from any peer for 75 ms stores its host's uptime, and its next process reports that.
+A time after its last answer shows that it ran in the partition, and so had read its sockets. Without evidence the silence continues, as in 0.5.0.
+
+**What failed.** With only that record, 1 of 80 seeds stalled for 31 s: a node was killed while one observer was cut off. So the nodes also relay which process they saw close, and an observer waits 5 s for such a witness. All 80 then passed.
+
+**Cost.** A kill within about 100 ms after the cut has no record, so results wait for `failover_timeout`.

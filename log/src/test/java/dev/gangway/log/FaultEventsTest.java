@@ -289,14 +289,15 @@ class FaultEventsTest {
     }
 
     /** For the connections with unread data of a paused process, its host sends only one reset. */
-    @ParameterizedTest(name = "paused={0} powerLoss={1}")
-    @CsvSource({"false, false", "true, false", "false, true"})
-    void silenceOfANodeThatEndsInAPartitionEndsIfItsHostClosesItsConnections(boolean paused, boolean powerLoss) {
+    @ParameterizedTest(name = "paused={0} powerLoss={1} partitionDelayMs={2}")
+    @CsvSource({"false, false, 200", "true, false, 200", "true, false, 5", "false, true, 200"})
+    void silenceOfANodeThatEndsInAPartitionEndsIfItsHostClosesItsConnections(
+            boolean paused, boolean powerLoss, long partitionDelayMs) {
         SimulatedHost host = cluster.getHost("log1");
         if (paused) {
             host.pauseProcess();
         }
-        pollReports(200);
+        cluster.runForMs(partitionDelayMs);
         cluster.getSimulator().getNetwork().isolateHost(host);
         pollReports(1_000);
         if (powerLoss) {

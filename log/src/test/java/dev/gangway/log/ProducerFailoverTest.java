@@ -155,6 +155,30 @@ class ProducerFailoverTest {
         assertThat(isSilentAt(60_800)).isFalse();
     }
 
+    /** With {@code hasQuietProducer}, log1 has one connection more than log0 can match. */
+    @ParameterizedTest(name = "hasQuietProducer={0}")
+    @ValueSource(booleans = {false, true})
+    void silenceEndsOnceEverySporadicAnonymousProducerHasReturned(boolean hasQuietProducer) {
+        List<Producer> producers = List.of(new Producer(1, REDIRECTED, false), new Producer(2, REDIRECTED, false));
+        for (int round = 0; round < 4; round++) {
+            cluster.runForMs(9_000);
+            sendSteadily(producers, 1, LIVE_PARTITION, LIVE_PARTITION + 1, MOVED_PARTITION);
+        }
+        if (hasQuietProducer) {
+            startProducer(3, REDIRECTED, false, MOVED_PARTITION);
+        }
+        cluster.runForMs(1_000);
+        cutPower();
+
+        producers.get(0).sendBatch(MOVED_PARTITION);
+        producers.get(0).sendBatch(MOVED_PARTITION);
+        producers.get(1).sendBatch(LIVE_PARTITION);
+        assertThat(isSilentAt(20_000)).isTrue();
+        producers.get(1).sendBatch(MOVED_PARTITION);
+
+        assertThat(isSilentAt(20_600)).isEqualTo(hasQuietProducer);
+    }
+
     @ParameterizedTest(name = "idempotent={0} batchCount={1}")
     @CsvSource({"false, 0, false", "true, 0, false", "false, 20, true", "true, 20, true"})
     void idleRedirectedProducerIsAwaitedOnlyIfItIsDedicated(boolean isIdempotent, int batchCount, boolean isAwaited) {

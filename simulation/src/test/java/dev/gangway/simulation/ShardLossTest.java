@@ -244,6 +244,53 @@ class ShardLossTest {
         assertEveryRecordIsProcessed(refill);
     }
 
+    /** With {@code losesState}, no heartbeat has reported the changelog entries of the last commit. */
+    @ParameterizedTest(name = "losesState={0}")
+    @ValueSource(booleans = {false, true})
+    void abandonmentDiscardsStateOnlyIfTheLastCommitNeedsALostEntry(boolean losesState) {
+        fixture.submitJob(JOB);
+        fixture.produceRecords(TOPIC, 2);
+        ModelProducer producer = fixture.startProducer(TOPIC, fixture.history);
+        fixture.runForSeconds(2);
+        if (!losesState) {
+            fixture.finishProducer(producer);
+            fixture.runForSeconds(1);
+        }
+        List<String> directories = fixture.listShardDirectories(TopicKind.CHANGELOG);
+        Runnable restore = fixture.saveDirectories(directories);
+        if (losesState) {
+            SimulatedNetwork network = fixture.simulator.getNetwork();
+            cluster.getLogNodes().forEach(host -> cluster.getCoordinators().forEach(peer -> network.cutOneWay(host, peer)));
+            // A member's progress report has a position only if it is unchanged.
+            long savedMs = fixture.simulator.getCurrentTimeMs();
+            while (fixture.getJob(JOB).committedWatermark() < savedMs) {
+                fixture.simulator.runFor(Duration.ofMillis(5));
+            }
+            cluster.getWorkers().forEach(SimulatedHost::restartProcess);
+        }
+        restore.run();
+        fixture.getLogNode(0).killProcess();
+        fixture.getLogNode(1).killProcess();
+        fixture.simulator.getNetwork().healAllLinks();
+        for (String nodeId : List.of("log-3", "log-4")) {
+            cluster.startLogNode(fixture.simulator.addHost(nodeId), nodeId);
+        }
+        fixture.runForSeconds(5);
+
+        for (String nodeId : List.of("log-0", "log-1")) {
+            fixture.callAdmin((service, id) -> service.abandonReplicas(new AdminRequest.ChangeNode(id, nodeId)));
+        }
+
+        assertThat(fixture.getStatus().lastDataLoss().jobs().stream()
+                        .anyMatch(job -> job.effect().contains("has lost state")))
+                .isEqualTo(losesState);
+        fixture.awaitReplication();
+        fixture.finishProducer(producer);
+        fixture.produceRecords(TOPIC, 2, new History());
+        fixture.awaitJobProgress();
+        new OutputCheck(RecoveryFixture.createSpec(JOB, List.of()), fixture.readSplicedTopics()).checkRecount();
+    }
+
     /** The damaged replica reports no end while it waits for the entry that only the lost node had. */
     @ParameterizedTest(name = "damagedIndex={0}")
     @ValueSource(ints = {0, 1, 2})

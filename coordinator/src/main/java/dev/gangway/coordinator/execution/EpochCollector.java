@@ -1,5 +1,10 @@
 package dev.gangway.coordinator.execution;
 
+import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.protocol.control.NodeMessage.ShardPosition;
+import dev.gangway.protocol.log.LogPosition;
+import java.util.function.BinaryOperator;
+import java.util.Comparator;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.protocol.cluster.EmitPosition;
@@ -78,6 +83,17 @@ final class EpochCollector {
     boolean isIdle() {
         return getReports().stream()
                 .allMatch(report -> report.idle() && report.emitPositions().isEmpty());
+    }
+
+    /** Raises the recorded positions to those that the commit needs, so that the loss of its state cannot go unnoticed. */
+    Change.PutShardPositions buildPositions(Metadata metadata) {
+        Map<Integer, LogPosition> positionsByShardId = new TreeMap<>();
+        for (EpochPrepared report : getReports()) {
+            for (ShardPosition seen : report.changelogPositions()) {
+                positionsByShardId.merge(seen.shardId(), seen.position(), BinaryOperator.maxBy(Comparator.naturalOrder()));
+            }
+        }
+        return new Change.PutShardPositions(metadata.listAdvancedPositions(positionsByShardId));
     }
 
     /** Returns null if a member has answered for another watermark, or a job's first commit would lack a partition. */

@@ -164,7 +164,7 @@ final class EpochCommitter {
                 job, visibleWatermark, store.getProposed().listBootstraps(job));
         pendingCommitCount++;
         store.proposeChanges(
-                List.of(commit, new Change.PublishWatermark(job.id(), visibleWatermark)), () -> pendingCommitCount--);
+                List.of(commit, new Change.PublishWatermark(job.id(), visibleWatermark), collector.buildPositions(store.getProposed())), () -> pendingCommitCount--);
     }
 
     private void requestEpoch(long epoch, boolean membersAreIdle) {

@@ -1,5 +1,8 @@
 package dev.gangway.coordinator.metadata;
 
+import dev.gangway.protocol.cluster.RecordedPosition;
+import dev.gangway.protocol.log.LogPosition;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import dev.gangway.protocol.cluster.MetadataPosition;
@@ -142,6 +145,18 @@ public final class Metadata implements JobView {
     /** Whether any worker has ever been given the routes for lookups. */
     public boolean servesLookups() {
         return servesLookups;
+    }
+
+    /** The records of the existing shards that {@code positionsByShardId} raises. */
+    public List<RecordedPosition> listAdvancedPositions(Map<Integer, LogPosition> positionsByShardId) {
+        List<RecordedPosition> advanced = new ArrayList<>();
+        positionsByShardId.forEach((shardId, position) -> {
+            RecordedPosition recorded = getLossRecords().getShardPosition(shardId);
+            if (findShard(shardId) != null && position.compareTo(recorded.position()) > 0) {
+                advanced.add(recorded.withPosition(position));
+            }
+        });
+        return advanced;
     }
 
     void recordLookupUse() {

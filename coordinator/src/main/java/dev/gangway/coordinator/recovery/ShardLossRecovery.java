@@ -172,8 +172,27 @@ final class ShardLossRecovery {
             listReaders(shard).forEach(job -> recoverReader(job, shard, sealed));
         }
         Job writer = metadata.findJob(shard.jobId());
-        if (writer != null && (known || shard.kind() == TopicKind.CHANGELOG)) {
+        if (writer != null && shard.kind() == TopicKind.CHANGELOG) {
+            recoverState(writer, shard, known || !hasCommittedState(writer, shard, recorded));
+        } else if (writer != null && known) {
             recoverWriter(writer, shard, sealed);
+        }
+    }
+
+    /** Each commit records the positions that it needs. Those of earlier releases did not, and have no field values either. */
+    private boolean hasCommittedState(Job job, ShardInfo shard, RecordedPosition recorded) {
+        return !metadata.findNewestCopy(job).progress().hasValueByField().isEmpty()
+                && listRemainingReplicas(shard).stream()
+                        .flatMap(nodeId -> findReplicaEnd(shard, nodeId).stream())
+                        .anyMatch(end -> end.position().compareTo(recorded.position()) >= 0);
+    }
+
+    /** The running attempt may depend on lost entries even if its last commit does not. */
+    private void recoverState(Job job, ShardInfo shard, boolean isCommitLost) {
+        if (isCommitLost && JobSwitches.hasStarted(job)) {
+            jobIdsWithLostState.add(job.id());
+        } else {
+            JobTransitions.restartWithoutState(transaction, job, "changelog shard " + shard.id() + " may have lost data");
         }
     }
 
@@ -206,14 +225,7 @@ final class ShardLossRecovery {
     }
 
     private void recoverWriter(Job job, ShardInfo shard, boolean sealed) {
-        if (shard.kind() == TopicKind.CHANGELOG) {
-            if (JobSwitches.hasStarted(job)) {
-                jobIdsWithLostState.add(job.id());
-            } else {
-                JobTransitions.restartWithoutState(
-                        transaction, job, "changelog shard " + shard.id() + " has lost data");
-            }
-        } else if (metadata.findTopic(job.definition().inputTopicId()) == null) {
+        if (metadata.findTopic(job.definition().inputTopicId()) == null) {
             addEffect(job, "cannot compute its lost rows again, because its input topic was deleted");
         } else if (!sealed || job.lineage().successor() == null) {
             replaceJob(

@@ -14,7 +14,7 @@ import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.log.LogPosition;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.TreeMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
@@ -31,7 +31,7 @@ public final class PositionRecorder {
     private final MetadataRollbackDetector rollbackDetector;
 
     /** By shard id, since the last command. A report counts also if its node has been lost since. */
-    private final Map<Integer, LogPosition> reportedPositions = new HashMap<>();
+    private final Map<Integer, LogPosition> reportedPositions = new TreeMap<>();
 
     private boolean hasServingLeader;
 
@@ -83,15 +83,7 @@ public final class PositionRecorder {
     }
 
     private List<Change> takePositionChanges() {
-        Metadata metadata = store.getProposed();
-        List<RecordedPosition> advanced = new ArrayList<>();
-        for (ShardInfo shard : metadata.getShards()) {
-            RecordedPosition recorded = metadata.getLossRecords().getShardPosition(shard.id());
-            LogPosition reported = reportedPositions.getOrDefault(shard.id(), LogPosition.NONE);
-            if (reported.compareTo(recorded.position()) > 0) {
-                advanced.add(recorded.withPosition(reported));
-            }
-        }
+        List<RecordedPosition> advanced = store.getProposed().listAdvancedPositions(reportedPositions);
         reportedPositions.clear();
         List<Change> changes = new ArrayList<>();
         if (!advanced.isEmpty()) {

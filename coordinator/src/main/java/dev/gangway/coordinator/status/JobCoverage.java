@@ -45,7 +45,7 @@ final class JobCoverage {
                     null,
                     untilMs,
                     "rows until " + formatTime(untilMs)
-                            + " may be incomplete, because retention had deleted the input up to "
+                            + " may be incomplete or repeat an id, because retention had deleted the input up to "
                             + formatTime(deletedThroughMs)));
         }
         long legacyUntilMs = job.spec().source().decoding().rules().outputBatchTimesUntilMs();

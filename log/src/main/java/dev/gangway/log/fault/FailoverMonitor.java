@@ -191,6 +191,7 @@ public final class FailoverMonitor {
         topic.roster
                 .findSteadyConnectionIds(topic.openStartMs - MAX_ROSTER_AGE_MS)
                 .forEach(failover::addSteadyConnection);
+        long rosterTimeMs = topic.openStartMs;
         for (LogNodeInfo info : node.getTopology().nodes()) {
             PeerPresence peer = peersById.get(info.id());
             if (peer == null) {
@@ -205,11 +206,13 @@ public final class FailoverMonitor {
             NodeReport.Roster roster = peer.rostersByTopicId.get(topicId);
             if (hasClients && roster != null) {
                 failover.addRoster(roster, isSilent);
+                rosterTimeMs = Math.min(rosterTimeMs, peer.rosterTimeMs);
             }
             topic.shardIds.stream()
                     .filter(shardId -> isSilent && info.id().equals(formerLeadersByShardId.get(shardId)))
                     .forEach(failover::addMovedShard);
         }
+        topic.roster.findSpreadConnectionIds(rosterTimeMs).forEach(failover::addSpreadConnection);
         return failover;
     }
 }

@@ -44,6 +44,9 @@ public final class FaultDetector {
     private static final long LEADER_RECORD_INTERVAL_MS = 1_000;
     private static final long RELAY_PERIOD_MS = 150;
 
+    /** Above the interval of the pings. A node that has run this long without an answer has read its sockets. */
+    private static final long ISOLATION_MS = 75;
+
     /** A shard that is without a leader for longer is not about to get one. */
     private static final long FAILOVER_LIMIT_MS = 3_000;
 
@@ -138,7 +141,7 @@ public final class FaultDetector {
         peersById.forEach((peerId, peer) -> {
             if (!peerIds.contains(peerId)) {
                 recordUnreachability(peer);
-                resolveUnobservedEnd(peer, null);
+                resolveUnobservedEnd(peer, true);
                 inheritSilences(peerId);
             }
         });
@@ -205,6 +208,8 @@ public final class FaultDetector {
         if (runningMs - leadersRecordedMs >= LEADER_RECORD_INTERVAL_MS) {
             recordLeaders();
         }
+        networkUptime.setIsolated(!peersById.isEmpty()
+                && peersById.values().stream().noneMatch(peer -> peer.hasAnsweredWithin(ISOLATION_MS, runningMs)));
         protectStartingProducer();
         recordUnseenRefusals(runningMs);
         topicsById.forEach((topicId, topic) -> failovers.updateTopic(
@@ -282,6 +287,7 @@ public final class FaultDetector {
                 pauses.getRunningTimeMs(),
                 node.getLoop().getHostUptimeMs(),
                 node.getLoop().getNetworkNamespaceId(),
+                networkUptime.getFormerIsolationMs(),
                 availableShardIds,
                 shardsById.entrySet().stream()
                         .filter(entry -> nowMs - entry.getValue().reportedMs < RELAY_PERIOD_MS)
@@ -315,7 +321,10 @@ public final class FaultDetector {
         }
         recordContact(peer, answer, false);
         NetworkIdentity network = NetworkIdentity.createIdentity(node.findAddress(peerId), report, getTimeMs());
-        resolveUnobservedEnd(peer, network);
+        if (peer.unobservedEnd != null) {
+            peer.unobservedEnd.recordAnswer(report.incarnation(), network, getTimeMs());
+        }
+        resolveUnobservedEnd(peer, false);
         peer.network = network;
         peer.recordAnswer(report, pauses.getRunningTimeMs());
         if (report.producers() != null) {
@@ -360,6 +369,9 @@ public final class FaultDetector {
             recordContact(peer, contact, true);
         }
         peer.silence.mergeSilence(state);
+        if (peer.unobservedEnd != null) {
+            peer.unobservedEnd.recordClose(state.closedIncarnation());
+        }
     }
 
     private void storeSilence(Map<String, Long> startsByReporterMs, String peerId, long silenceMs) {
@@ -438,36 +450,31 @@ public final class FaultDetector {
     /** The peer's earlier process is gone, or the peer was removed. If its host closed nothing, its silence continues for its clients. */
     private void recordUnreachability(PeerPresence peer) {
         if (peer.silence.mayBeUnreachable()) {
-            peer.unobservedEndMs = Math.max(peer.unobservedEndMs, getTimeMs() - peer.silence.findSilenceMs());
+            if (peer.unobservedEnd != null && peer.unobservedEnd.incarnation != peer.silence.getIncarnation()) {
+                resolveUnobservedEnd(peer, true);
+            }
+            if (peer.unobservedEnd == null) {
+                peer.unobservedEnd = new UnobservedEnd(peer.silence.getIncarnation(), peer.network);
+            }
+            peer.unobservedEnd.recordSilence(getTimeMs() - peer.silence.findSilenceMs());
+            peer.unobservedEnd.recordClose(peer.silence.getClosedIncarnation());
         }
     }
 
-    /**
-     * A host that has kept its TCP state has closed the connections of the ended process, and retransmits that until each
-     * client has it. So the silence ends like a network partition. But for a connection with unread data it sends one
-     * reset, which the partition may have dropped.
-     */
-    private void resolveUnobservedEnd(PeerPresence peer, @Nullable NetworkIdentity network) {
-        if (peer.unobservedEndMs == Long.MIN_VALUE) {
+    /** With {@code isFinal}, it awaits no further evidence. */
+    private void resolveUnobservedEnd(PeerPresence peer, boolean isFinal) {
+        UnobservedEnd end = peer.unobservedEnd;
+        if (end == null || !(isFinal || end.isDecided(getTimeMs()))) {
             return;
         }
-        boolean hasClosedConnections = !peer.hasUnreadData && network != null && network.isSameNetwork(peer.network);
         for (TopicFaults topic : topicsById.values()) {
-            if (hasClosedConnections) {
+            if (end.hasClosedConnections()) {
                 topic.recordFault(Fault.RECONNECT, getTimeMs());
             } else {
-                topic.recordUnreachability(peer.unobservedEndMs);
+                topic.recordUnreachability(end.getSilenceStartMs());
             }
         }
-        peer.unobservedEndMs = Long.MIN_VALUE;
-    }
-
-    /** The peer's host has acknowledged data that its process has not answered. */
-    public void recordUnreadData(String peerId) {
-        PeerPresence peer = peersById.get(peerId);
-        if (peer != null) {
-            peer.hasUnreadData = true;
-        }
+        peer.unobservedEnd = null;
     }
 
     /**
@@ -567,7 +574,9 @@ public final class FaultDetector {
         long nowMs = getTimeMs();
         long startMs = topic.unreachableSinceMs;
         for (PeerPresence peer : peersById.values()) {
-            startMs = Math.max(startMs, peer.unobservedEndMs);
+            if (peer.unobservedEnd != null) {
+                startMs = Math.max(startMs, peer.unobservedEnd.getSilenceStartMs());
+            }
         }
         long silenceMs = startMs > nowMs - UNREACHABLE_HISTORY_MS ? nowMs - startMs : NO_SILENCE;
         return Math.min(silenceMs, formerAddresses.findSilenceMs());

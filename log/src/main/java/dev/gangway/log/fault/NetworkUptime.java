@@ -12,7 +12,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * For how long the node's TCP state has existed. A reboot discards it, and so does a new network namespace, as in a
- * recreated container. The file {@code network} has the namespace's id, and the time at which a process found it changed.
+ * recreated container. The file {@code network} has the namespace's id, the time at which a process found it changed, and
+ * the host's uptime when a process last began to run without any peer.
  */
 final class NetworkUptime {
     private static final Logger LOGGER = LoggerFactory.getLogger(NetworkUptime.class);
@@ -26,7 +27,11 @@ final class NetworkUptime {
     /** The same time on the monotonic clock, and at most that of this process's start. */
     private long changeMonotonicMs;
 
+    private long formerIsolationMs = NEVER;
+    private long isolationMs = NEVER;
+    private boolean isolated;
     private boolean stored;
+    private boolean writing;
 
     NetworkUptime(EventLoop loop, Disk disk) {
         this.loop = loop;
@@ -36,10 +41,12 @@ final class NetworkUptime {
     /** Blocks: for startup only. A damaged file counts as a change. */
     void loadNamespace() throws IOException {
         if (disk.listDirectory("").contains(PATH)) {
-            ByteBuf data = disk.readBlocking(PATH, 0, Envelope.HEADER_BYTES + 2 * Long.BYTES);
+            ByteBuf data = disk.readBlocking(PATH, 0, Envelope.HEADER_BYTES + 3 * Long.BYTES);
             stored = Envelope.isIntact(data, 0)
                     && data.skipBytes(Envelope.HEADER_BYTES).readLong() == loop.getNetworkNamespaceId();
             changeTimeMs = stored ? data.readLong() : loop.getCurrentTimeMs();
+            formerIsolationMs = stored && data.isReadable() ? data.readLong() : NEVER;
+            isolationMs = formerIsolationMs;
             data.release();
         }
         if (changeTimeMs != NEVER) {
@@ -49,18 +56,37 @@ final class NetworkUptime {
 
     /** Writes the file unless it is current. */
     void storeNamespace() {
-        if (stored) {
+        if (stored || writing) {
             return;
         }
         stored = true;
+        writing = true;
         ByteBuf data = Unpooled.buffer().writeZero(Envelope.HEADER_BYTES);
-        Envelope.sealBuffer(data.writeLong(loop.getNetworkNamespaceId()).writeLong(changeTimeMs));
+        Envelope.sealBuffer(data.writeLong(loop.getNetworkNamespaceId()).writeLong(changeTimeMs).writeLong(isolationMs));
         disk.replaceFile(PATH, data, error -> {
+            writing = false;
             if (error != null) {
                 stored = false;
                 LOGGER.error("Cannot write {}: {}", PATH, error.toString());
+            } else {
+                storeNamespace();
             }
         });
+    }
+
+    /** Stores the start of each period in which no peer answers, for the next process. */
+    void setIsolated(boolean newIsolated) {
+        if (newIsolated && !isolated) {
+            isolationMs = loop.getHostUptimeMs();
+            stored = false;
+            storeNamespace();
+        }
+        isolated = newIsolated;
+    }
+
+    /** The last such start of an earlier process, or {@link Long#MIN_VALUE}. */
+    long getFormerIsolationMs() {
+        return formerIsolationMs;
     }
 
     /** {@link Long#MAX_VALUE} if that is unknown. */

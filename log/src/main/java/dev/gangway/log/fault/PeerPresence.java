@@ -21,15 +21,12 @@ final class PeerPresence {
 
     long rosterTimeMs = Long.MIN_VALUE;
 
-    /** The monotonic start of a silence in which the peer's process has ended, until its next process answers. */
-    long unobservedEndMs = Long.MIN_VALUE;
+    @Nullable
+    UnobservedEnd unobservedEnd;
 
     /** That of the last answer. */
     @Nullable
     NetworkIdentity network;
-
-    /** Whether the peer's host has acknowledged data since the last answer, as for a paused process. */
-    boolean hasUnreadData;
 
     private long lastAnswerMs;
     private long incarnation;
@@ -46,7 +43,6 @@ final class PeerPresence {
         lastAnswerMs = nowMs;
         incarnation = report.incarnation();
         ended = false;
-        hasUnreadData = false;
         endContradicted = false;
     }
 
@@ -79,6 +75,10 @@ final class PeerPresence {
     }
 
     boolean isAnswering(long nowMs) {
-        return !ended && nowMs - lastAnswerMs <= SILENCE_THRESHOLD_MS;
+        return hasAnsweredWithin(SILENCE_THRESHOLD_MS, nowMs);
+    }
+
+    boolean hasAnsweredWithin(long durationMs, long nowMs) {
+        return !ended && nowMs - lastAnswerMs <= durationMs;
     }
 }

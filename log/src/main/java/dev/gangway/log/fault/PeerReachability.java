@@ -22,6 +22,7 @@ final class PeerReachability {
     private long contactRunningMs;
     private long answerRunningMs;
     private long startMs = NONE;
+    private long closedIncarnation;
 
     /**
      * An answer of the peer's process, or with {@code ended} a close or refusal by its host.
@@ -74,6 +75,9 @@ final class PeerReachability {
     long recordContact(Contact newContact, boolean relayed) {
         long ageMs = relayed ? clock.getTimeMs() - newContact.timeMs() : 0;
         contactRunningMs = Math.max(contactRunningMs, clock.getRunningTimeMs() - ageMs);
+        if (!relayed && newContact.closed() && !contact.ended() && startMs == NONE) {
+            closedIncarnation = newContact.incarnation();
+        }
         long unreachableMs = 0;
         if (!newContact.ended()) {
             unreachableMs = contactRunningMs - answerRunningMs;
@@ -110,6 +114,15 @@ final class PeerReachability {
         if (startMs == NONE && elapsedMs > SILENCE_THRESHOLD_MS) {
             startMs = Math.max(contact.timeMs(), clock.getTimeMs() - elapsedMs);
         }
+    }
+
+    long getIncarnation() {
+        return contact.incarnation();
+    }
+
+    /** The last process whose connections this node saw close before any silence, or 0. */
+    long getClosedIncarnation() {
+        return closedIncarnation;
     }
 
     boolean hasEnded() {
@@ -149,6 +162,7 @@ final class PeerReachability {
                 contact.ended(),
                 contact.closed(),
                 contact.timeMs() == NONE ? Long.MAX_VALUE : clock.getTimeMs() - contact.timeMs(),
-                findSilenceMs());
+                findSilenceMs(),
+                closedIncarnation);
     }
 }

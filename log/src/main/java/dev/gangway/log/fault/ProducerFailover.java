@@ -16,7 +16,8 @@ import java.util.Set;
  * <ul>
  *   <li>A redirected producer has left once a live node has answered it. Anonymous ones can only be counted, so a
  *       connection counts only if its producer is among those that the silent nodes reported: it wrote steadily to this
- *       node before the silence, and now writes steadily to their shards. Any other that they reported prevents the end.
+ *       node before the silence, and now writes steadily to their shards. If others are not idle, all
+ *       connections of the silent nodes are counted, and one also matches if it has long spread its batches over this node.
  *   <li>A Java producer has left one request timeout after it began to refresh its metadata, since by then it has closed any
  *       connection with an unanswered request.
  *   <li>Nothing shows that another client has left, or that no client is bootstrapping from a silent node. So a new
@@ -38,6 +39,11 @@ final class ProducerFailover {
     /** The batches for moved shards, of each connection that was steady before the silence and is not yet counted. */
     private final Map<Long, ActivityHistory> movedBatchesByConnectionId = new HashMap<>();
 
+    private final Set<Long> spreadConnectionIds = new HashSet<>();
+    private final Set<Long> matchedConnectionIds = new HashSet<>();
+
+    private long expectedTotalCount;
+    private long returnedTotalCount;
     private long returnedConnectionCount;
     private long expectedAnonymousCount;
     private long returnedAnonymousCount;
@@ -59,9 +65,14 @@ final class ProducerFailover {
         movedBatchesByConnectionId.put(connectionId, new ActivityHistory());
     }
 
+    void addSpreadConnection(long connectionId) {
+        spreadConnectionIds.add(connectionId);
+    }
+
     void addRoster(NodeReport.Roster roster, boolean isSilent) {
         roster.waitsByProducerIdMs().forEach((id, waitMs) -> expectedWaitsMs.merge(id, waitMs, Math::max));
         expectedAnonymousCount += isSilent ? roster.anonymousCount() : 0;
+        expectedTotalCount += isSilent ? roster.totalAnonymousCount() : 0;
     }
 
     /** {@code sentMs} is when the client created the batch, and {@code isRefused} whether it must refresh its metadata. */
@@ -89,6 +100,9 @@ final class ProducerFailover {
     }
 
     private void recordMovedBatch(long connectionId, long nowMs) {
+        if (spreadConnectionIds.contains(connectionId)) {
+            matchConnection(connectionId);
+        }
         ActivityHistory movedBatches = movedBatchesByConnectionId.get(connectionId);
         if (movedBatches == null) {
             return;
@@ -97,7 +111,13 @@ final class ProducerFailover {
         if (movedBatches.isSteady(nowMs)) {
             movedBatchesByConnectionId.remove(connectionId);
             returnedAnonymousCount = Math.max(returnedAnonymousCount, ++returnedConnectionCount);
+            matchConnection(connectionId);
         }
+    }
+
+    private void matchConnection(long connectionId) {
+        matchedConnectionIds.add(connectionId);
+        returnedTotalCount = Math.max(returnedTotalCount, matchedConnectionIds.size());
     }
 
     private void recordWait(long producerId, long waitMs) {
@@ -110,19 +130,20 @@ final class ProducerFailover {
     }
 
     NodeReport.Roster createEvidence() {
-        return new NodeReport.Roster(new HashMap<>(observedWaitsMs), returnedAnonymousCount);
+        return new NodeReport.Roster(new HashMap<>(observedWaitsMs), returnedAnonymousCount, returnedTotalCount);
     }
 
     /** A producer may return to several nodes, so their counts do not add up. */
     void addEvidence(NodeReport.Roster evidence) {
         evidence.waitsByProducerIdMs().forEach(this::recordWait);
         returnedAnonymousCount = Math.max(returnedAnonymousCount, evidence.anonymousCount());
+        returnedTotalCount = Math.max(returnedTotalCount, evidence.totalAnonymousCount());
     }
 
     /** A topic without a known producer has no evidence, since its first one may be waiting. */
     boolean isComplete(long nowMs) {
         return (!expectedWaitsMs.isEmpty() || expectedAnonymousCount > 0)
-                && returnedAnonymousCount >= expectedAnonymousCount
+                && (returnedAnonymousCount >= expectedAnonymousCount || returnedTotalCount >= expectedTotalCount)
                 && expectedWaitsMs.entrySet().stream()
                         .allMatch(entry ->
                                 observedWaitsMs.getOrDefault(entry.getKey(), entry.getValue()) <= nowMs - startMs);

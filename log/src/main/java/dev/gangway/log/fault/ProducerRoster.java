@@ -28,6 +28,9 @@ final class ProducerRoster {
     /** For how long a producer that has ended is expected to be replaced. */
     private static final long REPLACEMENT_WAIT_MS = 60_000;
 
+    /** A partitioner that has spread this many batches over this node has missed another node with a probability of 2^-8. */
+    private static final int MIN_SPREAD_BATCH_COUNT = 8;
+
     static final int MAX_PRODUCER_COUNT = 4096;
 
     private final int partitionsPerShard;
@@ -41,6 +44,7 @@ final class ProducerRoster {
         long id;
         long batchCount;
         long lastBatchMs;
+        long spreadSinceMs = NEVER;
     }
 
     ProducerRoster(TopicInfo topic) {
@@ -55,6 +59,11 @@ final class ProducerRoster {
         producer.activity.recordBatch(nowMs);
         producer.batchCount++;
         producer.lastBatchMs = nowMs;
+        if (producer.spreadSinceMs == NEVER
+                && producer.batchCount >= MIN_SPREAD_BATCH_COUNT
+                && 2 * producer.partitions.cardinality() > Math.min(partitionsPerShard, MIN_SPREAD_BATCH_COUNT)) {
+            producer.spreadSinceMs = nowMs;
+        }
     }
 
     /** A client that follows no redirect also tries one bootstrap server at a time, so its successor may wait unseen. */
@@ -76,9 +85,17 @@ final class ProducerRoster {
                 .toList();
     }
 
+    /** The connections that had spread enough batches by {@code endMs} to have one to every leader, at whatever rate. */
+    List<Long> findSpreadConnectionIds(long endMs) {
+        return producersByConnectionId.entrySet().stream()
+                .filter(entry -> entry.getValue().spreadSinceMs <= endMs)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
     NodeReport.Roster createReport(long nowMs) {
         if (nowMs < replacementDeadlineMs || producersByConnectionId.size() > MAX_PRODUCER_COUNT) {
-            return new NodeReport.Roster(Map.of(ANONYMOUS, NEVER), 0);
+            return new NodeReport.Roster(Map.of(ANONYMOUS, NEVER), 0, 0);
         }
         Map<Long, Long> waitsMs = new HashMap<>();
         long anonymousCount = 0;
@@ -95,7 +112,10 @@ final class ProducerRoster {
                 }
             }
         }
-        return new NodeReport.Roster(waitsMs, anonymousCount);
+        long totalAnonymousCount = producersByConnectionId.values().stream()
+                .filter(producer -> producer.client.kind() == Kind.REDIRECTED && producer.id == ANONYMOUS)
+                .count();
+        return new NodeReport.Roster(waitsMs, anonymousCount, totalAnonymousCount);
     }
 
     /** Whether it uses too few partitions for a partitioner that spreads its records, so that it may use no other node. */

@@ -42,8 +42,7 @@ public record NodeServices(
                     faults.addReport(peerId, pong.pingSentNs(), pong.report());
                 },
                 faults::recordPeerEnd,
-                faults::recordConnectTimeout,
-                faults::recordUnreadData);
+                faults::recordConnectTimeout);
         return new NodeServices(node, clock, faults, new DiskBudget(disk, diskLimitBytes), peers, new Semaphore(1));
     }
 

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param runningTimeMs the time since the start of this incarnation, without its pauses
  * @param hostUptimeMs {@link Long#MAX_VALUE} if it is unknown
  * @param networkNamespaceId 0 if it is unknown
+ * @param formerIsolationMs the host's uptime when an earlier process last began to run without any peer, or {@link Long#MIN_VALUE}
  * @param availableShardIds the input shards that it leads and that accept producers' batches
  * @param relayedShardIds the input shards that other nodes have just reported to it as available, so that one broken
  *     link is not taken for a fault
@@ -20,6 +21,7 @@ public record NodeReport(
         long runningTimeMs,
         long hostUptimeMs,
         long networkNamespaceId,
+        long formerIsolationMs,
         List<Integer> availableShardIds,
         List<Integer> relayedShardIds,
         List<PeerState> peers,
@@ -34,6 +36,7 @@ public record NodeReport(
      * @param closed whether a node saw the ended process's connections close, as its clients then did
      * @param contactAgeMs {@link Long#MAX_VALUE} without a contact
      * @param silenceMs for how long it has been silent, or {@link Long#MAX_VALUE}
+     * @param closedIncarnation its last process whose connections the sender saw close before any silence, or 0
      */
     public record PeerState(
             String nodeId,
@@ -42,7 +45,8 @@ public record NodeReport(
             boolean ended,
             boolean closed,
             long contactAgeMs,
-            long silenceMs) {}
+            long silenceMs,
+            long closedIncarnation) {}
 
     /**
      * A topic that has had a record.
@@ -57,9 +61,10 @@ public record NodeReport(
      * Producers of one topic.
      *
      * @param waitsByProducerIdMs for how long after the start of a silence each may wait for the silent node
-     * @param anonymousCount the connections of redirected producers that have no id
+     * @param anonymousCount the connections of redirected producers that have no id, and that are not idle
+     * @param totalAnonymousCount the same with the idle ones
      */
-    public record Roster(Map<Long, Long> waitsByProducerIdMs, long anonymousCount) {}
+    public record Roster(Map<Long, Long> waitsByProducerIdMs, long anonymousCount, long totalAnonymousCount) {}
 
     /**
      * What a node knows about the producers of one topic.

@@ -96,13 +96,6 @@ final class PeerConnection implements Connection.Listener {
         }
     }
 
-    /** See {@link Connection#probePeer}. */
-    void probePeer(Runnable onAcknowledged) {
-        if (connection != null) {
-            connection.probePeer(onAcknowledged);
-        }
-    }
-
     /** The time since the peer's last message, or since this object was created. */
     long getSilenceMs() {
         return node.getElapsedMs(lastMessageNs);

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 public final class PeerMonitor {
     private static final long UNREACHABLE_MS = 500;
     private static final long CONNECT_TIMEOUT_MS = 250;
-    private static final long PROBE_SILENCE_MS = 50;
     private static final int PINGS_PER_PRODUCER_REPORT = 5;
 
     /** With {@code CONNECT_TIMEOUT_MS}, the time until the shutdown of an ended peer's host is detected. */
@@ -24,7 +23,6 @@ public final class PeerMonitor {
     private final BiConsumer<String, PeerMessage.Pong> listener;
     private final BiConsumer<String, Boolean> endListener;
     private final Consumer<String> connectTimeoutListener;
-    private final Consumer<String> unreadDataListener;
     private final Map<String, Peer> peers = new TreeMap<>();
 
     private final class Peer implements PeerConnection.Listener {
@@ -38,9 +36,6 @@ public final class PeerMonitor {
         long versionWithoutThisNode = -1;
 
         long pingCount;
-
-        /** Whether the peer's host was probed since the peer's last answer. */
-        boolean probed;
 
         Peer(String id) {
             this.id = id;
@@ -57,7 +52,6 @@ public final class PeerMonitor {
                 throw new MalformedFrameException(
                         "unexpected " + message.getClass().getSimpleName());
             }
-            probed = false;
             space = pong.space();
             versionWithoutThisNode = pong.deadNodeIds().contains(node.getId()) ? pong.topologyVersion() : -1;
             listener.accept(id, pong);
@@ -76,15 +70,12 @@ public final class PeerMonitor {
      * @param listener receives each answer with the id of its sender
      * @param endListener receives each peer whose process has ended, with whether a refused connection showed that
      * @param connectTimeoutListener receives, on each tick, each peer whose host neither accepts nor refuses a connection
-     * @param unreadDataListener receives each peer whose host has acknowledged data since its process stopped answering
      */
     public PeerMonitor(
             LocalNode node,
             BiConsumer<String, PeerMessage.Pong> listener,
             BiConsumer<String, Boolean> endListener,
-            Consumer<String> connectTimeoutListener,
-            Consumer<String> unreadDataListener) {
-        this.unreadDataListener = unreadDataListener;
+            Consumer<String> connectTimeoutListener) {
         this.connectTimeoutListener = connectTimeoutListener;
         this.endListener = endListener;
         this.node = node;
@@ -121,14 +112,6 @@ public final class PeerMonitor {
         peer.connection.maintainConnection();
         if (peer.connection.getConnectingMs() > CONNECT_TIMEOUT_MS) {
             connectTimeoutListener.accept(peer.id);
-        }
-        if (!peer.probed && peer.connection.getSilenceMs() > PROBE_SILENCE_MS) {
-            peer.probed = true;
-            peer.connection.probePeer(() -> {
-                if (peer.probed) {
-                    unreadDataListener.accept(peer.id);
-                }
-            });
         }
         boolean requestsProducers = peer.pingCount++ % PINGS_PER_PRODUCER_REPORT == 0;
         peer.connection.sendMessage(new PeerMessage.Ping(node.getNanoTime(), null, requestsProducers));

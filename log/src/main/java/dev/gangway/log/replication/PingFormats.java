@@ -30,7 +30,7 @@ final class PingFormats {
                 BinaryFormat.writeBytes(out, peer.nodeId().getBytes(StandardCharsets.UTF_8));
                 out.writeLong(peer.incarnation()).writeLong(peer.runningTimeMs());
                 out.writeBoolean(peer.ended()).writeBoolean(peer.closed());
-                out.writeLong(peer.contactAgeMs()).writeLong(peer.silenceMs());
+                out.writeLong(peer.contactAgeMs()).writeLong(peer.silenceMs()).writeLong(peer.closedIncarnation());
             },
             in -> new NodeReport.PeerState(
                     new String(BinaryFormat.readBytes(in), StandardCharsets.UTF_8),
@@ -38,6 +38,7 @@ final class PingFormats {
                     in.readLong(),
                     in.readBoolean(),
                     in.readBoolean(),
+                    in.readLong(),
                     in.readLong(),
                     in.readLong()));
 
@@ -108,7 +109,7 @@ final class PingFormats {
 
     private static void writeReport(ByteBuf out, NodeReport report) {
         out.writeLong(report.incarnation()).writeLong(report.runningTimeMs());
-        out.writeLong(report.hostUptimeMs()).writeLong(report.networkNamespaceId());
+        out.writeLong(report.hostUptimeMs()).writeLong(report.networkNamespaceId()).writeLong(report.formerIsolationMs());
         writeIds(out, report.availableShardIds());
         writeIds(out, report.relayedShardIds());
         PEER_STATE.writeList(out, report.peers());
@@ -121,6 +122,7 @@ final class PingFormats {
 
     private static NodeReport readReport(ByteBuf in) {
         return new NodeReport(
+                in.readLong(),
                 in.readLong(),
                 in.readLong(),
                 in.readLong(),

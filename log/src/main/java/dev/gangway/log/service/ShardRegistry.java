@@ -234,12 +234,12 @@ final class ShardRegistry implements PeerHandler.Node {
         return topicsById.get(topicId);
     }
 
-    /** Null unless the shard is loaded, and a job can read it. */
+    /** Null unless the shard is loaded. */
     @Nullable
     InputEnd findInputEnd(int shardId) {
         Shard shard = shards.get(shardId);
         ShardStore store = shard == null ? null : shard.getReplica().getStore();
-        if (shard == null || store == null || shard.getInfo().kind() == TopicKind.CHANGELOG) {
+        if (shard == null || store == null) {
             return null;
         }
         PartitionTable partitions = store.getState().getPartitions();

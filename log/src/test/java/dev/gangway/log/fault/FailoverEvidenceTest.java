@@ -12,10 +12,10 @@ class FailoverEvidenceTest {
     @Test
     void evidenceCoversProducersThatOnlyAPeerExpects() {
         ProducerFailover successor = new ProducerFailover(0);
-        successor.addRoster(new NodeReport.Roster(Map.of(), 1), true);
+        successor.addRoster(new NodeReport.Roster(Map.of(), 1, 1), true);
         successor.addMovedShard(1);
         ProducerFailover peer = new ProducerFailover(0);
-        peer.addRoster(new NodeReport.Roster(Map.of(7L, ProducerFailover.NEVER), 2), true);
+        peer.addRoster(new NodeReport.Roster(Map.of(7L, ProducerFailover.NEVER), 2, 2), true);
 
         recordSteadyProducer(successor, 1, 0);
         successor.recordBatch(2, CLIENT, 7, 1, 1_000, false, 1_000);

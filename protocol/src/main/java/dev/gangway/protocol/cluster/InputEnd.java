@@ -4,7 +4,7 @@ import dev.gangway.protocol.log.LogPosition;
 import java.util.Map;
 
 /**
- * Where one replica of an input or output shard ends. Later records are lost if the shard continues from it.
+ * Where one replica of a shard ends. Later records are lost if the shard continues from it.
  *
  * @param clockMs the log's clock at its last entry
  * @param startOffsets where the partitions begin if the loss of a sealed segment is accepted; otherwise 0

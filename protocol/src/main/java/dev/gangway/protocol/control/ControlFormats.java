@@ -65,6 +65,13 @@ final class ControlFormats {
                     in.readInt(),
                     in.readLong()));
 
+    private static final BinaryFormat<NodeMessage.ShardPosition> SHARD_POSITION = new BinaryFormat<>(
+            NodeMessage.ShardPosition.class,
+            (out, seen) -> out.writeInt(seen.shardId())
+                    .writeLong(seen.position().term())
+                    .writeLong(seen.position().position()),
+            in -> new NodeMessage.ShardPosition(in.readInt(), new LogPosition(in.readLong(), in.readLong())));
+
     static final BinaryFormat<EpochPrepared> EPOCH_PREPARED = new BinaryFormat<>(
             EpochPrepared.class,
             (out, report) -> {
@@ -93,6 +100,7 @@ final class ControlFormats {
                 if (trace != null) {
                     writeInts(out.writeLong(trace.watermarkLagMs()), trace.stepDurationsUs());
                 }
+                SHARD_POSITION.writeList(out, report.changelogPositions());
             },
             in -> new EpochPrepared(
                     in.readLong(),
@@ -110,16 +118,10 @@ final class ControlFormats {
                     readStrings(in),
                     in.readLong(),
                     in.readBoolean(),
-                    in.readBoolean() ? new BarrierTrace(in.readLong(), readInts(in)) : null));
+                    in.readBoolean() ? new BarrierTrace(in.readLong(), readInts(in)) : null,
+SHARD_POSITION.readList(in)));
 
     private static final BinaryFormat<MemberMetrics> METRICS = MessageCodec.createCborFormat(MemberMetrics.class);
-
-    private static final BinaryFormat<NodeMessage.ShardPosition> SHARD_POSITION = new BinaryFormat<>(
-            NodeMessage.ShardPosition.class,
-            (out, seen) -> out.writeInt(seen.shardId())
-                    .writeLong(seen.position().term())
-                    .writeLong(seen.position().position()),
-            in -> new NodeMessage.ShardPosition(in.readInt(), new LogPosition(in.readLong(), in.readLong())));
 
     private static final BinaryFormat<MemberProgress> PROGRESS = new BinaryFormat<>(
             MemberProgress.class,

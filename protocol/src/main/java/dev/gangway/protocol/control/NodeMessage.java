@@ -271,6 +271,7 @@ public sealed interface NodeMessage {
      *     would have read if retention had not deleted it; otherwise {@link dev.gangway.protocol.job.Watermarks#MIN}
      * @param ambiguousStart whether its input before {@code checkUntilMs} depends on input that the job has not read
      * @param slowestBarrier among those that have become durable since the previous answer
+     * @param changelogPositions they cover the member's changelog entries below {@code durableWatermark}
      */
     record EpochPrepared(
             long attempt,
@@ -287,7 +288,8 @@ public sealed interface NodeMessage {
             List<String> absentFields,
             long inputDeletedThroughMs,
             boolean ambiguousStart,
-            @Nullable BarrierTrace slowestBarrier)
+            @Nullable BarrierTrace slowestBarrier,
+            List<ShardPosition> changelogPositions)
             implements AttemptReport {}
 
     /**

@@ -6,6 +6,7 @@ import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.control.NodeMessage.ShardPosition;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.protocol.log.OutputPosition;
@@ -219,6 +220,17 @@ public final class OutputAppender {
     /** The accepted ranges of rows and changelogs that end within a time. */
     public long getAcceptedPartCount() {
         return acceptedPartCount;
+    }
+
+    /** How far each changelog shard had committed in its last response. */
+    public List<ShardPosition> listChangelogPositions() {
+        List<ShardPosition> positions = new ArrayList<>();
+        for (ShardAppender shard : shardsById.values()) {
+            if (shard.isChangelog) {
+                positions.add(new ShardPosition(shard.shardId, seenPositions.getPosition(shard.shardId)));
+            }
+        }
+        return positions;
     }
 
     public SeenPositions getSeenPositions() {

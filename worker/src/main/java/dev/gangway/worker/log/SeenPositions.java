@@ -22,6 +22,11 @@ public final class SeenPositions {
         }
     }
 
+    /** {@link LogPosition#NONE} before the shard's first response. */
+    LogPosition getPosition(int shardId) {
+        return positionsByShardId.getOrDefault(shardId, LogPosition.NONE);
+    }
+
     /** The positions that are the same as at the previous call. A shard that advances reports its own. */
     public List<ShardPosition> takeUnchanged() {
         List<ShardPosition> unchanged = new ArrayList<>();

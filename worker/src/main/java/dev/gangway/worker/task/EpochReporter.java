@@ -62,7 +62,8 @@ final class EpochReporter {
                 source.getDeletedThroughMs(),
                 source.getOperator().getStartCheck().isAmbiguous()
                         || stages.getStartCheck().isAmbiguous(),
-                stopwatch.takeSlowestTrace());
+                stopwatch.takeSlowestTrace(),
+context.getAppender().listChangelogPositions());
         // A new leader continues from the last commit. Its predecessor's later epochs would hide the commits that
         // follow.
         while (!reports.isEmpty() && reports.getLast().epoch() > report.epoch()) {
