@@ -29,3 +29,13 @@ A time after its last answer shows that it ran in the partition, and so had read
 **What failed.** With only that record, 1 of 80 seeds stalled for 31 s: a node was killed while one observer was cut off. So the nodes also relay which process they saw close, and an observer waits 5 s for such a witness. All 80 then passed.
 
 **Cost.** A kill within about 100 ms after the cut has no record, so results wait for `failover_timeout`.
+
+## A peer that is slow to start
+
+**Found by** the promise check: in 2 of 4 kills of the whole cluster, results stalled for over 70 s.
+
+**Cause.** A node that listened but answered nothing for 2 s was silent, and its first answer counted as a new process whose predecessor had vanished.
+
+**Fix.** The answer has its process's age. If that covers the silence, except for the 2 s that were always allowed, no process has ended. The host's uptime would not do, since a replacement host passes that check.
+
+**Test.** `FaultEventsTest.silenceOfAPeerThatHasNeverAnsweredEndsIfItsProcessRanThroughout`.

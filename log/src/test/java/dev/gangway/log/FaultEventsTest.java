@@ -340,6 +340,32 @@ class FaultEventsTest {
         assertThat(rejoinedNodeIds).containsExactly("log1");
     }
 
+    /** A process that listens but is slow to answer has lost no connection. One that starts after a reboot may have. */
+    @ParameterizedTest(name = "powerLoss={0}")
+    @ValueSource(booleans = {false, true})
+    void silenceOfAPeerThatHasNeverAnsweredEndsIfItsProcessRanThroughout(boolean powerLoss) {
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).killProcess());
+        SimulatedHost slow = cluster.getHost("log2");
+        slow.restartProcess();
+        cluster.runForMs(50);
+        if (powerLoss) {
+            slow.cutPower();
+        } else {
+            slow.pauseProcess();
+        }
+        cluster.getHost("log0").restartProcess();
+        cluster.getHost("log1").restartProcess();
+        cluster.runForMs(4_000);
+        if (powerLoss) {
+            slow.restartProcess();
+        } else {
+            slow.resumeProcess();
+        }
+        cluster.awaitHealthy();
+
+        assertThat(getLast(pollReports(3_000)).ongoing().contains(SILENT_NODE)).isEqualTo(powerLoss);
+    }
+
     @Test
     void restartOfAllNodesAwaitsUnknownProducersAndKeepsEarlierEvents() {
         cluster.produceBatches(0, 40);

@@ -260,7 +260,8 @@ class ShardLossTest {
         Runnable restore = fixture.saveDirectories(directories);
         if (losesState) {
             SimulatedNetwork network = fixture.simulator.getNetwork();
-            cluster.getLogNodes().forEach(host -> cluster.getCoordinators().forEach(peer -> network.cutOneWay(host, peer)));
+            cluster.getLogNodes()
+                    .forEach(host -> cluster.getCoordinators().forEach(peer -> network.cutOneWay(host, peer)));
             // A member's progress report has a position only if it is unchanged.
             long savedMs = fixture.simulator.getCurrentTimeMs();
             while (fixture.getJob(JOB).committedWatermark() < savedMs) {

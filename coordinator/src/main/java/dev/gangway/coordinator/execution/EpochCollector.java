@@ -1,22 +1,22 @@
 package dev.gangway.coordinator.execution;
 
-import dev.gangway.coordinator.metadata.Metadata;
-import dev.gangway.protocol.control.NodeMessage.ShardPosition;
-import dev.gangway.protocol.log.LogPosition;
-import java.util.function.BinaryOperator;
-import java.util.Comparator;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.protocol.cluster.EmitPosition;
 import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.control.NodeMessage.EpochPrepared;
+import dev.gangway.protocol.control.NodeMessage.ShardPosition;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.log.LogPosition;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the members' answers to one {@code PrepareEpoch}. */
@@ -90,7 +90,8 @@ final class EpochCollector {
         Map<Integer, LogPosition> positionsByShardId = new TreeMap<>();
         for (EpochPrepared report : getReports()) {
             for (ShardPosition seen : report.changelogPositions()) {
-                positionsByShardId.merge(seen.shardId(), seen.position(), BinaryOperator.maxBy(Comparator.naturalOrder()));
+                positionsByShardId.merge(
+                        seen.shardId(), seen.position(), BinaryOperator.maxBy(Comparator.naturalOrder()));
             }
         }
         return new Change.PutShardPositions(metadata.listAdvancedPositions(positionsByShardId));

@@ -164,7 +164,11 @@ final class EpochCommitter {
                 job, visibleWatermark, store.getProposed().listBootstraps(job));
         pendingCommitCount++;
         store.proposeChanges(
-                List.of(commit, new Change.PublishWatermark(job.id(), visibleWatermark), collector.buildPositions(store.getProposed())), () -> pendingCommitCount--);
+                List.of(
+                        commit,
+                        new Change.PublishWatermark(job.id(), visibleWatermark),
+                        collector.buildPositions(store.getProposed())),
+                () -> pendingCommitCount--);
     }
 
     private void requestEpoch(long epoch, boolean membersAreIdle) {

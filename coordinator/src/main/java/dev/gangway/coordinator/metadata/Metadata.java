@@ -1,14 +1,14 @@
 package dev.gangway.coordinator.metadata;
 
-import dev.gangway.protocol.cluster.RecordedPosition;
-import dev.gangway.protocol.log.LogPosition;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import dev.gangway.protocol.cluster.MetadataPosition;
+import dev.gangway.protocol.cluster.RecordedPosition;
 import dev.gangway.protocol.cluster.ShardDeletions;
 import dev.gangway.protocol.cluster.ShardInfo;
+import dev.gangway.protocol.log.LogPosition;
 import dev.gangway.protocol.wire.VersionRange;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;

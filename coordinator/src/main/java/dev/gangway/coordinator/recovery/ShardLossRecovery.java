@@ -192,7 +192,8 @@ final class ShardLossRecovery {
         if (isCommitLost && JobSwitches.hasStarted(job)) {
             jobIdsWithLostState.add(job.id());
         } else {
-            JobTransitions.restartWithoutState(transaction, job, "changelog shard " + shard.id() + " may have lost data");
+            JobTransitions.restartWithoutState(
+                    transaction, job, "changelog shard " + shard.id() + " may have lost data");
         }
     }
 

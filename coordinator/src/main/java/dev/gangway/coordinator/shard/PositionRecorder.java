@@ -5,7 +5,6 @@ import dev.gangway.coordinator.membership.LogSession;
 import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.membership.MetadataRollbackDetector;
 import dev.gangway.coordinator.metadata.Change;
-import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.protocol.cluster.RecordedPosition;
 import dev.gangway.protocol.cluster.ShardInfo;
@@ -14,9 +13,9 @@ import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.log.LogPosition;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.TreeMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 
 /**

@@ -285,6 +285,7 @@ public final class FaultDetector {
         return new NodeReport(
                 node.getIncarnation(),
                 pauses.getRunningTimeMs(),
+                nowMs - startTimeMs,
                 node.getLoop().getHostUptimeMs(),
                 node.getLoop().getNetworkNamespaceId(),
                 networkUptime.getFormerIsolationMs(),
@@ -322,7 +323,7 @@ public final class FaultDetector {
         recordContact(peer, answer, false);
         NetworkIdentity network = NetworkIdentity.createIdentity(node.findAddress(peerId), report, getTimeMs());
         if (peer.unobservedEnd != null) {
-            peer.unobservedEnd.recordAnswer(report.incarnation(), network, getTimeMs());
+            peer.unobservedEnd.recordAnswer(report, network, getTimeMs());
         }
         resolveUnobservedEnd(peer, false);
         peer.network = network;
@@ -468,7 +469,7 @@ public final class FaultDetector {
             return;
         }
         for (TopicFaults topic : topicsById.values()) {
-            if (end.hasClosedConnections()) {
+            if (end.reachesClients()) {
                 topic.recordFault(Fault.RECONNECT, getTimeMs());
             } else {
                 topic.recordUnreachability(end.getSilenceStartMs());

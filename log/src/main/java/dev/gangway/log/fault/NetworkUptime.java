@@ -62,7 +62,9 @@ final class NetworkUptime {
         stored = true;
         writing = true;
         ByteBuf data = Unpooled.buffer().writeZero(Envelope.HEADER_BYTES);
-        Envelope.sealBuffer(data.writeLong(loop.getNetworkNamespaceId()).writeLong(changeTimeMs).writeLong(isolationMs));
+        Envelope.sealBuffer(data.writeLong(loop.getNetworkNamespaceId())
+                .writeLong(changeTimeMs)
+                .writeLong(isolationMs));
         disk.replaceFile(PATH, data, error -> {
             writing = false;
             if (error != null) {

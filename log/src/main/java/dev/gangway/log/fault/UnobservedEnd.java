@@ -1,5 +1,6 @@
 package dev.gangway.log.fault;
 
+import dev.gangway.log.replication.NodeReport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,10 +19,11 @@ final class UnobservedEnd {
     private final @Nullable NetworkIdentity formerNetwork;
     private long silenceStartMs = Long.MIN_VALUE;
     private long deadlineMs = Long.MAX_VALUE;
+    private boolean isSameProcess;
     private boolean isSameNetwork;
     private boolean hasNoLostReset;
 
-    /** {@code formerNetwork} is that of the peer's last answer. */
+    /** {@code formerNetwork} is that of the peer's last answer, and {@code incarnation} is 0 without one. */
     UnobservedEnd(long incarnation, @Nullable NetworkIdentity formerNetwork) {
         this.incarnation = incarnation;
         this.formerNetwork = formerNetwork;
@@ -39,21 +41,24 @@ final class UnobservedEnd {
         hasNoLostReset |= closedIncarnation != 0 && closedIncarnation == incarnation;
     }
 
-    /** Only the first answer counts. It is from the same process if a firewall has sent the refusals. */
-    void recordAnswer(long answerIncarnation, @Nullable NetworkIdentity network, long nowMs) {
+    /** Only the first answer counts. No process has ended if a firewall has sent the refusals, or if the peer was slow to start. */
+    void recordAnswer(NodeReport report, @Nullable NetworkIdentity network, long nowMs) {
         if (deadlineMs == Long.MAX_VALUE) {
             isSameNetwork = network != null && network.isSameNetwork(formerNetwork);
-            hasNoLostReset |= answerIncarnation == incarnation
-                    || (network != null && network.hasRunInIsolationSince(formerNetwork));
+            isSameProcess = incarnation == 0
+                    ? nowMs - report.ageMs() - silenceStartMs <= PeerPresence.RECONNECT_THRESHOLD_MS
+                    : report.incarnation() == incarnation;
+            hasNoLostReset |= network != null && network.hasRunInIsolationSince(formerNetwork);
             deadlineMs = isSameNetwork ? nowMs + WITNESS_TIMEOUT_MS : nowMs;
         }
     }
 
-    boolean hasClosedConnections() {
-        return isSameNetwork && hasNoLostReset;
+    /** Whether every client gets an answer or a close from the peer's host. */
+    boolean reachesClients() {
+        return isSameProcess || (isSameNetwork && hasNoLostReset);
     }
 
     boolean isDecided(long nowMs) {
-        return hasClosedConnections() || nowMs >= deadlineMs;
+        return reachesClients() || nowMs >= deadlineMs;
     }
 }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * What a log node tells its peers about the input topics.
  *
  * @param runningTimeMs the time since the start of this incarnation, without its pauses
+ * @param ageMs the same with them
  * @param hostUptimeMs {@link Long#MAX_VALUE} if it is unknown
  * @param networkNamespaceId 0 if it is unknown
  * @param formerIsolationMs the host's uptime when an earlier process last began to run without any peer, or {@link Long#MIN_VALUE}
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public record NodeReport(
         long incarnation,
         long runningTimeMs,
+        long ageMs,
         long hostUptimeMs,
         long networkNamespaceId,
         long formerIsolationMs,

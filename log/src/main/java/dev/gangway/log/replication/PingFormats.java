@@ -108,8 +108,10 @@ final class PingFormats {
     }
 
     private static void writeReport(ByteBuf out, NodeReport report) {
-        out.writeLong(report.incarnation()).writeLong(report.runningTimeMs());
-        out.writeLong(report.hostUptimeMs()).writeLong(report.networkNamespaceId()).writeLong(report.formerIsolationMs());
+        out.writeLong(report.incarnation()).writeLong(report.runningTimeMs()).writeLong(report.ageMs());
+        out.writeLong(report.hostUptimeMs())
+                .writeLong(report.networkNamespaceId())
+                .writeLong(report.formerIsolationMs());
         writeIds(out, report.availableShardIds());
         writeIds(out, report.relayedShardIds());
         PEER_STATE.writeList(out, report.peers());
@@ -122,6 +124,7 @@ final class PingFormats {
 
     private static NodeReport readReport(ByteBuf in) {
         return new NodeReport(
+                in.readLong(),
                 in.readLong(),
                 in.readLong(),
                 in.readLong(),

@@ -119,7 +119,7 @@ final class ControlFormats {
                     in.readLong(),
                     in.readBoolean(),
                     in.readBoolean() ? new BarrierTrace(in.readLong(), readInts(in)) : null,
-SHARD_POSITION.readList(in)));
+                    SHARD_POSITION.readList(in)));
 
     private static final BinaryFormat<MemberMetrics> METRICS = MessageCodec.createCborFormat(MemberMetrics.class);
 

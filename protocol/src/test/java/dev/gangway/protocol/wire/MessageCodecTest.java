@@ -1,6 +1,5 @@
 package dev.gangway.protocol.wire;
 
-import dev.gangway.protocol.log.LogPosition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
@@ -90,7 +89,8 @@ final class MessageCodecTest {
                                 List.of("amount", "café"),
                                 20,
                                 true,
-                                new BarrierTrace(21, new int[] {11, 12}), List.of(new NodeMessage.ShardPosition(22, new LogPosition(23, 24))))));
+                                new BarrierTrace(21, new int[] {11, 12}),
+                                List.of(new NodeMessage.ShardPosition(22, new LogPosition(23, 24))))));
     }
 
     private static Deployment createDeployment() {

@@ -63,7 +63,7 @@ final class EpochReporter {
                 source.getOperator().getStartCheck().isAmbiguous()
                         || stages.getStartCheck().isAmbiguous(),
                 stopwatch.takeSlowestTrace(),
-context.getAppender().listChangelogPositions());
+                context.getAppender().listChangelogPositions());
         // A new leader continues from the last commit. Its predecessor's later epochs would hide the commits that
         // follow.
         while (!reports.isEmpty() && reports.getLast().epoch() > report.epoch()) {
