@@ -66,6 +66,18 @@ class StarvedRelayTest {
     }
 
     @Test
+    void letsTheRecoveryFromAFaultCompleteFirst() {
+        startJob(1, WORKER_COUNT);
+        String other = listOtherWorkers().get(0);
+        setStealRatio(findReader(), 0.5);
+        runJob(6);
+        simulator.getHost(other).killProcess();
+
+        assertThat(runJob(14).restartCount()).isEqualTo(1);
+        assertThat(runJob(3).restartCount()).isEqualTo(2);
+    }
+
+    @Test
     void ignoresAShortBurstAndAWorkerThatIsNoRelay() {
         startJob(1, WORKER_COUNT);
         setStealRatio(listOtherWorkers().get(0), 0.9);

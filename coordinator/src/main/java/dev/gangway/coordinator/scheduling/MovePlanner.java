@@ -279,6 +279,7 @@ public final class MovePlanner {
         Execution execution = executor.findExecution(job);
         if (execution == null
                 || !isSteady(job)
+                || execution.getAgeMs() < BALANCE_DELAY_MS
                 || execution.countRestoringMembers() > 0
                 || !mayInterruptCopy(job.id())) {
             return false;
