@@ -33,6 +33,8 @@ to its end at each member; the median is 8 in all rows.
 The added frames are nearly all acknowledgements. Half a round's come from the first round's last hop, which has no reverse traffic, and the others from relays whose frames cross. The last row gains 20 ms in the rare stall for 55% more frames always, so it lost.
 Members of one host request nothing, so one saturated host sends what it did before.
 
+With several members on a host, one barrier could wait for three timeouts in series. So a member starts the detours to all members of a late host together.
+
 **Wrong guess:** that a timeout which grows at each expiry is a sufficient budget. With a round trip of 500 ms on every link, it decayed as fast as it grew, and the detours carried 195% of the direct bytes; with 50 ms, 13%.
 Following two successive round trips brought both under 1%. A token bucket cut the 59% of a group with constant stalls to under 14%, which is a sixteenth on each of two hops.
 
@@ -58,4 +60,4 @@ It had 7,338 detours, with a median of 5 ms and a maximum of 416. They duplicate
 - A stall still costs 10 to 35 ms, and more if no further frame follows to make the request.
 - A paused relay costs its pause, like any member, since all rows wait for its own deduplication. A detour cannot change that; [two copies](../../docs/job-file.md#two-copies) do.
 - The third member's own path may stall in the same burst. The detour does not try another.
-- A lasting cut between two workers is detected 2 s later, during which the job runs normally.
+- A lasting cut between two workers is detected 2 s later, during which the job runs normally. One run that dropped a single connection's packets for 12 s had one restart, and was exact.

@@ -27,12 +27,26 @@ Only the last was built.
 | a probe's round trip as the signal | a relay's own traffic raises it, so the role would keep moving |
 | **one planned restart, on the host's steal** | it ranks every host with noticeable steal last, so the next relays are likely to stay healthy |
 
-A restart delays about 1.5 s of rows, so one in 5 minutes is 0.5% of them. That is the price: a run of 90 s that contains the move has a worse P99 than one that keeps its starved relay. The first move usually comes 10 s after the load begins.
+A restart delays about 1.5 s of rows, so one in 5 minutes is 0.5% of them. That is the price: a run of 90 s that contains the move has a worse P99 than one that keeps its starved relay.
 
 The ranking is stored with the attempt's placement, since a new coordinator may repeat `Prepare`, and all members must form the same cells.
 
+## Results
+
+Two later runs on 150 hosts had one move each, which stalled the job for 0.2 s without load and 0.4 s at 2M events/s.
+
+In one, the three hosts with the most steal (0.40 to 0.47 cores) then had no role, and the twelve readers had at most 0.17. From the last reader's barrier to the last member's windows it took 24, 43 and 78 ms at P50, P90 and P99,
+against 50, 81 and 159 in the calm periods of the run above. **That is no measure of this change:** the hosts also had half as much steal in all, and the log's fetches had changed.
+
+| wrong guess | what happened |
+|---|---|
+| steal shows only under load | that move came 18 s before the load, probably from the compilers' work, and its worker had no steal later |
+| a move needs no distance from other restarts | the other came 0.6 s after a killed worker's restart, and so doubled its stall. It now waits 15 s |
+
+With 18 local processes and a `/proc/stat` that reported a ratio of one half to one of them, the move came after 12 s, stalled the rows for 0.8 s on four busy cores, and the recount was exact.
+
 ## Limits
 
-- The gain is inferred from the table above. `StarvedRelayTest` checks only the decisions.
+- The gain is inferred from the first table. No pair of runs isolates it, and `StarvedRelayTest` checks only the decisions.
 - A host that becomes starved after a move keeps its role for up to 5 minutes.
 - Other processes on the host and a CPU quota are no steal, so only the rules for slow workers cover them.
