@@ -34,46 +34,62 @@ Only the chosen ones were built. The numbers of the others are computed.
 
 ## Measurements
 
-`benchmarks/long-state --log-nodes 1`, one run of each. All nodes, the load generator and the latency consumer shared **three cores** of a host with a load average of 40 on 32 cores.
-So the times are upper bounds, and no figure has been repeated on a quiet host.
+`benchmarks/long-state`, one run of each. The first had one log node, and shared **three cores** with the load, on a host with a load average of 40. The second had three log nodes on one disk, and
+twelve cores of a host without steal, at `ebd6f2d8`.
 
-| | 21M events, 1M cards, 256 MiB workers, 30,000/s | 101M events, 5M cards, 1 GiB workers, 100,000/s | target |
+| 5M cards, 1 GiB workers, 100,000 events/s | 101M events, three busy cores | 101M events, twelve cores | target |
 |---|---|---|---|
-| backfill; worker CPU per event | 41 s; 4.6 µs | 107 s; 2.6 µs | 2 µs |
-| the live job reads the history again | 25 s; 2.8 µs | 110 s; 2.6 µs | |
-| state of all workers, with standby copies | 329 MiB | 997 MiB | |
-| P99 of count rows: median second, worst second | 147 ms, 293 ms | 227 ms, 713 ms | 250 ms |
-| from the kill of all workers to a commit of every key group's rows | 11.2 s | 24.1 s | 10 s |
-| recount in DuckDB | 1,344,076 rows, exact | 7,625,866 rows, exact, with 7,623 restamped copies of 5-day-old ids | |
+| backfill; worker CPU per event | 107 s; 2.6 µs | 84 s; 2.84 µs | 2 µs |
+| the live job reads the history again | 110 s; 2.6 µs | 84 s; 2.5 µs | 2 µs |
+| state of all workers, with standby copies | 997 MiB | 1,083 MiB | |
+| P99 of count rows: median second, worst second | 227 ms, 713 ms | 114 ms, 154 ms | 250 ms |
+| from the kill of all workers to a commit of every key group's rows | 24.1 s | 4.0 s, of which 1.8 s to start the processes | 10 s |
+| recount in DuckDB | 7,625,866 rows, exact | 4,463,169 rows, exact, with 4,463 restamped copies of 5-day-old ids | |
 
-Of the 24 s, the processes took about 4 s to start, preparing 2.3 s, the ids 3.3 s and the first commit 6.2 s, and the windows 8.7 s more. Three new JVMs then compete with the load for three cores.
-
-In the bootstrap, probing the filters is 13% of a worker's CPU time, and building runs about 9%. Before the pending records of a stage had one store, a bucket for each step of sparse event time
-was a third of it, and an event took 8 to 13 µs.
+On the three cores, 21M events for 1M cards on workers of 256 MiB took 4.6 and 2.8 µs, had P99s of 147 and 293 ms, and restarted in 11.2 s.
 
 `job validate` gives 756 MiB as the least memory of the larger run, to which the newest ids and entries add up to 270 MiB. The changelog shard had 65 bytes per event, and the estimate without batch headers is 80.
-A backfill writes large batches, so the estimate's 140 bytes per batch are computed from the format and not measured.
+A backfill writes large batches, so the estimate's 127 bytes per batch are computed from the format and not measured.
+
+### The bootstrap
+
+One worker with a third of that history, under `perf`, took 2.8 µs for each event: 2.07 on the data loop, 0.46 in the compilers, and 0.22 for collections and the first touch of the heap. The compilers' 15 s do not grow with the history.
+The host was too busy to compare times, so these are shares of the worker's samples, from one run before and one after:
+
+| part | before | after | change |
+|---|---|---|---|
+| loading each id, and probing the filters | 9.5% | 9.4% | a short loop probes 64 ids at a time. **No gain**: the first loop already overlapped its misses |
+| distributing a run's ids, and filling its filter | 4.8% | about 4.4% | the filter's lines are loaded in batches. **No gain** |
+| encoding snapshots | 2.7% | about 1.3% | they are four times as far apart while no row is written |
+| adding entries | 10.4% | not separated | a step takes a whole block. One of 64 ms had a single entry |
+
+"Remove the batching of the filters of cold ids" undid the first two. No other method has over 5%. What stands in the way is cache misses: an event has about 16 in filters (computed), 2 in the table of ids, 3 in the totals, and 3 in the pending records. Only the first can shrink much, by merging
+the filters of several runs, which needs their ids again. Before the pending records of a stage had one store, a bucket for each step of sparse event time was a third of the time, and an event took 8 to 13 µs.
+
+### A mass expiry
+
+A burst of 3M events in one second left the 30-day window of one data loop, from the log, beside 5,000 live events/s. The rows' P99 rose from 87 to 144 ms in that second, and was 92 ms in the next (one run, three busy cores).
+So other keys do wait. A key group's rows are in window order, and it cannot know that a key has no expiring entry without reading them. But an expiry takes a small part of an event's CPU time, so a burst that
+the job once kept up with does not make it fall behind.
 
 ## The full target, computed
 
-500M cards, 4,000 events/s, 128 key groups, and 12 machines of 8 cores, 32 GiB and 1 TB.
+500M cards, 4,000 events/s, and 12 machines of 8 cores, 32 GiB and 1 TB. The sizes are from `job validate`, for 48 key groups.
 
 | resource | need | available |
 |---|---|---|
-| memory | 67 GiB of totals and 7 GiB of filters | 384 GiB |
-| CPU at the peak | 100,000 events/s ran on three cores | 96 cores |
-| bootstrap | 10 billion events, twice, at 2.6 µs: 9 minutes of all cores | |
-| **disk** | 4.6 TB per replica for 34 days, so **14 TB** | 12 TB, less the input and the rows |
-| rebuild of one log node | 1 TB at 64 MiB/s: over 4 hours, and only onto disks below 79% | |
-| restart of all workers | 10 GB of snapshots, and up to 50 GB of changelog in 500M batches. At 1.5 µs of a log node's time for each, a minute | |
+| memory | 59 GiB of totals and 7 GiB of filters; twice that with standby copies | 384 GiB |
+| CPU at the peak | 100,000 events/s ran on three cores, and so would a lookup for each, at 75 µs, on 7.5 more | 96 cores |
+| bootstrap | 10 billion events, twice, at 2.5 + 0.6 µs: 22 minutes of 48 cores | |
+| **disk** | 2.0 TB per replica for 34 days, so **6.0 TB**. With 128 key groups, 3.1 and **9.2 TB** | 12 TB, less the input and the rows |
+| rebuild of one log node | 0.5 to 0.8 TB at 64 MiB/s: 2 to 3.2 hours, and only onto disks below 79% | the other disks then have 55%, or 84% with 128 key groups |
+| restart of all workers | loading 5M keys took 2.2 s of three loops, so 500M take 14 s of 48. And up to 50 GB of changelog in 300M batches, at 1.5 µs of a log node's time for each: 40 s | 10 s is missed |
 
-**The first limit is the log's disk, through the size of a changelog batch.** At this rate a batch has one or two entries, so its headers cost about 100 bytes for an entry of 18. They also make snapshots due
-earlier, and restores slow. And ids are kept as long as the window, since all changelogs share their shards. Rewriting old window entries into large chunks, as ids are, and giving ids their own
-shards would leave about 0.5 TB per replica.
+**The first limit is the log's disk, through the size of a changelog batch.** With 128 key groups the state fits, but a lost log node cannot be rebuilt. A batch then has two entries of 18 bytes and 127 bytes of headers, even though
+[batches are joined](operator-batches.md#changelog-batches). The headers also make snapshots due earlier, and restores slow. And ids are kept as long as the window, since all changelogs share their shards.
+Rewriting old window entries into large chunks, as ids are, and giving ids their own shards would leave about 0.5 TB per replica.
 
-Since [batches are joined](operator-batches.md#changelog-batches), their headers take about 40% less at this rate (computed).
-
-The second limit was corrections, and [remains](correction-cost.md) for aggregates that are no sums: a run reads the key group's whole window, 80M entries here. A run now covers all lagging rounds, so the lag is bounded, but it would be hours.
+The second limit was corrections, and [remains](correction-cost.md) for aggregates that are no sums: a run reads the key group's whole window, 80M entries or more here. A run now covers all lagging rounds, so the lag is bounded, but it would be hours.
 
 ## Wrong guesses
 

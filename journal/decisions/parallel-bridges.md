@@ -37,4 +37,33 @@ A task now searches for its own rows, behind up to 10,000 others.
 
 ## Measurements
 
-`benchmarks/bridge-rate` has run only once. On two saturated cores that also ran the broker and the cluster, two threads copied 516,000 records/s in and 574,000 out, and the takeovers took 2.4 and 3.7 s.
+`benchmarks/bridge-rate 1x1 1x2 1x4 2x4 --events 30000000`, once, at `ebd6f2d8`, on 32 cores without steal, with one broker and the data in memory:
+
+| processes × threads | 1 × 1 | 1 × 2 | 1 × 4 | 2 × 4 |
+|---|---|---|---|---|
+| import, million records/s | 1.04 | 2.13 | 4.15 | 5.58 |
+| export | 1.07 | 1.40 | 1.55 | 3.08 |
+
+The takeovers took 1.26 and 1.56 s. An export's threads share one producer, so it scales with processes.
+
+The following runs had three busy cores for the broker, the cluster and two threads. Each figure is one run.
+
+### Memory
+
+A process took 4 to 5 GiB, and a third of the import's CPU time was the kernel's, mostly for new pages.
+
+| change | import: µs per record, MiB | export |
+|---|---|---|
+| none | 4.1, 4,000 | 5.2, 5,000 |
+| a young generation of 192 MiB in G1, and fetches of 8 MiB instead of 50 | 1.4, 1,673 | 4.1, 3,336 |
+| polls of 2,000 records instead of 20,000, which the import encodes at once | 1.2, 3,320 | 2.9, 4,202 |
+| the parallel collector | 1.0, 549 | 2.4, 535 |
+
+The first row ran under Flight Recorder. **Wrong guess:** the records in flight filled the heap. The live data was 40 MiB. G1 expanded the heap to 21 GiB, in pauses of up to 550 ms, which is near the takeover's timeout.
+The parallel collector's full collections take 30 to 140 ms. They come about once a second while a backlog is copied.
+
+### Takeover
+
+The timeout takes 0.7 to 0.9 s. The rest was cold code and closed connections, above all in the search for the last records: 640 ms in an import, and 1,020 ms in an export.
+A standby now runs that search three times when it starts to wait, and opens its connections. The search then took 110 and 610 ms, and the takeovers fell from 2.4 and 4.1 s to 1.5 and 2.6 s.
+An export also waited about 200 ms for a consumer to close, and discarded its first fetch as following a new connection. Removing both gave no difference above the noise of that host.
