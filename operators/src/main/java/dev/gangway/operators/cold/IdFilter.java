@@ -7,9 +7,6 @@ import java.nio.ByteBuffer;
  * miss. About 1 in 11,000 probes for an absent id is positive. Stored filters depend on how the bits are chosen.
  */
 final class IdFilter {
-    /** The hits of a batch are the bits of one word. */
-    static final int BATCH_CAPACITY = Long.SIZE;
-
     private static final int BITS_PER_ID = 24;
     private static final int LINE_WORDS = 8;
     private static final int CHUNK_WORDS = ColdStore.CHUNK_BYTES / Long.BYTES;
@@ -23,17 +20,7 @@ final class IdFilter {
         words = new long[(int) lineCount * LINE_WORDS];
     }
 
-    /** Adds the first {@code count} hashes, up to {@link #BATCH_CAPACITY}. The probe loads their lines. */
-    void addHashes(long[] hashes, int count) {
-        long hits = probeHashes(hashes, count);
-        for (int index = 0; index < count; index++) {
-            if ((hits >>> index & 1) == 0) {
-                addHash(hashes[index]);
-            }
-        }
-    }
-
-    private void addHash(long hash) {
+    void addHash(long hash) {
         int line = findLine(hash);
         long bits = hash * MULTIPLIER;
         for (int index = 0; index < LINE_WORDS; index++) {
@@ -41,31 +28,20 @@ final class IdFilter {
         }
     }
 
-    /** Returns a bit for each of the first {@code count} hashes, up to {@link #BATCH_CAPACITY}, that the filter may contain. */
-    long probeHashes(long[] hashes, int count) {
-        // This loop is short and has no branch, so the processor overlaps its cache misses. One id in 12 passes it.
-        long candidates = 0;
-        for (int index = 0; index < count; index++) {
-            int line = findLine(hashes[index]);
-            long bits = hashes[index] * MULTIPLIER;
-            candidates |= (readBit(line, bits, 0) & readBit(line, bits, 1)) << index;
-        }
-        long hits = 0;
-        for (; candidates != 0; candidates &= candidates - 1) {
-            int index = Long.numberOfTrailingZeros(candidates);
-            int line = findLine(hashes[index]);
-            long bits = hashes[index] * MULTIPLIER;
-            long hit = 1;
-            for (int wordIndex = 2; wordIndex < LINE_WORDS; wordIndex++) {
-                hit &= readBit(line, bits, wordIndex);
-            }
-            hits |= hit << index;
-        }
-        return hits;
+    boolean mayContainHash(long hash) {
+        int line = findLine(hash);
+        long bits = hash * MULTIPLIER;
+        // The first test is rarely true, so the processor overlaps the cache misses of several filters.
+        return hasFourBits(line, bits, 0) && hasFourBits(line, bits, LINE_WORDS / 2);
     }
 
-    private long readBit(int line, long bits, int wordIndex) {
-        return words[line + wordIndex] >>> selectBit(bits, wordIndex) & 1;
+    private boolean hasFourBits(int line, long bits, int index) {
+        return (words[line + index] >>> selectBit(bits, index)
+                        & words[line + index + 1] >>> selectBit(bits, index + 1)
+                        & words[line + index + 2] >>> selectBit(bits, index + 2)
+                        & words[line + index + 3] >>> selectBit(bits, index + 3)
+                        & 1)
+                != 0;
     }
 
     /** The upper half of a hash selects the key group, so it varies little here. */

@@ -20,10 +20,6 @@ public final class IdLookup {
     /** The newest stored time of each hit. */
     private final Map<ByteBuffer, Long> timesById = new HashMap<>();
 
-    private final byte[][] arrays = new byte[IdFilter.BATCH_CAPACITY][];
-    private final int[] offsets = new int[IdFilter.BATCH_CAPACITY];
-    private final long[] hashes = new long[IdFilter.BATCH_CAPACITY];
-    private int batchSize;
     private boolean isFinished;
 
     IdLookup(ColdStore store, IdRun[] runs) {
@@ -31,31 +27,20 @@ public final class IdLookup {
         this.runs = runs;
     }
 
-    /** {@code offset} is that of a key's encoding, which must not change before {@link #readBlocks}. */
+    /** {@code offset} is that of a key's encoding. */
     public void addId(byte[] array, int offset) {
-        arrays[batchSize] = array;
-        offsets[batchSize] = offset;
-        hashes[batchSize] = Key.computeHash(array, offset, Key.getEncodedLength(array, offset));
-        if (++batchSize == IdFilter.BATCH_CAPACITY) {
-            probeFilters();
-        }
-    }
-
-    private void probeFilters() {
+        int length = Key.getEncodedLength(array, offset);
+        long hash = Key.computeHash(array, offset, length);
         for (IdRun run : runs) {
-            for (long hits = run.filter.probeHashes(hashes, batchSize); hits != 0; hits &= hits - 1) {
-                int index = Long.numberOfTrailingZeros(hits);
-                int end = offsets[index] + Key.getEncodedLength(arrays[index], offsets[index]);
-                blockAddresses.add(run.findBlockAddress(hashes[index]));
-                timesById.put(ByteBuffer.wrap(Arrays.copyOfRange(arrays[index], offsets[index], end)), ABSENT);
+            if (run.filter.mayContainHash(hash)) {
+                blockAddresses.add(run.findBlockAddress(hash));
+                timesById.put(ByteBuffer.wrap(Arrays.copyOfRange(array, offset, offset + length)), ABSENT);
             }
         }
-        batchSize = 0;
     }
 
     /** Follows the last {@link #addId}. If there are hits, {@link ColdStore#reportProgress} reports the end. */
     public void readBlocks() {
-        probeFilters();
         isFinished = blockAddresses.isEmpty();
         if (isFinished) {
             return;

@@ -94,19 +94,12 @@ final class IdRunBuilder {
         void distributePage() {
             ByteWriter page = pages.remove().output;
             byte[] array = page.getArray();
-            long[] hashes = new long[IdFilter.BATCH_CAPACITY];
-            int hashCount = 0;
             for (IdEntries ids = new IdEntries(array, page.getLength()); ids.readNextId(); ) {
                 long hash = Key.computeHash(array, ids.getIdOffset(), ids.getIdLength());
-                hashes[hashCount++] = hash;
-                if (hashCount == hashes.length) {
-                    filter.addHashes(hashes, hashCount);
-                    hashCount = 0;
-                }
+                filter.addHash(hash);
                 blocks[IdRun.findBlockIndex(hash, blocks.length)].appendId(
                         ids.getTime(), array, ids.getIdOffset(), ids.getIdLength());
             }
-            filter.addHashes(hashes, hashCount);
             memory.addBytes(-array.length);
             store.executeSlice(pages.isEmpty() ? this::appendChunks : this::distributePage);
         }
