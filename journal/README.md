@@ -80,6 +80,7 @@ The [manual](../README.md) describes the present.
 - [log-replication](decisions/log-replication.md): One quorum rule for elections and commits, and everything visible is an entry.
 - [log-recovery](decisions/log-recovery.md): A replica distinguishes absent data from lost data, and votes once it has the tail.
 - [log-group-commit](decisions/log-group-commit.md): The interval between flushes grows with their entries, up to 8 ms. Superseded for shards of jobs by one-schedule.
+- [input-commit](decisions/input-commit.md): A source waits for one commit and its answer, not for round trips, blocked producers or a stalled connection.
 - [one-schedule](decisions/one-schedule.md): A shard flushes once for each barrier.
 - [log-disk](decisions/log-disk.md): What limits the disk, and how segment files are written.
 - [log-cpu](decisions/log-cpu.md): The changes that reduced the CPU time of a log node's loop.
