@@ -20,6 +20,9 @@ final class TickSchedule {
     /** A pause of the node is an event of every shard, and thousands of syncs at once would cause the next pause. */
     private static final int EVENT_WRITERS_PER_TICK = 8;
 
+    /** A failover wakes thousands of shards, whose ticks would leave the loop no time for their elections. */
+    private static final int MAX_AWAKE_TICK_COUNT = 200;
+
     private static final int TICKS_PER_SECOND = 20;
 
     private final NavigableMap<Integer, State> statesById = new TreeMap<>();
@@ -30,7 +33,11 @@ final class TickSchedule {
     /** The shards whose report may have changed since {@link #pollChangedShards}. */
     private final Map<Integer, Shard> changedShardsById = new TreeMap<>();
 
+    /** The shards that had the last tick, or have woken up since. */
+    private final List<State> activeStates = new ArrayList<>();
+
     private @Nullable List<Integer> availableIdList;
+    private int lastAwakeId;
     private int lastWriterId;
     private int lastDormantId;
     private long appendBytesPerSecond;
@@ -39,6 +46,7 @@ final class TickSchedule {
     private static final class State {
         final int id;
         final Shard shard;
+        boolean active;
         int idleTickCount;
         long lastTickCount = -1;
         long appendBytesPerSecond;
@@ -54,6 +62,7 @@ final class TickSchedule {
         statesById.put(state.id, state);
         shard.getReplica().setWakeUpListener(() -> wakeUp(state));
         awakeStatesById.put(state.id, state);
+        markActive(state);
     }
 
     /** The shard is closed, and wakes up no more. */
@@ -63,6 +72,7 @@ final class TickSchedule {
             state.shard.getReplica().setWakeUpListener(() -> {});
             appendBytesPerSecond -= state.appendBytesPerSecond;
             awakeStatesById.remove(shardId);
+            activeStates.remove(state);
             changedShardsById.remove(shardId);
             inputLeaderIds.remove(shardId);
             setAvailable(shardId, false);
@@ -74,6 +84,34 @@ final class TickSchedule {
             awakeStatesById.put(state.id, state);
         }
         state.idleTickCount = 0;
+        markActive(state);
+    }
+
+    private void markActive(State state) {
+        if (!state.active) {
+            state.active = true;
+            activeStates.add(state);
+        }
+    }
+
+    /** Those that a job uses, and the others in turn. */
+    private List<State> selectAwakeStates() {
+        List<State> states = new ArrayList<>(awakeStatesById.values());
+        if (states.size() > MAX_AWAKE_TICK_COUNT) {
+            states.removeIf(state -> !state.shard.isUsedByJob());
+            for (int count = 0; count < MAX_AWAKE_TICK_COUNT; count++) {
+                lastAwakeId = findNextId(awakeStatesById.navigableKeySet(), lastAwakeId);
+                states.add(awakeStatesById.get(lastAwakeId));
+            }
+        }
+        return states;
+    }
+
+    private void refreshActiveStates() {
+        for (State state : activeStates) {
+            changedShardsById.put(state.id, state.shard);
+            setAvailable(state.id, state.shard.isAvailableToProducers());
+        }
     }
 
     boolean hasAwakeShard() {
@@ -83,7 +121,11 @@ final class TickSchedule {
     /** The shards that are not selected as writers write their events only before a batch or a clock entry, or for a job. */
     void tickShards() {
         tickCount++;
-        List<State> states = new ArrayList<>(awakeStatesById.values());
+        refreshActiveStates();
+        activeStates.forEach(state -> state.active = false);
+        activeStates.clear();
+        List<State> states = selectAwakeStates();
+        states.forEach(this::markActive);
         Set<Integer> writerIds = new HashSet<>();
         for (int count = Math.min(EVENT_WRITERS_PER_TICK, inputLeaderIds.size()); count > 0; count--) {
             lastWriterId = findNextId(inputLeaderIds, lastWriterId);
@@ -136,16 +178,16 @@ final class TickSchedule {
 
     /** The input shards that accept batches now. The result is the same object while they are the same. */
     List<Integer> findAvailableShardIds() {
-        awakeStatesById.values().forEach(state -> setAvailable(state.id, state.shard.isAvailableToProducers()));
+        refreshActiveStates();
         if (availableIdList == null) {
             availableIdList = List.copyOf(availableIds);
         }
         return availableIdList;
     }
 
-    /** The shards that are awake, or have had a tick since the last call. */
+    /** The shards that have woken up or had a tick since the last call. */
     Collection<Shard> pollChangedShards() {
-        awakeStatesById.values().forEach(state -> changedShardsById.put(state.id, state.shard));
+        refreshActiveStates();
         List<Shard> shards = List.copyOf(changedShardsById.values());
         changedShardsById.clear();
         return shards;
