@@ -16,6 +16,7 @@ EVENT_THRESHOLDS_MS = {
     "gangway.GroupCommit": 0, "gangway.InputFetch": 0, "gangway.ReadAdvance": 0, "gangway.BlockedProducer": 0,
     "gangway.InputRead": 0, "gangway.StepFinished": 0, "jdk.ExecuteVMOperation": 2, "jdk.FileForce": 5,
 }
+WARM_UP_THREAD_NAME = "warm-up"
 MS_BY_UNIT = {"H": 3_600_000, "M": 60_000, "S": 1000}
 
 
@@ -39,7 +40,7 @@ class Recordings:
         ]
 
     def read_trace(self, nodes: list[dict[str, Any]], min_time_ms: float) -> Trace:
-        """Requires that the load has exited. A killed node has no recording. min_time_ms excludes the jobs of the workers' warm-ups."""
+        """Requires that the load has exited. A killed node has no recording."""
         pids_by_name = {"load": None} | {node["id"]: node["pid"] for node in nodes if node["pid"] and node["role"] != "coordinator"}
         trace = Trace([], [], [])
         with ThreadPoolExecutor(len(sched_getaffinity(0))) as executor:
@@ -54,7 +55,7 @@ class Recordings:
         for event in json.loads(output)["recording"]["events"]:
             values = event["values"]
             start_ms = parse_time_ms(values["startTime"])
-            if start_ms < min_time_ms:
+            if start_ms < min_time_ms or (values["eventThread"] or {}).get("javaName") == WARM_UP_THREAD_NAME:
                 continue
             end_ms = start_ms + parse_duration_ms(values["duration"])
             if event["type"] == "gangway.StepFinished":
