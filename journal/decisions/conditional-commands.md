@@ -27,7 +27,7 @@ From their sources, and confirmed for the Python clients by failed runs of `Admi
 | refuse and close every older connection | [tried before](../bugs/kafka-clients/bug-second-client-deletion-fails.md): two long-lived librdkafka clients fail in turns |
 | the same, but close idle admin connections when they become outdated | the first version (d7da7caf). The client reconnects before its next request, and the changing request is answered 100 ms later. Safe behind a proxy for librdkafka and aiokafka too, but it is a race |
 | probe after a conflict, and refuse only clients that retry | chosen. No live client depends on timing. librdkafka, aiokafka, kafka-python and kafkajs stay exposed behind a proxy that holds a close |
-| also refuse them, but only if another client has deleted that name since the connection opened | not built. Two long-lived clients that recreate a topic in turns send exactly that, so every second deletion would fail. Sparing only a recreated topic that has records would still leave groups, clients without a handshake, and a deletion that found no topic |
+| also refuse them, but only if another client has deleted that name since the connection opened | [tried](#refusing-the-deletion-of-a-recreated-topic). Two long-lived clients that recreate a topic in turns send exactly that, so their deletions fail. Sparing only a recreated topic that has records would still leave groups, clients without a handshake, and a deletion that found no topic |
 | close every connection without a handshake before a deletion | kafka-python could never delete a topic |
 | delete only topics that are older than the connection, or its own | chosen, with the probe. It is exact and stateless. Without the probe, a long-lived client could not delete a topic that another has created, unless every creation closed all idle connections, which ends kcat |
 | any foreign commit conflicts | a frequent committer starves the others, since each new connection is older than its next commit. So any commit causes a probe, and after it only a connection's first commit counts |
@@ -56,6 +56,14 @@ Behind a proxy, an abandoned request and one of a waiting client [are the same p
 either fails in ordinary use or is exposed there. `KafkaEndpointFaultTest` has that as expected failures. The probe costs 750 ms per conflict, which for kafka-python and kafkajs is nearly every deletion.
 
 `AdminClientsTest` then passed in 3 of 3 runs on three or two loaded cores, with a kafka-python client that no longer lists the topics first. kafkajs was not run again.
+
+## Refusing the deletion of a recreated topic
+
+The last idea for F1 was to refuse a deletion by name, retriably, if the topic is newer than the connection's last Metadata response. The prototype changed `ChangeSender` in two places:
+such a response made the existing topics known, and a probe no longer did. `check_admin_clients.py` then ran with librdkafka 2.14.1 against a cluster.
+
+The second client's deletion of the topic that the first had recreated failed with `NOT_CONTROLLER`, which librdkafka does not retry. It sends no Metadata request before a deletion, so the log cannot tell
+it from an abandoned one. Two further runs failed one step earlier, on a topic that was new and not recreated; the idea would spare that step, but not the next. So F1 stays, and the prototype was discarded.
 
 ## Admin responses
 

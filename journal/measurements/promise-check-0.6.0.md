@@ -80,7 +80,7 @@ No row, correction or lookup was wrong, and no acknowledged record was missing.
 - `two-copies` and `multiple-faults` passed at `7d069843`.
 - In the run with two copies, the host starved the producers too, and 5,255 records of the schedule were late. 82 of them have no allowed cause. The other runs had none.
 - A first run of the last scenario failed. Its next release refused every deletion of a topic before `finalize-upgrade`, and so also a job's deletion of its own changelog, upon which the job became `FAILED`.
-  No real release has such a field yet, so the test release now refuses only `topic delete`. **A future release must not let a job's own steps need its new cluster version.**
+  No real release has such a field yet, so the test release now refuses only `topic delete`. Such a step [now waits](../bugs/upgrades/bug-step-needs-next-version.md).
 - In that run, a coordinator filled the 48 MiB code cache of C1 within three minutes, and its compiler stopped. `conf/c1.jvm` now reserves 192 MiB.
 
 ## What the first check found

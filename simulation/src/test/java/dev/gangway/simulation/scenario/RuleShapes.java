@@ -33,16 +33,15 @@ final class RuleShapes {
             new Aggregate("mean", Function.AVG, "payment.amount", 2, null),
             new Aggregate("spread", Function.STDDEV, "payment.amount", 2, DECLINED));
     private static final List<Aggregate> EARLIER_AGGREGATES = List.of(
+            new Aggregate("mean", Function.AVG, "payment.amount", 2, null, null, true),
+            new Aggregate("spread", Function.STDDEV, "payment.amount", 2, null, null, true),
             new Aggregate("high", Function.MAX, "payment.amount", 2, null, null, true),
             new Aggregate("shops", Function.COUNT_DISTINCT, "merchant_id", null, null, null, true),
             new Aggregate("spent", Function.SUM, "payment.amount", 2, null),
+            new Aggregate("gap", Function.TIME_SINCE_PREVIOUS, null, null, DECLINED),
+            new Aggregate("status", Function.PREVIOUS, "payment.status", null, null),
             new Aggregate("id", Function.PREVIOUS, "event_id", null, null),
             new Aggregate("amount", Function.PREVIOUS, "payment.amount", 2, null));
-    private static final List<Aggregate> BASELINE_AGGREGATES = List.of(
-            new Aggregate("mean", Function.AVG, "payment.amount", 2, null, null, true),
-            new Aggregate("spread", Function.STDDEV, "payment.amount", 2, null, null, true),
-            new Aggregate("gap", Function.TIME_SINCE_PREVIOUS, null, null, DECLINED),
-            new Aggregate("status", Function.PREVIOUS, "payment.status", null, null));
 
     private static final int VARIANT_COUNT = 7;
 
@@ -63,6 +62,12 @@ final class RuleShapes {
                         .toList());
     }
 
+    /** Whether the changelog entries of a stage are several times as large as those of the other variants. */
+    static boolean hasLargeEntries(JobSpec job) {
+        return job.windows().stream()
+                .anyMatch(window -> window.rules().aggregates().equals(EARLIER_AGGREGATES));
+    }
+
     /** The last two variants compare an event with earlier ones, which requires a row for each millisecond. */
     private static JobSpec.Window addRules(JobSpec.Window window, long number) {
         int variant = Math.floorMod(number, VARIANT_COUNT);
@@ -71,11 +76,11 @@ final class RuleShapes {
         }
         boolean selectsEvents = variant == VARIANT_COUNT - 1;
         List<Aggregate> aggregates = EARLIER_AGGREGATES;
-        String having = "id_SIZE IS NULL OR amount_SIZE * 2 >= high_SIZE";
+        String having = "gap_SIZE IS NULL OR amount_SIZE >= mean_SIZE";
         if (selectsEvents) {
             // The corrections of a stage that has only sums start from its live totals.
             boolean hasOnlySums = number / VARIANT_COUNT % 3 == 0;
-            aggregates = hasOnlySums ? BASELINE_AGGREGATES.subList(0, 2) : BASELINE_AGGREGATES;
+            aggregates = hasOnlySums ? aggregates.subList(0, 2) : aggregates;
             having = "payment.amount > mean_SIZE + spread_SIZE / 2"
                     + (hasOnlySums ? "" : " OR payment.status <> status_SIZE AND gap_SIZE < 50");
         }

@@ -1,0 +1,13 @@
+# Seed 540 timed out, and its workload was shrunk
+
+A seed with nine aggregates in one stage missed the simulation's limit for catching up. The generated stages then got fewer aggregates, without a proven cause. They have all nine again.
+
+**Wrong guesses.** That the hot key's rows were appended too slowly, and that the job's two copies refused each other's ranges.
+
+**Cause.** The seed limits a range to 400 bytes instead of 8 MiB. A larger changelog step is sent in parts, one for each round trip. With those entries most steps of the hot key group were larger,
+and its changelog was over 35 s behind while the rows of its partition were current.
+
+**Proof.** At `bda487c4` with the former workload, the job takes 56.9 s to catch up after its last restart. With the same run up to that restart, and then a fourfold limit for changelogs alone, it takes 0.23 s.
+
+**The test was wrong.** It scales the bytes of a part by 1/20,000, but not its round trip. With the real limit, a key group needs 800 MB/s of changelog to send every step in parts.
+So seeds with those entries get ranges of 1,600 bytes. Their workload, faults and time limits are unchanged. Sending parts without waiting was rejected: a part could then follow another writer's.
