@@ -16,7 +16,7 @@ enum FaultKind {
     ZOMBIE_WORKER,
     CONNECTION_RESET,
     PACKET_LOSS,
-    /** The connections of random pairs of workers deliver nothing for up to 400 ms, so shuffle frames take detours. */
+    /** Random workers' connections to a worker or a log node deliver nothing for up to 400 ms, so frames take detours, and fetches relays. */
     LINK_STALLS,
     CLOCK_JUMP,
     /** The clocks of any number of running nodes step together, and are then corrected. */

@@ -232,7 +232,7 @@ public final class FaultSchedule {
         for (int count = random.nextInt(1, 10); count > 0; count--) {
             network.stallConnections(
                     chooseElement(random, cluster.getWorkers()),
-                    chooseElement(random, cluster.getWorkers()),
+                    chooseElement(random, count % 2 == 0 ? cluster.getLogNodes() : cluster.getWorkers()),
                     Duration.ofMillis(random.nextInt(400)));
             runForMs(random.nextInt(100));
         }
