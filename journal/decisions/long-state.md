@@ -58,12 +58,12 @@ The host was too busy to compare times, so these are shares of the worker's samp
 
 | part | before | after | change |
 |---|---|---|---|
-| loading each id, and probing the filters | 9.5% | 9.4% | a short loop probes 64 ids at a time. **No gain**: the first loop already overlapped its misses |
+| loading each id, and probing the filters | 9.5% | 9.4% | a short loop probes 64 ids at a time. **No gain**: the first loop already overlapped its misses. Prefetching the ids instead gained nothing either |
 | distributing a run's ids, and filling its filter | 4.8% | about 4.4% | the filter's lines are loaded in batches. **No gain** |
 | encoding snapshots | 2.7% | about 1.3% | they are four times as far apart while no row is written |
-| adding entries | 10.4% | not separated | a step takes a whole block. One of 64 ms had a single entry |
+| adding entries | 10.4% | 8.3% | a step takes a whole block. One of 64 ms had a single entry |
 
-"Remove the batching of the filters of cold ids" undid the first two. No other method has over 5%. What stands in the way is cache misses: an event has about 16 in filters (computed), 2 in the table of ids, 3 in the totals, and 3 in the pending records. Only the first can shrink much, by merging
+"Remove the batching of the filters of cold ids" undid the first two. With the others, the data loop took 2.0 µs and the worker 2.74. No other method has over 5%. What stands in the way is cache misses: an event has about 16 in filters (computed), 2 in the table of ids, 3 in the totals, and 3 in the pending records. Only the first can shrink much, by merging
 the filters of several runs, which needs their ids again. Before the pending records of a stage had one store, a bucket for each step of sparse event time was a third of the time, and an event took 8 to 13 µs.
 
 ### A mass expiry

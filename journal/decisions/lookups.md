@@ -116,11 +116,19 @@ One worker ran the main job at 62,500 events/s, its share in the runs above, bes
 So one worker pauses for about 1% of the time with hardly any lookups, and a lookup passes two. That alone puts the P99 at about a pause's length, whatever a lookup allocates. The rest of the tail is not attributed: all
 processes shared two cores that were 97% busy. The deciding run is `benchmarks/lookups` on a quiet host with a young generation that no phase fills.
 
+The table of recent answers made each pause longer. It stored two arrays for each answer, and each reference dirtied a card. With 10,000 lookups/s on one worker, the median collection scanned 1,631 cards in 1.9 ms,
+against 440 in 0.65 ms before the lookups. With the entries in one array it scans 525 in 0.8 ms. A lookup still allocates 1.4 KB on the lookup thread and 0.3 KB on the data loop, in about 35 objects, of which Netty's decoder has a fifth.
+
+A reply also waited in the task queue, behind any quantum that the same poll had scheduled. Lookup frames are now written at once; that gain was not measured by itself.
+
 ### Warm-up
 
 The commit "Add lookups to the worker's warm-up" ran a private router and responders in the warm-up, without the Redis handlers, and the next commit removed it. `redis-benchmark` with 4 connections measured a new
 worker's first 3,000 lookups, twice for each build, on two busy cores. Their P99 was 6.6 and 6.1 ms with it, and 7.5 and 5.1 without; the slowest took 37 and 23 ms, and 32 and 23. Both builds then doubled their rate.
-So the router and the responder are not the cold code that matters. The 82 to 112 ms above also include a Java client's own first seconds. A warm-up through the socket and the Redis handlers was not tried.
+So the router and the responder are not the cold code that matters. The 82 to 112 ms above also include a Java client's own first seconds.
+
+That measure hid the cost: a closed loop waits for cold code, while an open loop builds a backlog. The warm-up now sends 3,000 commands through the Redis handlers, the router and the responders. A new worker's first 501 lookups then took
+101 ms of the lookup thread instead of 201, and 28 ms of the data loop instead of 57 (one run each). From there on both are equal, and C2 needs another 2 s.
 
 ## Checks
 
