@@ -93,15 +93,26 @@ while the data loops stood. So input now stays undecoded while 256 recent keys a
 
 The target of 2 ms, or three times Valkey's P99, is missed: the ratio is 3.1 to 3.7. For P99.9 it is 2.5 to 2.8. These runs had no recount; a smaller one compared all of its 50,000 answers.
 
-The roofline is three thread wake-ups on the servers to Valkey's one, and the medians have that ratio. Half of the lookup thread's time is the kernel waking threads, and its own code is under a tenth.
-The tail has not been attributed. A worker pauses for about 2% of the time under this load, and a lookup passes two workers, so collections can explain it. But a young generation of 48 MiB, which cut that share to 0.7% on one worker, gave
-P99s of 7.6 and 14.7 ms. A lookup allocated 1.7 KB before the first savings, and the state itself is copied once at 0.5 ms per MB.
+The roofline is three thread wake-ups on the servers to Valkey's one, and the medians have that ratio. The kernel has 70% of the lookup thread's time, and over half of that is context switches and wake-ups.
 
 An earlier series ran on a host whose virtual cores waited for up to 9 cores' worth of time. Gangway's P99 was 24, 79 and 121 ms there, and Valkey's 7, 16 and 277 ms. Without the quanta of 100 µs it was 67, 97 and 177 ms in the alternating
 runs, but each of those had more waiting, so their gain by itself is not established.
 
 Produce, then read, at 20K events/s without `event_time`, 320 times a second on 3 workers: P50 17 ms, and P99 75, 40 and 68 ms against a target of 30. The rows' own P99 was 38 to 61 ms in those phases, and 26 ms before them.
 The cause is not known; the topics' retention of 10 s began to delete at that time. Two runs without it, on three busy cores, gave 35 and 40 ms. Every answer included its event once.
+
+### The tail
+
+After the changes of the next two sections, on 32 cores without steal, with phases of 8 s. Each row is one run, without a recount. The client warms up against Valkey first.
+
+| workers' collector | P50, ms | P99 | P99.9 | Valkey's P99 and P99.9 | P99 of the first 12 s | rows' P99 without and with lookups |
+|---|---|---|---|---|---|---|
+| the default | 0.32 | 4.9 | 8.7 | 3.0, 5.7 | 21 | 116, 116 |
+| G1 with a young generation of 3.5 GB | 0.29 | 4.2 | 7.6 | 3.1, 5.6 | 25 | 114, 115 |
+| Shenandoah | 0.27 | 4.1 | 7.9 | 2.8, 5.8 | 38 | 114, 113 |
+
+**Wrong guess:** collections were the tail. They are now 0.7 ms of it, so the collector stays. A connection's replies are in order, so one slow loop delays the later lookups of every connection that has asked it.
+Produce, then read had a P50 of 9.2 ms and a P99 of 15.0 ms there, with the data in memory.
 
 ### Pauses
 
@@ -114,7 +125,7 @@ One worker ran the main job at 62,500 events/s, its share in the runs above, bes
 | 0.7% | 3.3, 6.5 | 7.1 | 6.4 | 44 |
 
 So one worker pauses for about 1% of the time with hardly any lookups, and a lookup passes two. That alone puts the P99 at about a pause's length, whatever a lookup allocates. The rest of the tail is not attributed: all
-processes shared two cores that were 97% busy. The deciding run is `benchmarks/lookups` on a quiet host with a young generation that no phase fills.
+processes shared two cores that were 97% busy.
 
 The table of recent answers made each pause longer. It stored two arrays for each answer, and each reference dirtied a card. With 10,000 lookups/s on one worker, the median collection scanned 1,631 cards in 1.9 ms,
 against 440 in 0.65 ms before the lookups. With the entries in one array it scans 525 in 0.8 ms. A lookup still allocates 1.4 KB on the lookup thread and 0.3 KB on the data loop, in about 35 objects, of which Netty's decoder has a fifth.
