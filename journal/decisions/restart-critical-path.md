@@ -104,6 +104,9 @@ Between shards, time order applies only until one barrier's input is released. I
 The new cells ignore the order of host names, which may have kept a cell within one zone. They also showed that the [detours](shuffle-detours.md) of several links to one host started one after another:
 81 ms in `DetourTest`, and 51 ms now that they start together.
 
+One later run with these changes and others had 110 s of state. Its pause had no new reader, and stalled the consumers for **0.98 s**; the first shuffle ended at 892 ms, and the rows were durable at 984.
+Its kill hit a reader, and stalled them for **0.76 s**. The first shuffle ended at 339 ms. A relay whose host lost CPU time then took until 511 ms for its deduplication, and the slowest appends took 230 ms.
+
 ### What lost
 
 Two alternating runs each on 32 quiet cores, before the changes above. All were exact.

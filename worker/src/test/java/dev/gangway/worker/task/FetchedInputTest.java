@@ -51,7 +51,11 @@ final class FetchedInputTest {
         assertThat(whole.sliceCount()).isEqualTo(1);
         assertThat(whole.records()).hasSize(47);
         assertThat(sliced.sliceCount()).isGreaterThan(3);
-        assertThat(sliced.records()).containsExactlyInAnyOrderElementsOf(whole.records());
+        assertThat(sliced.records())
+                .as("the records of each partition, in their order")
+                .containsExactlyInAnyOrderElementsOf(whole.records())
+                .containsSubsequence(whole.records().subList(0, 40))
+                .containsSubsequence(whole.records().subList(40, 47));
         assertThat(sliced.readerPositions()).isEqualTo(whole.readerPositions());
     }
 
