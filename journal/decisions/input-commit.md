@@ -45,6 +45,23 @@ A simulated shard with four producers of `linger.ms=5`, syncs of 0.5 to 1.5 ms, 
 With real processes and clients, and 2 ms plus an exponential 1.5 ms added to each frame, the former code reproduced the hosts: `input` was 48 and 49 ms in the median, and `append` 26 and 27.
 The new code had 22 and 26, in one run. All shared four busy cores at 120,000 events/s, so the tails say little: P99 was 228 and 235 ms before, and 353 after, with a P99 of the commits of 40 ms instead of 23.
 
+## Measured
+
+One run of each, without a recount. Latencies are in ms.
+
+| load | measure | before | after |
+|---|---|---|---|
+| 2M events/s on 150 hosts; [other changes](../measurements/where-the-time-goes.md) and other hosts too | `input` of the median row | 58 | 16 |
+| | `hold` and `barrier`, part of which `input` used to contain | 20 | 36 |
+| | the same three segments in the paths from P90 to P99 | 203 | 62 |
+| 2M events/s, 150 workers on one idle host, log in memory | P50; P99 | 274; 537 | 233; 382 |
+| | log, µs per event | 1.68 | 1.64 |
+| 1M events/s, 8 workers on that host | P50; P99 | 97; 116 | 96; 112 |
+| | log, µs per event | 1.79 | 1.71 |
+
+**Release 0.5.0's P99 of 104 ms on 8 workers is not reached. Wrong guess:** that the flush every 20 ms causes that difference. The flush happens at the tick, and `input` is 4.5 ms in the median.
+The cause is the barrier interval of 20 ms, for which a row waits 17 ms in the slowest 1%, against 6 with 10 ms. That interval [saves 0.43 µs per event](../measurements/main-job-on-one-host.md#the-path-of-a-row).
+
 ## A stalled connection
 
 That network holds the packets of one pair of hosts for up to 390 ms.

@@ -78,6 +78,14 @@ The kernel's copies, about 940 bytes per event, are the floor. No method of the 
 | the same with 4 MiB/s and 32 KiB | -29% | +12% | |
 
 A thread for all sockets adds two hand-offs to each message of a lightly loaded node too, which cost 12% on 18 hosts. A connection's purpose is unknown when it is accepted, so that commit moved it once its traffic showed that.
-Its only run in a cluster showed no gain, so it was removed. The choice needs alternating runs of all three designs.
+Its only run in a cluster showed no gain, so it was removed.
+
+With [fetches in advance](input-commit.md), the I/O threads were tried again at that load, on an idle host. They do not help, so the loop keeps its sockets:
+
+| I/O threads | P50; P99, ms | log, µs per event | the loop runs; waits for a core |
+|---|---|---|---|
+| none | 233; 382 | 1.64 | 0.69; 0.24 |
+| 1, with 1.4 cores of steal | 374; 706 | 1.79 | 0.43; 0.36 |
+| 3; two runs | 233; 347 and 262; 544 | 2.05, 2.03 | 0.51; 0.38 and 0.49; 0.41 |
 
 Not built: fetch responses as views of the cache, because a slow consumer would then pin a whole chunk for each batch. Compilation is a long tail of about 1,600 methods with few deoptimizations, which takes 0.2 cores in seconds 20 to 36 of a load.
