@@ -69,9 +69,11 @@ final class FetchSchedule {
                 Watermarks.roundUpToStep(reachedMs + minWaitMs - outOfOrdernessMs) + outOfOrdernessMs);
         long laterPhaseMs = outOfOrdernessMs + Math.max(Math.min(holdMs, previousHoldMs), usualHoldMs);
         previousHoldMs = holdMs;
+        // The phase follows a stopped watermark's hold, so predicted ticks would only add fetches.
+        boolean isPredictable = !isJobIdle && holdMs <= MAX_LONG_HOLD_MS;
         List<Long> laterTicksMs = new ArrayList<>();
         for (long laterMs = findTickMs(tickMs, laterPhaseMs, intervalMs);
-                !isJobIdle && (laterTicksMs.isEmpty() || laterMs <= tickMs + PREFETCH_MS);
+                isPredictable && (laterTicksMs.isEmpty() || laterMs <= tickMs + PREFETCH_MS);
                 laterMs += intervalMs) {
             laterTicksMs.add(laterMs);
         }

@@ -83,6 +83,12 @@ class FetchScheduleTest {
     }
 
     @Test
+    void noTickIsPredictedDuringALongHold() {
+        assertThat(chooseTick(100, 20).laterTicksMs()).isNotEmpty();
+        assertThat(chooseTick(110, 20).laterTicksMs()).isEmpty();
+    }
+
+    @Test
     void shortHoldChangesTheTicksOnlyOnceItLasts() {
         assertThat(listTicksMs(20, 15, 8, 15, 8)).containsExactly(1_070L, 1_090L, 1_110L, 1_130L);
         for (int index = 0; index < 60; index++) {
