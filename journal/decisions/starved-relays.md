@@ -43,6 +43,15 @@ against 50, 81 and 159 in the calm periods of the run above. **That is no measur
 | steal shows only under load | that move came 18 s before the load, probably from the compilers' work, and its worker had no steal later |
 | a move needs no distance from other restarts | the other came 0.6 s after a killed worker's restart, and so doubled its stall. It now waits 15 s |
 
+Two runs with full state had a move under load. Cells are the median second's P50 and P99 of the card rows, in ms.
+
+| run | the 30 s before | 5 to 35 s after | the move itself |
+|---|---|---|---|
+| 1 | 166, 241 | 140, 204 | two seconds with a P99 of 445 and 473. It fell into the measured minute, whose P99 was 273 |
+| 2 | 184, 289 | 173, 299 | the same, with 437 and 515 |
+
+So one move paid, and one did not; in that run three log nodes were later excluded as slow. Two cases prove little.
+
 With 18 local processes and a `/proc/stat` that reported a ratio of one half to one of them, the move came after 12 s, stalled the rows for 0.8 s on four busy cores, and the recount was exact.
 
 ## Limits
