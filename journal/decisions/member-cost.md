@@ -85,7 +85,7 @@ A window copy is indexed [above 4 MiB](standby-state.md). With full 60 s windows
 | **4 MiB** | 2.69; 174 ms; 406 ms | 252; 979 ms |
 | 32 MiB | 2.29; 122 ms; 882 ms | 195; 1,650 ms |
 
-The limit stayed, and [was doubled later](worker-cpu.md#other-changes): 15% less CPU would double the stall, and still miss the goal. The P99 was measured before the copies' slices were shortened. 150 workers are below either limit.
+The limit stays: 15% less CPU would double the stall, and still miss the goal. The P99 was measured before the copies' slices were shortened. 150 workers are below either limit.
 
 ### Collections
 

@@ -23,10 +23,6 @@ final class SlidingWindow {
     /** The size of the filter for the keys that an undo has changed. */
     private static final int UNDO_FILTER_BITS = 20;
 
-    private static final int MIN_RESERVING_BYTES = 16 << 10;
-    /** Of all but a few hundred keys. */
-    private static final int MIN_ENTRY_BYTES = 4;
-
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     private record LateEvent(long eventTime, byte[] array, int offset) {}
 
@@ -178,31 +174,6 @@ final class SlidingWindow {
             work += block.entryCount;
         });
         earliestLateTimes[sizeIndex] = lateEntries.findEventTime(windowStart);
-    }
-
-    /**
-     * Sizes empty totals for the entries that {@link #addEntries} will add up to {@code targetEnd}. Growing tables would move each
-     * key several times. Requires that no block is loaded.
-     */
-    void reserveKeys(long targetEnd) {
-        if (totals.getKeyCount() > 0 || addCursor.getTime() >= targetEnd) {
-            return;
-        }
-        long byteCount = addCursor.countRemainingBytes();
-        if (byteCount < MIN_RESERVING_BYTES) {
-            return;
-        }
-        KeyCountEstimator inlineKeys = new KeyCountEstimator(byteCount / MIN_ENTRY_BYTES);
-        KeyCountEstimator recordKeys = new KeyCountEstimator(byteCount / MIN_ENTRY_BYTES);
-        EntryBlock block = addCursor.block;
-        entries.onTimeLog.visitBlocks(
-                Math.max(addCursor.getTime(), horizon - sizes.largestMs), targetEnd, block, () -> {
-                    for (int index = 0; index < block.entryCount; index++) {
-                        long word = block.keyWords[index];
-                        (KeyWords.isInline(word) ? inlineKeys : recordKeys).addWord(word);
-                    }
-                });
-        totals.reserveKeys(inlineKeys.estimateKeyCount(), recordKeys.estimateKeyCount());
     }
 
     /** Moves the window end forwards to at most the horizon, without rows. */

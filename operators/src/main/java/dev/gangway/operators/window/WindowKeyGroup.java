@@ -27,7 +27,7 @@ public final class WindowKeyGroup implements DeferredState {
     /** Only a mass expiry stops a call before the next row, so that small slices of work still write rows. */
     private static final int MAX_EXTRA_EXPIRY_WORK = 64;
 
-    private static final long MAX_PROMOTED_BYTES = 8 << 20;
+    private static final long MAX_PROMOTED_BYTES = 4 << 20;
     private static final BatchSink NO_ROWS = (partition, batch, offset, length) -> {
         throw new IllegalStateException("a copy of keyGroup=" + partition + " wrote rows");
     };
@@ -142,20 +142,15 @@ public final class WindowKeyGroup implements DeferredState {
         emittedThrough = Math.max(emittedThrough, watermark);
         followedThrough = watermark;
         if (cold != null && cold.hasColdState()) {
-            return advanceWindow(watermark, Math.max(maxWork, COPY_SLICE_WORK), false, NO_ROWS);
+            return emitRows(watermark, Math.max(maxWork, COPY_SLICE_WORK), NO_ROWS);
         }
         return maxWork == 0
                 ? expireThrough(slide.findStart(watermark), Long.MAX_VALUE)
-                : advanceWindow(watermark, maxWork, maxWork == Integer.MAX_VALUE, NO_ROWS);
+                : emitRows(watermark, maxWork, NO_ROWS);
     }
 
     @Override
     public boolean emitRows(long watermark, int maxWork, BatchSink rows) {
-        return advanceWindow(watermark, maxWork, true, rows);
-    }
-
-    /** With {@code isUrgent}, rows wait for a restore, which then exceeds {@code maxWork} once to size its tables. */
-    private boolean advanceWindow(long watermark, int maxWork, boolean isUrgent, BatchSink rows) {
         if (cold != null && watermark == Watermarks.MAX && findNextRowEnd() > Watermarks.MAX) {
             // A backfill has ended, and no row depends on the entries that would be read back to expire them.
             emittedThrough = watermark;
@@ -167,7 +162,7 @@ public final class WindowKeyGroup implements DeferredState {
         long suppressedEnd = findHorizon(emittedThrough);
         boolean isComplete = expireThrough(Math.min(suppressedEnd, maxHorizon), workLimit)
                 && (suppressedEnd > maxHorizon
-                        || (addThrough(Math.min(targetEnd, suppressedEnd), workLimit, isUrgent)
+                        || (addThrough(Math.min(targetEnd, suppressedEnd), workLimit)
                                 && (targetEnd <= suppressedEnd || writeRows(targetEnd, workLimit, rows))));
         slidingWindow.unloadBlocks();
         if (cold != null) {
@@ -203,10 +198,7 @@ public final class WindowKeyGroup implements DeferredState {
     }
 
     /** Moves the window end to at least {@code targetEnd} without rows, or returns false after some work. */
-    private boolean addThrough(long targetEnd, long workLimit, boolean isUrgent) {
-        if (isUrgent) {
-            slidingWindow.reserveKeys(targetEnd);
-        }
+    private boolean addThrough(long targetEnd, long workLimit) {
         while (slidingWindow.getWindowEnd() < targetEnd) {
             long windowEnd = findStepEnd(slidingWindow.findBlockEndTime(targetEnd), targetEnd);
             slidingWindow.addEntries(windowEnd, targetEnd);
@@ -322,7 +314,7 @@ public final class WindowKeyGroup implements DeferredState {
 
         @Override
         public boolean continueCopy() {
-            return !advanceWindow(followedThrough, COPY_SLICE_WORK, false, NO_ROWS) && !isWaiting();
+            return !emitRows(followedThrough, COPY_SLICE_WORK, NO_ROWS) && !isWaiting();
         }
     }
 

@@ -79,7 +79,7 @@ final class WindowLog {
         int index;
 
         private int loadedCount;
-        private byte[] blockArray = head.array;
+        private byte[] blockArray = NO_BYTES;
         private Chunk blockChunk = head;
         private int blockRun;
         private int blockOffset;
@@ -286,15 +286,6 @@ final class WindowLog {
         cursor.moveToRun(head, 0);
         cursors.add(cursor);
         return cursor;
-    }
-
-    /** Decodes the entries in {@code [fromTime, toTime)} into {@code block}, and runs {@code visitor} each time that it is loaded. */
-    void visitBlocks(long fromTime, long toTime, EntryBlock block, Runnable visitor) {
-        Cursor cursor = new Cursor(block);
-        for (cursor.seekTime(fromTime); cursor.getTime() < toTime; cursor.index = block.entryCount) {
-            cursor.loadBlock(toTime);
-            visitor.run();
-        }
     }
 
     /** Above the time of every entry that was appended and not truncated. */

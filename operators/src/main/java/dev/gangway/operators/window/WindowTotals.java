@@ -70,12 +70,6 @@ final class WindowTotals {
         return inlineTable.getKeyCount() + recordIndex.getKeyCount();
     }
 
-    /** See {@link KeyTable#reserveKeys}. */
-    void reserveKeys(long inlineKeyCount, long recordKeyCount) {
-        inlineTable.reserveKeys(inlineKeyCount);
-        recordIndex.reserveKeys(recordKeyCount);
-    }
-
     /** See {@link AggregateTable#isInvertible}. */
     boolean isInvertible() {
         return aggregates == null || aggregates.isInvertible();

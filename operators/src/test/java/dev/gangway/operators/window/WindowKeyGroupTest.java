@@ -1,6 +1,5 @@
 package dev.gangway.operators.window;
 
-import static dev.gangway.operators.Allocations.measureAllocatedBytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -39,27 +38,6 @@ class WindowKeyGroupTest {
         }
 
         assertThat(group.getMemory().getUsedBytes()).isLessThan(ownerBytes / 4);
-    }
-
-    @Test
-    void promotionSizesTheTablesBeforeItsFirstSlice() {
-        JobSpec.Window window = Jobs.createWindow(1, JobSpec.Emit.ON_EVENT, 1, 10_000L);
-        WindowKeyGroup group = new WindowKeyGroup(Jobs.createJob(1, 10, window), window, 0, Watermarks.MIN, memory);
-        for (long time = 0; time < 10_000; time += 10) {
-            writeBatch(time, (keyGroup, batch, offset, length) -> group.storeChangelog(batch, offset, length));
-        }
-        group.followAsCopy(10_000, 0);
-        List<byte[]> rows = new ArrayList<>();
-
-        assertThat(group.emitRows(10_000, 1, BatchSink.collectInto(rows))).isFalse();
-        long reservedBytes = group.getMemory().getUsedBytes();
-        long allocatedBytes =
-                measureAllocatedBytes(() -> group.emitRows(10_000, Integer.MAX_VALUE, BatchSink.collectInto(rows)));
-
-        assertThat(group.getExactWindowEnd()).isEqualTo(10_000);
-        assertThat(group.getMemory().getUsedBytes()).isEqualTo(reservedBytes).isLessThan(100_000 * 42);
-        assertThat(allocatedBytes).isLessThan(reservedBytes / 4);
-        assertThat(rows).isEmpty();
     }
 
     @Test
