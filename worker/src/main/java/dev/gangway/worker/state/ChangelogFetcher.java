@@ -20,6 +20,7 @@ public final class ChangelogFetcher {
     final EventLoop loop;
     final LogClient log;
     final Deployment deployment;
+    final SliceQueue coldSlices;
     boolean closed;
 
     public enum Result {
@@ -34,6 +35,7 @@ public final class ChangelogFetcher {
         this.loop = loop;
         this.log = log;
         this.deployment = deployment;
+        coldSlices = new SliceQueue(loop);
     }
 
     /** Applies the next entries below {@code watermark}, which is durable. */

@@ -224,7 +224,7 @@ final class LogColdStore implements ColdStore {
                 fromTime,
                 toTime,
                 maxBytes,
-                response -> runIfOpen(() -> {
+                response -> executeSlice(() -> {
                     List<byte[]> batches = response.batches().stream()
                             .flatMap(batch -> ChangelogBatches.sliceBatch(batch, fromTime, toTime).stream())
                             .toList();
@@ -239,7 +239,7 @@ final class LogColdStore implements ColdStore {
 
     @Override
     public void executeSlice(Runnable slice) {
-        fetcher.loop.scheduleTask(0, () -> runIfOpen(slice));
+        fetcher.coldSlices.addSlice(() -> runIfOpen(slice));
     }
 
     @Override

@@ -3,11 +3,8 @@ package dev.gangway.worker.task;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.gangway.runtime.EventLoop;
-import java.util.ArrayDeque;
-import java.util.SplittableRandom;
+import dev.gangway.worker.ManualLoop;
 import java.util.concurrent.TimeUnit;
-import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 /** Members whose work advances a manual clock. */
@@ -115,47 +112,6 @@ final class MemberSchedulerTest {
         @Override
         public boolean isCatchingUp() {
             return catchingUp;
-        }
-    }
-
-    /** The simulator's clock does not advance during a task, so it cannot model processor time. */
-    private static final class ManualLoop implements EventLoop {
-        final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
-        long nowNs;
-
-        void runFor(long durationNs) {
-            long endNs = nowNs + durationNs;
-            while (nowNs < endNs && !tasks.isEmpty()) {
-                tasks.remove().run();
-            }
-            nowNs = Math.max(nowNs, endNs);
-        }
-
-        @Override
-        public long getNanoTime() {
-            return nowNs;
-        }
-
-        @Override
-        public long getCurrentTimeMs() {
-            return TimeUnit.NANOSECONDS.toMillis(nowNs);
-        }
-
-        @Override
-        public void executeTask(Runnable task) {
-            tasks.add(task);
-        }
-
-        @Override
-        public Timer scheduleTask(long delayNs, Runnable task) {
-            assertThat(delayNs).isZero();
-            tasks.add(task);
-            return () -> tasks.remove(task);
-        }
-
-        @Override
-        public RandomGenerator getRandom() {
-            return new SplittableRandom(1);
         }
     }
 }
