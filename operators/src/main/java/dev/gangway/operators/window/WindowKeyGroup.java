@@ -200,7 +200,10 @@ public final class WindowKeyGroup implements DeferredState {
     /** Moves the window end to at least {@code targetEnd} without rows, or returns false after some work. */
     private boolean addThrough(long targetEnd, long workLimit) {
         while (slidingWindow.getWindowEnd() < targetEnd) {
-            long windowEnd = findStepEnd(slidingWindow.findBlockEndTime(targetEnd), targetEnd);
+            long changeTime = workLimit - countWork() >= EntryBlock.CAPACITY
+                    ? slidingWindow.findBlockEndTime(targetEnd)
+                    : slidingWindow.findNextEntryTime();
+            long windowEnd = findStepEnd(changeTime, targetEnd);
             slidingWindow.addEntries(windowEnd, targetEnd);
             if (windowEnd < targetEnd && countWork() >= workLimit) {
                 return false;

@@ -1,14 +1,10 @@
 package dev.gangway.worker.warmup;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.LookupRoute;
 import dev.gangway.runtime.Environment;
 import dev.gangway.worker.lookup.LookupRouter;
-import dev.gangway.worker.lookup.server.LookupServer;
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.embedded.EmbeddedChannel;
+import dev.gangway.worker.lookup.server.InMemoryRedisClient;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -20,7 +16,7 @@ final class SampleLookups {
     private static final int MAX_KEY_BITS = 24;
 
     private final LookupRouter router;
-    private final EmbeddedChannel channel = new EmbeddedChannel();
+    private final InMemoryRedisClient client;
     private List<LookupRoute> routes = List.of();
     private long remainingCount;
     private long answerCount;
@@ -28,8 +24,7 @@ final class SampleLookups {
     SampleLookups(Environment environment, long requestCount) {
         remainingCount = requestCount;
         router = new LookupRouter(environment, unused -> {}, counts -> {});
-        channel.config().setAllocator(environment.network().getAllocator());
-        new LookupServer(router, null).serveChannel(channel);
+        client = new InMemoryRedisClient(router, environment.network().getAllocator());
     }
 
     void updateRoutes(Deployment deployment) {
@@ -54,15 +49,12 @@ final class SampleLookups {
 
     /** Sends one epoch's commands, and discards the replies that have arrived. */
     void sendRequests() {
-        discardReplies();
+        answerCount += client.discardReplies();
         RandomGenerator random = router.getLoop().getRandom();
         for (int index = 0; index < REQUESTS_PER_EPOCH && !routes.isEmpty() && remainingCount > 0; index++) {
             remainingCount--;
-            String key = routes.get(index % routes.size()).outputTopic() + ":"
-                    + random.nextInt(2 << random.nextInt(MAX_KEY_BITS));
-            ByteBuf command = channel.alloc().ioBuffer();
-            command.writeCharSequence("*2\r\n$3\r\nGET\r\n$" + key.length() + "\r\n" + key + "\r\n", US_ASCII);
-            channel.writeInbound(command);
+            client.sendGet(routes.get(index % routes.size()).outputTopic() + ":"
+                    + random.nextInt(2 << random.nextInt(MAX_KEY_BITS)));
         }
     }
 
@@ -72,18 +64,7 @@ final class SampleLookups {
 
     /** Without routes, the router closes its connections. */
     void close() {
-        channel.finishAndReleaseAll();
+        client.close();
         router.updateRoutes(List.of());
-    }
-
-    /** Each answer is one flat JSON object. */
-    private void discardReplies() {
-        for (ByteBuf replies = channel.readOutbound(); replies != null; replies = channel.readOutbound()) {
-            answerCount += replies.toString(US_ASCII)
-                    .chars()
-                    .filter(character -> character == '{')
-                    .count();
-            replies.release();
-        }
     }
 }

@@ -111,7 +111,7 @@ public final class LookupServer {
     }
 
     /** The handlers of {@code channel} must run on the router's thread. */
-    public void serveChannel(Channel channel) {
+    void serveChannel(Channel channel) {
         if (sslContext != null) {
             channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
         }
