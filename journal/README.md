@@ -33,7 +33,7 @@ The [manual](../README.md) describes the present.
 - [operator-cpu](decisions/operator-cpu.md): The changes that cut the operators' CPU time by 23%, and those that did not. **Partly superseded** by [window-state](decisions/window-state.md): entries hold keys again.
 - [window-state](decisions/window-state.md): Window counts are in hash slots, and entries are copies of changelog batches. It gained less than its prototype.
 - [event-path](decisions/event-path.md): One store of held records for each stage, an id index without rebuilds, and why the path to a unique row still takes three to four times its floor.
-- [worker-cpu](decisions/worker-cpu.md): Profiles of real workers at four rates, the cost of a page, tables that grow without garbage, and why the CPU targets are missed.
+- [worker-cpu](decisions/worker-cpu.md): Profiles of real workers at four rates, the cost of a page, the stalls of deduplication, tables that grow without garbage, and why the CPU targets are missed.
 - [operator-batches](decisions/operator-batches.md): Expiry by address, joined changelog batches, bulk restores of ids, and why columns from decoding to rows were not built.
 - [memory-accounting](decisions/memory-accounting.md): A tree of accounts per data loop counts memory at each allocation.
 - [job-isolation](decisions/job-isolation.md): Scheduling keeps one job's backlog from delaying another on the same data loop.

@@ -4,8 +4,8 @@ It continues [member-cost](member-cost.md) and [operator-batches](operator-batch
 
 ## Problem
 
-At 1M events/s the workers took 2.9 µs per event on 8 workers and 7.0 on 150. The whole engine should take 2.8 and 4.8, of which the log has 1.6 and 1.9. **Both targets are missed, and the changes below gain only a few percent.**
-At 375K events/s on one loop, deduplication also stalled for 40 to 157 ms.
+At 1M events/s the workers took 2.9 µs per event on 8 workers and 7.0 on 150. The whole engine should take 2.8 and 4.8, of which the log has 1.6 and 1.9. **Both targets are missed, and the changes below gain at most a few percent.**
+At 375K events/s on one loop, deduplication also stalled for 40 to 157 ms every 7 s.
 
 ## Profiles
 
@@ -59,10 +59,31 @@ The earlier rooflines used the first column, and were too low.
 
 The targets leave the workers 1.2 and 2.9 µs. The second is below this design's floor, and the first needs every part at its floor.
 
+## The stalls of deduplication
+
+**Wrong guesses:** resizes, and deoptimizations. Resizes took at most 17 ms in any 200 in a real worker. In three threads of `BenchmarkMember` at 400K events/s each, no 100 ms of 40 s took over 1.4 times the median in all three.
+
+A pass waits behind the later round, so any lost time appears as the deduplication step. Two causes were reproduced: the collector, below, and **ids that move to the log**.
+Those start when state takes half of a loop's memory, and recur with each 64 MiB of ids, which is 9 s at that rate. So they are the likely periodic cause; the original run kept no record that could prove it.
+
+All key groups spill together, and each had a timer for its slices. So the loop ran 21 slices between two quanta of the barriers. Now `SliceQueue` runs 0.5 ms of them in each turn.
+
+```sh
+benchmarks/run --workers 1 --parallelism 1 --max-parallelism 21 --rate 250000 --partitions 4 --seconds 50 --warm-up 14 --ramp 8 --drain 2 \
+  --log-nodes 1 --coordinators 1 --recount none --cluster-options='--worker-heap 1100m --log-heap 600m --data-loops 1'
+```
+
+| four busy cores for everything | P99, ms | delivered, K/s |
+|---|---|---|
+| a timer for each key group | 3,669, 1,152, 1,192 | 222, 248, 247 |
+| one queue | 1,157, 1,326 with a profiler, 679 | 246, 247, 247 |
+
+The last three runs alternated; the ranges overlap. **A spill at this rate still misses 250 ms.** The loop has little time left for it, compiles its code at the first one, and input waits above 65% of so small a memory limit. Those three were not separated.
+The next step is to let few key groups build a run at a time, which would also divide the memory that a spill takes.
+
 ## Growth without garbage
 
 One loop at 375K events/s had 1.4 GB of live heap after 45 s, and 3.9 GB used. Its collector paused it for 3.4 s in all, for up to 172 ms, and eight mixed collections in a row took 13 to 64 ms each.
-Those are the sizes of the reported stalls, but their period of 7 s did not appear. The resizes themselves took at most 17 ms in any 200.
 
 A window segment grew by 40% at a time, and the id index by 60%. The collector copied each new array to the old generation, where it soon became garbage. So pauses copied over twice the state, and the heap reached untouched memory as much sooner.
 
@@ -88,11 +109,10 @@ The builds took turns in one JVM, in `BenchmarkMember`. The host's speed varied 
 | the router's combiner has at most 4,096 slots: deduplication at 400K and 1M events/s | 425; 438 | 413; 409 |
 | a large pass prefetches its records slice by slice: deduplication at 400K and 1.5M events/s | 625; 623 | 596; 593 |
 | a record's prefetch is one pass, without a bound that depends on a miss: cards with a sum; with a distinct count | 423; 679 | 410; 675 |
-| a promotion estimates its keys, and sizes the tables once: per card event; per merchant event | 92; 26 | 80; **30** |
 | `G1MixedGCCountTarget=64`: longest mixed pause of a 4 GiB heap, in ms, one run each | 14.5 | 7.8 |
 | `job run` copies member names in words: the printer's share of the profile | 3.8% | 2.5% |
 
-Reading a keyed record's short fields by their first byte was not timed by itself. A standby now only stores its window entries up to 8 MiB instead of 4, which covers 2M events/s on 16 members.
+Reading a keyed record's short fields by their first byte was not timed by itself.
 
 Against release 0.5.0, at 40K events/s, as the mean of one run:
 
@@ -107,6 +127,9 @@ Against release 0.5.0, at 40K events/s, as the mean of one run:
 | minimum and maximum | 2,317 | 2,410 | **2,410** |
 | distinct count | 2,615 | 3,062 | **2,851** |
 
+Real workers gained less. On a quiet host, 8 workers at 2M events/s took 2.61 µs instead of 2.66, in the run below. Six loops at 2.4M took **1.78 instead of 1.69**, with a P99 of 680 ms instead of 224;
+that run had 0.8 cores of steal, and one episode in its last 5 s, when its larger tables were near the size at which ids spill. It preceded `SliceQueue`.
+
 A distinct count remains 9 to 10% slower. Its pairs can be subtracted, which long windows need, and for that an entry touches five pages.
 
 ## What failed
@@ -115,6 +138,8 @@ A distinct count remains 9 to 10% slower. Its pairs can be subtracted, which lon
 |---|---|
 | loading all objects of a round's key groups, 2,500 cache lines, in one loop before its pass; 25 real workers with C1, switched every second | 58.3 ms/s against 58.6. With the log client's objects too, 59.1 |
 | a direct-mapped combiner; commit 293fa522, replaced by 5901e1d0 | deduplication 508 to 469 at 400K events/s, and no gain at 62K. But two hot keys in one slot evict each other, which `WindowRouterTest` showed |
+| standbys that only store window entries up to 8 MiB instead of 4; commit 74ee5751, removed by 911c49e6 | 8 workers at 2M events/s on a quiet host, one run each, with most changes above: 2.61 µs instead of 2.66. But a kill stalled the rows for 857 ms instead of 681 |
+| a promotion that estimates its keys, and sizes the tables once; commit 43abafeb, removed by 911c49e6 | 80 ns per card event instead of 92, and 30 per merchant event instead of 26. A kill on busy cores stalled the rows for 661 and 452 ms, against 356 and 574 without it |
 | slice-wise prefetching for small passes too | deduplication 358 to 379 |
 | the same for large passes, in a loop of 25 instructions | no gain |
 | adding a block's inline entries in one loop | 1,324 against 1,322 |

@@ -79,7 +79,7 @@ A local cluster had given its loops a quarter of the cores. It gives them half a
 | 10 ms | slowest 1% | 50 | 6 | 22 | 10 | 16 | 8 | 112 |
 
 Barriers of 10 ms gain 12 to 20 ms, of which 11 are also in the floor, and cost 0.43 µs. The interval stays at 20 ms. Overlapping the input's commit with the first shuffle would gain at most 5 ms in the median.
-At 375K events/s per loop, the slowest paths are in deduplication: 40 to 55 ms every 7 s, and once 157 ms. [The collector](../decisions/worker-cpu.md#growth-without-garbage) is the likely cause.
+At 375K events/s per loop, the slowest paths are in deduplication: 40 to 55 ms every 7 s, and once 157 ms. The likely cause is [ids that move to the log](../decisions/worker-cpu.md#the-stalls-of-deduplication).
 
 A `--topic-retention` of seconds distorts the P99 of a short run. The log then erases records in its segments, and the first erasure stopped a loop for 130 ms, with 66 class loads and 14 deoptimizations.
 
