@@ -83,6 +83,74 @@ No row, correction or lookup was wrong, and no acknowledged record was missing.
   No real release has such a field yet, so the test release now refuses only `topic delete`. Such a step [now waits](../bugs/upgrades/bug-step-needs-next-version.md).
 - In that run, a coordinator filled the 48 MiB code cache of C1 within three minutes, and its compiler stopped. `conf/c1.jvm` now reserves 192 MiB.
 
+## With timing enforced
+
+A model that wrote none of the engine listed the promises again, and found five that no record of a stock client covered.
+
+| promise | check |
+|---|---|
+| P99 under 250 ms without failures; a correction within 2 s | the new scenario `no-faults` |
+| a round of corrections is visible at `committed_watermark` | every scenario now samples that topic's end offsets too |
+| a new `having` applies at once, and another rule within 5 s | `rule-updates` and `rolling-upgrade` compare the switch with the command's return |
+| `min`, `stddev`, `include`, computed keys, composite ids and expressions, in Avro too | [tools/rule-check](../../tools/rule-check/README.md), written from the manual |
+| a stalled connection between nodes changes no row | `run-with-stalls`. The simulation's stalls now also hit connections to log nodes; seeds 1 to 400 pass |
+
+Each scenario ran once, **without `--busy-host`**, at its usual 1,500 to 14,000 events/s. The nine or more nodes and the clients had 3 CPUs, or the idle time of others on a host with a load average of about 100.
+In those that passed, no row, correction or lookup was wrong, no acknowledged record was missing, and no record of the schedule was late. The three that failed ended before their recount.
+
+| scenario | commit | faults | records of the schedule | rows with their corrections | lookups | result |
+|---|---|---|---|---|---|---|
+| `no-faults` | `c1adb6ef` | 0 | 159,919 | 268,125 | 48,383 | passed: P99 180 ms above `max_out_of_orderness`; corrections at most 47 ms after their round's rows |
+| `short` | `c1adb6ef` | 1 | 379,670 | 341,308 | 13,290 | passed |
+| `rule-updates` | `c1adb6ef` | 4 | 657,108 | 750,853 | 54,400 | passed |
+| `rolling-upgrade` | `c1adb6ef` | | | | | **failed**: the slow start below |
+| `upgrade` from 0.5.0 | `21b82216` | | | | | **failed**, probably likewise: results were delayed for 113 s |
+| `rolling-upgrade`, seed 2 | `90b2bf78` | | | | | **failed**: the read-back below |
+| `log-failover`, `rule-updates`, `two-copies`, with stalls, seed 3 | `90b2bf78` | 13 | 2,474,982 | 3,189,595 | 217,969 | passed |
+| `single-faults` | `c2975c32` | 12 | 1,592,319 | 2,359,647 | 174,271 | passed; the longest gap between rows was 1.3 s |
+| `commands`, `producer-pause`, `output-failover` | `c2975c32` | 12 | 1,920,261 | 2,068,691 | 193,019 | passed |
+| `large-group`, `many-partitions`, seed 4 | `c2975c32` | 11 | 1,785,443 | 1,794,093 | 147,050 | passed |
+| `upgrade` from 0.5.0 | `033cd0bc` | 5 | 1,484,152 | 2,199,375 | none | passed |
+| `rolling-upgrade` | `033cd0bc` | 10 | 814,836 | 1,624,256 | 256,332 | passed, with lookups, corrections, long state, three rule updates, and old and empty disks |
+| `long-state` | `033cd0bc` | 16 | 678,457 | 676,567 | 104,575 | passed |
+| `multiple-faults` | `033cd0bc` | 8 | 2,194,131 | 1,976,114 | 108,504 | passed |
+
+Three more runs were ended early, without a result. The rule check passed seeds 2 to 7 at `ebd6f2d8` and 8 to 19 at `aad3ca31`: 89 updates and 91 faults, 259,371 rows and 32,557 lookups.
+
+**A slow start stopped results for 75 s.** After a kill of the whole cluster, a log node that listened but answered nothing for over 2 s counted as a host that had lost power. Starting nine JVMs on three CPUs sufficed.
+Pausing one node for 4 s at that moment reproduced it: a stall of 87 s, against 34 s without the pause. `d5a2096a` fixes it; the stall was then 49 s, on busier CPUs.
+
+**A changed `where` held `committed_watermark` for over 60 s.** The workload resends ids with new event times, so the stage [read all retained input](../../docs/semantics.md#first-rows) again, 12 minutes of it, at idle priority.
+The other stages were on time 6 s after the fault. That follows the manual, but it means that one such id makes a rule change cost the input's whole retention.
+
+**A first latency check was wrong.** It measured from second 8 of any scenario, when the JVMs were still compiling on three CPUs. `sticky-1k` failed it with a P99 of 2.5 and 1.3 s, and `log-failover` with corrections 2.2 s after their round.
+The manual exempts a cold cluster, so `no-faults` measures after 60 s. But the first of those `sticky-1k` runs also had 75 late records of 28,143 without an allowed cause, which is the known issue K6 to K8.
+
+### The earlier reproductions
+
+At `ebd6f2d8`, the six cases of release 0.5.0 pass, and 114 of the 115 reproductions of 0.4.0's bugs hold, F71 and F78 among them. **F11 still shows**, with 10 records lost. Two timed out on starved CPUs, and held when repeated. Those below ran from an adapted copy.
+
+| reproduction | why it cannot run unchanged | change, with the same assertions |
+|---|---|---|
+| F38, F40 and the others that post commands | status 428 | `If-Match: *` |
+| F24 | all-new addresses need the id | `--cluster-id` |
+| F49 | the job gets a successor | the successor's names |
+| F9 | the forced recovery is refused | expects the refusal, and repeats the command once all nodes run |
+| F84, K17 | ids now move to the log, so the job does not fail | its window keys grow instead |
+
+### The release
+
+At `c2975c32`, the demo is `EXACT` from a fresh clone, and from the release archive outside the checkout. The fixtures of formats 1 to 6 open. After an upgrade, the log nodes and coordinators of 0.5.0
+exit with 1 and name the format; all 69 stored files were unchanged, and this release then continued on them.
+
+### Reviewed tests
+
+- The tests between `1ad05edd` and `ebd6f2d8` only add cases. The narrowed next release no longer had a job's own step that needs the new version; `c2a35857` restores one, and such a step now waits.
+- [Seed 540](../bugs/tests/bug-seed-540.md) has its workload again, with ranges four times as large. The cause is shown, and bursts still exceed a range.
+- `FetchedInputTest` had stopped comparing the order within a partition; `e1c39a66` restores that. The other tests that changed with the detours, the cells and the fetches are as strict as before.
+
+The capacity page named the hot key group, each node's use and a killed log node, and its disk forecast stayed in hours after a restart. Every example ran as its header says, but the sample input fires only 4 of the 15 rules of `velocity-rules.yaml`.
+
 ## What the first check found
 
 No wrong row, wrong correction or loss. Two statements of the manual were wrong or incomplete, and are corrected.
@@ -97,7 +165,7 @@ The manual said that the default covers new producers.
 
 ## Not checked
 
-- The redirect with a host that stays silent, with dropped packets, TLS, consumer groups, idle producers or Java's default timeouts.
-- Corrections with two copies, after an upgrade, after a resize or a change of `max_lateness`, after lost state, at a high rate, and their permissions and cost.
+- The redirect with TLS, consumer groups, idle producers or Java's default timeouts.
+- Corrections after a change of `max_lateness`, after lost state, at a high rate, and their permissions and cost.
 - Successors of readers, backfills and earlier releases; a second successor; the loss of an old segment; producers that keep running through the loss.
-- Any commit after `a2ee6d57`.
+- Shuffle detours on real processes, since a local cluster has one host address; bridges, beyond their reproductions; any rate above 14,000 events/s.
