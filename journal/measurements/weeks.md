@@ -7,22 +7,38 @@ and none had crossed a limit of 32 bits.
 
 ## Soak
 
-`benchmarks/soak` ran the main job at 200,000 events/s on 4 workers, with 10M cards, a `retention` of 3 minutes and `max_out_of_orderness: 500ms`, on 7 cores of a shared host.
-**No run reached the 90 minutes that were planned.** The first ended after 43 minutes, because the script did not expect a status without an active coordinator while other programs starved the host.
-Its live recount had compared 1.16 billion rows without a violation. The second, at `34a4ed76` with the fix below, is below: the nodes that were never killed, from minute 14 to minute 56, with 28 faults in all.
+`benchmarks/soak --minutes 100 --next-release DIRECTORY` ran the main job at 200,000 events/s on 4 workers, with 10M cards, a `retention` of 3 minutes and `max_out_of_orderness: 500ms`, on 7 cores of a shared host.
+The build was `ebd6f2d8` with the trimming of `e38066c0`, so it lacks the later changes of the shuffle and the fetches. There was one run.
 
-| node | live heap, MiB | RSS, MiB | descriptors | threads | disk, MiB |
-|---|---|---|---|---|---|
-| active coordinator | a sawtooth from 25 to 43 | 337 to 373 | 111 to 112 | 53 to 56 | a sawtooth from 4 to 18 |
-| log node | 76 to 77 | 834 to 934 | 198 to 208 | 49 to 51 | 3,795 to 3,995 |
-| worker | 846 to 930 | 2,265 to 2,761 | 95 to 98 | 25 | 0 |
+It had 48 faults, and then upgraded to the next release under load, in 130 s. **The verdict was `EXACT`**: 1,230,369,000 events, no failed send, no late record, no exclusion, and 451,440 compared lookups.
+Of 3.4M lookups, 434 got an error, for at most 1.6 s. These are the nodes that were never killed, as the median of each quarter, in MiB:
 
-- After 58 minutes, it upgraded to the next release under load, in 97 s. The verdict was `EXACT`, with no late record and 403,570 compared lookups. The longest stall was 2.5 s. The active coordinator failed over only in the upgrade.
-  The printed catch-up time means nothing here, since its limit of 250 ms is below `max_out_of_orderness`.
-- The coordinator's growth was the Raft log between two snapshots. The worker's heap moves in steps, with its standby copies.
-- Between faults, a worker's heap still grows by about 0.2 MiB and 400 arrays a minute. In a heap dump, those arrays belonged to `RecentAnswers` and to the free lists of `BufferPool`. Both have limits, which the run did not reach.
-- **RSS is not shown to be flat.** It rose by 11%, 12% and 22%, mostly in steps at faults. The worker's stays within its heap of 3 GiB. The native memory of the other two was not examined.
-- The metadata grew from 16 to 22 KB with the histories of restarts and incidents, and not after minute 46.
+| node | live heap | RSS | its part in the Java heap | descriptors | threads | disk |
+|---|---|---|---|---|---|---|
+| active coordinator | 33, 35, 34, 33 | 331, 346, 357, 364 | 123, 131, 133, 133 | 111, 111, 112, 112 | 56, 57, 57, 56 | 10, 12, 11, 10 |
+| log node | 59, 59, 60, 59 | 802, 814, 859, 856 | 366, 379, 387, 397 | 202, 202, 200, 202 | 49 | 3,732, 3,781, 3,785, 3,701 |
+| worker | 906, 896, 933, 902 | 1,845, 2,496, 2,499, 2,686 | 1,617, 2,267, 2,267, 2,457 | 96, 97, 97, 97 | 26 | 0 |
+
+Live heap, descriptors, threads and disk are flat. **RSS is not flat over the whole run**, but changed by under 1% from minute 80 to 100 on each of the three. Its parts:
+
+| part | growth from minute 10 to 100 | cause and limit |
+|---|---|---|
+| the worker's Java heap | 840 MiB, in two steps at faults | State that a restart drops is garbage until marking begins, at 75% of the heap of 3,072 MiB, and G1 keeps touched pages. The limit is `-Xmx` |
+| the worker, outside it | none: 233 to 228 MiB | |
+| the log node's Java heap | 40 MiB | the highest use so far, within `-Xmx`; the live heap is 59 MiB |
+| the log node, outside it | 16 MiB, with a peak of 48 | direct buffers rise at faults, and fall again: 241 to 291 MiB |
+| the coordinator | 37 MiB, and none after minute 80 | 12 in the heap, 7 of compiled code and 4 of direct buffers; the rest was not attributed |
+| the metadata | 17.6 to 24.6 KB | not flat, but slowing. The histories of restarts, incidents and requests have fixed limits, which some did not reach |
+
+- glibc's arenas kept freed memory. After three minutes of a short run, one `malloc_trim` returned 21, 45 and 23 MiB in the three roles. Nodes now call it once a minute (`NativeHeapTrimmer`). Its effect on latency was not measured.
+- Each sample's class histogram is a full collection, which hides slow growth of garbage. The first ones also touch G1's marking bitmaps, which had looked like native growth of about 100 MiB in a worker.
+- The longest stall at a fault was 2.1 s for a worker, 1.3 s for a log node and 0.4 s for a coordinator. **The upgrade stalled for 2.0 s**, while new workers took over with the seven cores shared among all nodes, the load and the recount.
+  [With enough cores](../decisions/restart-critical-path.md#what-lost), a rolling restart stalled for 0.6 s. The printed catch-up time means nothing here, since its limit of 250 ms is below `max_out_of_orderness`.
+
+### Earlier runs
+
+The first ended after 43 minutes, because the script did not expect a status without an active coordinator. The second, at `34a4ed76`, lasted 58 minutes with 28 faults, and was exact. Its RSS rose by 11 to 22%.
+The coordinator's sawtooth is the Raft log between two snapshots. Between faults, a worker's heap grew by about 0.2 MiB a minute, in `RecentAnswers` and the free lists of `BufferPool`, which both have limits.
 
 The first run found that a job stayed uneven for good after one kill: 6, 4, 2 and 4 tasks, and heaps of 1,400 and 245 MiB. The lost pipeline had been divided for lack of slots, and the balancing move
 took only whole ones (`TaskLayout`). With the fix, every worker had 4 tasks at the end of the second run.
