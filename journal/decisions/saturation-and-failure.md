@@ -73,3 +73,5 @@ The socket option alone had not helped against a timeout of 1 s.
 - A new leader has no history of throughput, so in its first seconds a drain is the usual rate. The higher delay limit of a backlog still applies.
 - Only stored bytes count. A log node that is saturated by reads alone is not recognized.
 - A paused process accepts connections, so a paused zone still takes the grace period. A proxy that accepts them and then drops the data takes the stall timeout of 3 s.
+- In one run on 150 hosts, a zone that was killed with the active coordinator stalled rows for 4.4 s. The next coordinator was active after 0.55 s, but declared the zone lost 1.9 s later, where its checks should take 0.35 s.
+  No timer ends at that time. The probable cause is that the checks count probes, and 171 of them ran on a cold loop beside the registrations. That was not traced.
