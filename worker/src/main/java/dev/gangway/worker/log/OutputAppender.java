@@ -33,6 +33,9 @@ public final class OutputAppender {
     /** After a refusal the next ranges wait for an answer, as they often do if the job has two copies. */
     private static final long REFUSAL_MEMORY_NS = TimeUnit.SECONDS.toNanos(1);
 
+    private static final long MIN_PART_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final int PART_BACKOFF_ROUND_TRIPS = 4;
+
     private final EventLoop loop;
     private final LogClient log;
     private final long fence;
@@ -365,7 +368,7 @@ public final class OutputAppender {
                 // Fenced ranges never become durable; the coordinator ends the attempt.
                 if (answer instanceof LogResponse.Appended appended) {
                     seenPositions.recordResponse(shardId, appended);
-                    handleAnswer(sent, appended.refusals());
+                    handleAnswer(sent, appended.refusals(), loop.getNanoTime() - sendTimeNs);
                 } else if (answer instanceof LogResponse.Failure failure
                         && failure.code() == LogResponse.Code.OUT_OF_RANGE) {
                     reportDataLoss(failure.detail());
@@ -373,7 +376,7 @@ public final class OutputAppender {
             }
         }
 
-        private void handleAnswer(List<SentRange> sent, List<LogResponse.Refusal> refusals) {
+        private void handleAnswer(List<SentRange> sent, List<LogResponse.Refusal> refusals, long roundTripNs) {
             OutputPosition[] positions = new OutputPosition[sent.size()];
             for (LogResponse.Refusal refusal : refusals) {
                 positions[refusal.rangeIndex()] = refusal.position();
@@ -392,12 +395,30 @@ public final class OutputAppender {
                 if (accepted && position.rowCount() > 0 && range.range.stream() == LogRequest.Range.MAIN_STREAM) {
                     acceptedPartCount++;
                 }
+                if (isChangelog && !accepted && range.range.byteCount() > 0 && position.rowCount() > 0) {
+                    startBackoff(range.writer, roundTripNs);
+                }
                 resends |= range.writer.handleAnswer(range.range, position, accepted);
             }
             if (resends || windowLimited) {
                 sendRequests();
             }
             progressListener.run();
+        }
+
+        /**
+         * Another writer is within a step, and an accepted part of this one would make it start again. After the backoff this
+         * writer's position is outdated, so its part is refused unless the other one has stopped.
+         */
+        private void startBackoff(PartitionWriter writer, long roundTripNs) {
+            writer.backingOff = true;
+            loop.scheduleTask(Math.max(MIN_PART_BACKOFF_NS, PART_BACKOFF_ROUND_TRIPS * roundTripNs), () -> {
+                writer.backingOff = false;
+                if (shardsById.containsKey(shardId)) {
+                    queueWriter(writer);
+                    sendRequests();
+                }
+            });
         }
 
         private void reportDataLoss(String detail) {

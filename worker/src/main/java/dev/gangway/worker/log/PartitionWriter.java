@@ -65,6 +65,9 @@ public final class PartitionWriter implements BatchSink {
     /** Whether the shard has this writer in its queue. */
     boolean queued;
 
+    /** Whether it leaves a step to another writer for now. */
+    boolean backingOff;
+
     PartitionWriter(
             OutputAppender.ShardAppender shard,
             int topicId,
@@ -187,7 +190,7 @@ public final class PartitionWriter implements BatchSink {
     }
 
     boolean canSendRange() {
-        return !refused && !unsentRanges.isEmpty() && (unansweredCount == 0 || !isSendingParts());
+        return !refused && !backingOff && !unsentRanges.isEmpty() && (unansweredCount == 0 || !isSendingParts());
     }
 
     private boolean isSendingParts() {
