@@ -41,3 +41,17 @@ With 1,000 topics both builds were so starved that leaders moved thousands of ti
 So the failover was slower in all three pairs, and the restart in two. The cause is unknown.
 
 What remains on a log node is the fault detector, whose ticks and pings visit every topic, and the events that each pause of the host makes every shard write. The coordinator checks every shard every 100 ms.
+
+## The failover
+
+A profile of a failover with 1,000 topics had 61% of a surviving node's loop in its tick, and 15 of those points in the heartbeat's reports: 2,000 shards were awake, and the elections' tasks waited behind their ticks.
+Now at most 200 shards that no job uses get a tick, in turn, and only those and the ones that changed are reported.
+
+| three log nodes and one coordinator on four busy cores; from the kill until no shard is unavailable | s | moved leaders | CPU of a surviving node, s |
+|---|---|---|---|
+| release 0.5.0, after the topics' creation | 3.6 | 927 | 4.5 to 4.8 |
+| before, after their creation, with a profiler | 3.7 | 1,000 | 3.4 to 3.5 |
+| before, after a restart; two runs | 1.9, 1.8 | 1,144; 1,000 | 1.4 to 1.8 |
+| after, alternating with those | 1.5, 1.0 | at least 805; 379 | 1.0 to 1.2 |
+
+The runs lost different numbers of leaders, so **the gain is not established**. Nor did the first two rows show the slowdown against 0.5.0 again.

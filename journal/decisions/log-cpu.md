@@ -88,4 +88,7 @@ With [fetches in advance](input-commit.md), the I/O threads were tried again at 
 | 1, with 1.4 cores of steal | 374; 706 | 1.79 | 0.43; 0.36 |
 | 3; two runs | 233; 347 and 262; 544 | 2.05, 2.03 | 0.51; 0.38 and 0.49; 0.41 |
 
+**Untested guess** for the wait: the benchmark gives its clients' autogroups a niceness of -15, which is 28 times the weight of a log node, and a loopback write tends to wake its reader on the writer's CPU.
+With TLS, the I/O threads take about as much CPU time as the loop at 100,000 events/s. Fewer of them were not tried.
+
 Not built: fetch responses as views of the cache, because a slow consumer would then pin a whole chunk for each batch. Compilation is a long tail of about 1,600 methods with few deoptimizations, which takes 0.2 cores in seconds 20 to 36 of a load.

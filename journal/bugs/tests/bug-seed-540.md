@@ -11,3 +11,13 @@ and its changelog was over 35 s behind while the rows of its partition were curr
 
 **The test was wrong.** It scales the bytes of a part by 1/20,000, but not its round trip. With the real limit, a key group needs 800 MB/s of changelog to send every step in parts.
 So seeds with those entries get ranges of 1,600 bytes. Their workload, faults and time limits are unchanged. Sending parts without waiting was rejected: a part could then follow another writer's.
+
+## Seed 4000620: the copies do refuse each other
+
+At `c2975c32`, a bridge's outage of 65 s put about 100 KB into one step of a job with two copies, and that seed timed out too. **Wrong guesses:** a stuck fetch, and a fault's hold.
+
+**Cause.** The product was wrong this time. A refusal and the winner's answer leave with the same commit, so both copies sent their next part at once, and each won half of the races. The loser starts its step again.
+In 20 s, 683 parts were accepted and as many refused.
+
+**Fix.** A writer that is refused within a step backs off. Its next part then has an outdated position, and cannot interrupt a writer that advances. The seed reaches its watermark at second 73, after the outage has ended at 68; before, it took until about second 177.
+`CompetingPartsTest` fails without the backoff.
