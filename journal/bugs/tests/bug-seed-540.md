@@ -10,7 +10,8 @@ and its changelog was over 35 s behind while the rows of its partition were curr
 **Proof.** At `bda487c4` with the former workload, the job takes 56.9 s to catch up after its last restart. With the same run up to that restart, and then a fourfold limit for changelogs alone, it takes 0.23 s.
 
 **The test was wrong.** It scales the bytes of a part by 1/20,000, but not its round trip. With the real limit, a key group needs 800 MB/s of changelog to send every step in parts.
-So seeds with those entries get ranges of 1,600 bytes. Their workload, faults and time limits are unchanged. Sending parts without waiting was rejected: a part could then follow another writer's.
+Seed 4001025 of `c2975c32` showed the same with `include`: its changelog advanced at 0.6 times real time, and the seed passes with 1,600 bytes.
+So all seeds with rules get ranges of that size. Their workload, faults and time limits are unchanged. Sending parts without waiting was rejected: a part could then follow another writer's.
 
 ## Seed 4000620: the copies do refuse each other
 

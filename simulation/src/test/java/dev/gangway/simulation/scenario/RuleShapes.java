@@ -62,12 +62,6 @@ final class RuleShapes {
                         .toList());
     }
 
-    /** Whether the changelog entries of a stage are several times as large as those of the other variants. */
-    static boolean hasLargeEntries(JobSpec job) {
-        return job.windows().stream()
-                .anyMatch(window -> window.rules().aggregates().equals(EARLIER_AGGREGATES));
-    }
-
     /** The last two variants compare an event with earlier ones, which requires a row for each millisecond. */
     private static JobSpec.Window addRules(JobSpec.Window window, long number) {
         int variant = Math.floorMod(number, VARIANT_COUNT);

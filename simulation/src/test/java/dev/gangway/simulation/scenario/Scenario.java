@@ -70,8 +70,9 @@ public record Scenario(
         ClusterShape shape = ClusterShape.generateShape(random, jobs, failoverOnly);
         int replicas = Math.floorMod(seed, TWO_COPIES_SEED_PERIOD) == 0 ? 2 : 1;
         jobs.set(0, jobs.get(0).replaceReplicas(replicas));
-        // A larger changelog step takes one round trip for each part, so only a burst may exceed a range.
-        int smallRangeBytes = SMALL_RANGE_BYTES * (jobs.stream().anyMatch(RuleShapes::hasLargeEntries) ? 4 : 1);
+        // A larger changelog step takes one round trip for each part, so only a burst may exceed a range. Rules make
+        // the entries larger.
+        int smallRangeBytes = SMALL_RANGE_BYTES * (Math.floorMod(seed, RULES_SEED_PERIOD) == 0 ? 4 : 1);
         Experiments experiments = Math.floorMod(seed, SMALL_RANGES_SEED_PERIOD) < 2
                 ? shape.experiments().replaceMaxRangeBytes(smallRangeBytes)
                 : shape.experiments();
