@@ -77,3 +77,26 @@ The fault matrix, with 40 producers. Late records are those after the fault:
 | Java, keyless | 75; 452, 480 | 75; 351 | 61; 600, on overloaded cores |
 
 Java's counts depend on which restarts draw the silent host, so these few runs compare nothing: with 100 producers, 0.5.0 had 141 to 1,228. The case for that rule is the argument above.
+
+## Sporadic producers without an id
+
+Counting only steady connections made every librdkafka fleet without idempotence wait 75 s. A second count now covers **all** connections of the silent node. One on a live node matches if it had spread 8 batches
+over that node before the silent node's last report, and then sends a batch for a moved shard. Such a producer has missed the silent node with a probability of 2^-8. The hold ends when either count is complete, so none is longer than before.
+
+`tools/fault-matrix/run LOAD partition-permanent --producers 40 --workers 1 --source max_out_of_orderness=150ms`, with librdkafka 2.14.1. Nodes, load and recount shared three cores, in most runs with builds or simulations too.
+Each cell is in the order of the runs, which did not alternate with those of 0.5.0. Late records are those of the fault.
+
+| load | events/s; seconds before the fault | stall, s | catch-up, s | late records | 0.5.0: stall, s; late records |
+|---|---|---|---|---|---|
+| librdkafka, default | 600; 150 | 75 | 87 | 0 | 75, 75, 75; 14, 0, 0 |
+| the same | the fleet's own rate; 200 | 29, 51 | 95, 95 | 0, 0 | not run |
+| librdkafka, idempotent | 600; 30 | 15, 31, 26 | 15, 37, 67 | 0, 0, 0 | not run |
+| Java, keyed | 600; 30 | 75, 75, 75 | 79, 78, 86 | 170, 29, 110 | 75, 75; 187, 0 |
+
+Catch-up ends with the last row above 250 ms. The input floor's P99 was 0.7 to 1.2 s in the three runs whose catch-up is far beyond their stall, so the cores did not let those show it.
+**So three runs within 60 s are not shown for any client.** The rate was raised after the first run: at 600 events/s a producer that restarts can end before it has sent 8 batches to each node. That this caused the 75 s is a guess.
+
+Two limits remain:
+
+- A default librdkafka producer that has just started may be connected only to the silent node. No live node can reach it, and it retries after 60 s. A hold that ends earlier makes its records late.
+- In the Java runs, 308 of 309 late records left on a new connection, at most 17 s after their events, and began after or just before the end of the hold. Such starts recur while the host is silent, so each second less of hold adds late records. A catch-up within 60 s and no more late records than with 75 s exclude each other for this load.

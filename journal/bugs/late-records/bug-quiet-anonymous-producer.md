@@ -23,7 +23,7 @@ One case remains: a producer that wrote steadily to the live node only, for 10 s
 | the client instance id of telemetry (KIP-714) | it is sent on one connection only |
 | always wait 60 s for these producers | every silent host would break the promise to catch up within 60 s |
 
-**Cost.** Steady producers wait 2 s longer. A topic with a new, slow or sporadic producer without an id waits for 75 s, as in 0.5.0, and the fleet load has such producers. `enable.idempotence=true` avoids that, since each such producer is awaited by its id.
+**Cost** ([since reduced](../../decisions/redirect.md#sporadic-producers-without-an-id)). Steady producers wait 2 s longer. A topic with a new, slow or sporadic producer without an id waits for 75 s, as in 0.5.0, and the fleet load has such producers. `enable.idempotence=true` avoids that, since each such producer is awaited by its id.
 
 `tools/fault-matrix/run librdkafka partition-permanent --rate 600 --workers 1 --source max_out_of_orderness=150ms`, with librdkafka 2.13.2 on four shared cores, one run each:
 

@@ -52,3 +52,13 @@ Nine runs had no unexplained record. Four of them had 141 to 161,554 that were s
 The log had answered the earlier requests within 44 ms. The check calls these records unexplained because its client ran for over 10 ms before the pause.
 The leader saw both silences, so they are class 1. They outlast its [wait of 100 ms](bug-fleet-restart.md), and a longer one would break the latency promise.
 They stay open as F108 and fleet-restart, with the expected failures in `ProducerMonitorTest` and `tools/known-issues/run K7`.
+
+## Unexplained records on starved cores
+
+The Java fleet and its cluster shared three cores with builds, with `max_out_of_orderness=150ms` and `--capture`. Three runs had 31, 1 and 18 unexplained late records, all before their fault.
+
+All 50 left their client late: they reached the log's socket 155 to 383 ms after their event time, on a connection without a slow request. The log appended them within 8 ms. So no log could have had them in time.
+
+In a run against release 0.5.0, 130 were unexplained. The load's own record of pauses and waits for a core covers 79 to 100% of the time from each event to its append, and the rest is under the limit for all of them.
+`verify` counts a stall only if it began before the record would have left, so a client that runs briefly between many stalls stays unexplained. That rule is unchanged, since a wider one would also excuse a log that stalls at the same time.
+The data of the earlier runs with 6 to 82 such records is gone, so the same cause is likely there, but not shown.
