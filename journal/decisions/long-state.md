@@ -66,6 +66,8 @@ The host was too busy to compare times, so these are shares of the worker's samp
 "Remove the batching of the filters of cold ids" undid the first two. With the others, the data loop took 2.0 µs and the worker 2.74. No other method has over 5%. What stands in the way is cache misses: an event has about 16 in filters (computed), 2 in the table of ids, 3 in the totals, and 3 in the pending records. Only the first can shrink much, by merging
 the filters of several runs, which needs their ids again. Before the pending records of a stage had one store, a bucket for each step of sparse event time was a third of the time, and an event took 8 to 13 µs.
 
+A tenth of the events with the same keys has not been run.
+
 ### A mass expiry
 
 A burst of 3M events in one second left the 30-day window of one data loop, from the log, beside 5,000 live events/s. The rows' P99 rose from 87 to 144 ms in that second, and was 92 ms in the next (one run, three busy cores).

@@ -91,7 +91,7 @@ while the data loops stood. So input now stays undecoded while 256 recent keys a
 | flood, 1.6 to 1.7M keys/s | | | | 146, 149, 140 | data loops 3.7, lookup threads 4.7 |
 | Gangway, the first 12 s of lookups | 0.5 to 1.0 | 82 to 112 | 165 to 303 | 153 to 156 | |
 
-The target of 2 ms, or three times Valkey's P99, is missed: the ratio is 3.1 to 3.7. For P99.9 it is 2.5 to 2.8. These runs had no recount; a smaller one compared all of its 50,000 answers.
+That first build missed the target of 2 ms, or three times Valkey's P99: the ratio was 3.1 to 3.7. For P99.9 it was 2.5 to 2.8. These runs had no recount; a smaller one compared all of its 50,000 answers.
 
 The roofline is three thread wake-ups on the servers to Valkey's one, and the medians have that ratio. The kernel has 70% of the lookup thread's time, and over half of that is context switches and wake-ups.
 
@@ -113,6 +113,19 @@ After the changes of the next two sections, on 32 cores without steal, with phas
 
 **Wrong guess:** collections were the tail. They are now 0.7 ms of it, so the collector stays. A connection's replies are in order, so one slow loop delays the later lookups of every connection that has asked it.
 Produce, then read had a P50 of 9.2 ms and a P99 of 15.0 ms there, with the data in memory.
+
+Three further runs at `033cd0bc` were recounted. All rows and the 800,000 compared answers of each were exact.
+
+| | P50, ms | P99 | P99.9 | rows' P99 |
+|---|---|---|---|---|
+| no lookups | | | | 116, 114, 113 |
+| Gangway | 0.28, 0.25, 0.25 | 4.7, 4.3, 4.4 | 9.4, 7.5, 7.9 | 115, 114, 114 |
+| Valkey | 0.09, 0.09, 0.09 | 2.8, 2.8, 2.6 | | |
+| Gangway, the first 12 s | | 22, 13, 21 | | |
+| flood, 2.1 to 2.3M keys/s | | | | 120, 118, 118 |
+
+So P99 is 1.6 to 1.7 times Valkey's, and still misses 2 ms. What stands in the way is the host's scheduler: Valkey, with one wake-up and no collector, misses it too. The clients spin on the same cores at a higher priority, which may be
+the cause; a run with `--engine-cores` and `--tool-cores` would show that, and was not made. The earlier series was not run alternately with these, so the fall from 8 to 9 ms is not attributed to single changes.
 
 ### Pauses
 

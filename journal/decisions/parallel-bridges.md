@@ -46,7 +46,7 @@ A task now searches for its own rows, behind up to 10,000 others.
 
 The takeovers took 1.26 and 1.56 s. An export's threads share one producer, so it scales with processes.
 
-The following runs had three busy cores for the broker, the cluster and two threads. Each figure is one run.
+The changes below came later, and have not run on such a host. Their runs had three busy cores for the broker, the cluster and two threads. Each figure is one run.
 
 ### Memory
 
@@ -66,4 +66,4 @@ The parallel collector's full collections take 30 to 140 ms. They come about onc
 
 The timeout takes 0.7 to 0.9 s. The rest was cold code and closed connections, above all in the search for the last records: 640 ms in an import, and 1,020 ms in an export.
 A standby now runs that search three times when it starts to wait, and opens its connections. The search then took 110 and 610 ms, and the takeovers fell from 2.4 and 4.1 s to 1.5 and 2.6 s.
-An export also waited about 200 ms for a consumer to close, and discarded its first fetch as following a new connection. Removing both gave no difference above the noise of that host.
+An export also waited about 200 ms for a consumer to close, and discarded its first fetch as following a new connection. With both removed, and four threads, the takeovers took 1.8 and 2.7 s on that host, so their gain is not shown.
