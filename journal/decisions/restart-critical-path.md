@@ -107,6 +107,8 @@ The new cells ignore the order of host names, which may have kept a cell within 
 One later run with these changes and others had 110 s of state. Its pause had no new reader, and stalled the consumers for **0.98 s**; the first shuffle ended at 892 ms, and the rows were durable at 984.
 Its kill hit a reader, and stalled them for **0.76 s**. The first shuffle ended at 339 ms. A relay whose host lost CPU time then took until 511 ms for its deduplication, and the slowest appends took 230 ms.
 
+With full state, at `8137a4e9`, the consumers stalled for 1.0 s after a kill, of which the job counted 0.45, and for 1.07 s after a pause. **Both targets are still missed there.** Those runs were not analysed step by step.
+
 ### What lost
 
 Two alternating runs each on 32 quiet cores, before the changes above. All were exact.
@@ -128,6 +130,9 @@ benchmarks/recovery --workers 3 --rate 200000 --partitions 24 --state-seconds 22
 - Larger bursts in the warm-up left a new reader's deoptimizations unchanged, in one run each.
 - An earlier check of the path to a log node would save 100 ms of a cut, but would then fire after 350 ms. The network of the 150 hosts holds packets for up to 390 ms, so it was not built.
   An exclusion now moves the leaders at once, 20 ms later in the runs above, instead of at the next check of every 100 ms.
+
+A further rolling restart, at `033cd0bc` on 8 cores beside other work, stalled for **1.2 s**, and was exact. So the target of 1 s is met only with spare cores.
+One fivefold burst, to 1.5M events/s on 8 workers and 20 cores, had a P99 of 182 ms, and was exact. None of these has three runs, or a comparison with 0.5.0.
 
 The stall that `benchmarks/run` prints for a rolling restart ends when the rows have first caught up: 73 ms in the crowded run. `benchmarks/recovery` reports the longest one.
 

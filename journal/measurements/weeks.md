@@ -33,7 +33,7 @@ Live heap, descriptors, threads and disk are flat. **RSS is not flat over the wh
 - glibc's arenas kept freed memory. After three minutes of a short run, one `malloc_trim` returned 21, 45 and 23 MiB in the three roles. Nodes now call it once a minute (`NativeHeapTrimmer`). Its effect on latency was not measured.
 - Each sample's class histogram is a full collection, which hides slow growth of garbage. The first ones also touch G1's marking bitmaps, which had looked like native growth of about 100 MiB in a worker.
 - The longest stall at a fault was 2.1 s for a worker, 1.3 s for a log node and 0.4 s for a coordinator. **The upgrade stalled for 2.0 s**, while new workers took over with the seven cores shared among all nodes, the load and the recount.
-  [With enough cores](../decisions/restart-critical-path.md#what-lost), a rolling restart stalled for 0.6 s. The printed catch-up time means nothing here, since its limit of 250 ms is below `max_out_of_orderness`.
+  [Other rolling restarts](../decisions/restart-critical-path.md#what-lost) stalled for 0.6 s on 10 cores, and 1.2 s on 8. The printed catch-up time means nothing here, since its limit of 250 ms is below `max_out_of_orderness`.
 
 ### Earlier runs
 
