@@ -46,7 +46,7 @@ The readers and the operators are no bottleneck. The median is two commits, each
 | the network holds sent packets | `ss -ti` on every host, eight times a second, in a third run | in all 440 samples of a stuck connection, the kernel had sent data and had no acknowledgement for over 150 ms; in 130, for over 250 ms. None had unread data |
 
 So the tail arises below TCP, in the tunnels or their hosts, and only under the job's traffic. Every row waits for each of about 1,500 connections, so one such delay every 7 s is 4% of the rows. A single copy of the job
-cannot have a P99 of 250 ms on this network. Two copies of release 0.3.0 had 234 to 245 ms on one like it. The third run's own latency was worse (1,002 ms), with the sampling, a late submission and a slow load host.
+cannot have a P99 of 250 ms on this network (**wrong**: see [where the time goes](where-the-time-goes.md#after-the-changes)). Two copies of release 0.3.0 had 234 to 245 ms on one like it. The third run's own latency was worse (1,002 ms), with the sampling, a late submission and a slow load host.
 
 ## Faults with full state
 
