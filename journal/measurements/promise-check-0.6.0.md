@@ -96,7 +96,7 @@ A model that wrote none of the engine listed the promises again, and found five 
 | a stalled connection between nodes changes no row | `run-with-stalls`. The simulation's stalls now also hit connections to log nodes; seeds 1 to 400 pass |
 
 Each scenario ran once, **without `--busy-host`**, at its usual 1,500 to 14,000 events/s. The nine or more nodes and the clients had 3 CPUs, or the idle time of others on a host with a load average of about 100.
-In those that passed, no row, correction or lookup was wrong, no acknowledged record was missing, and no record of the schedule was late. The three that failed ended before their recount.
+In those that passed, no row, correction or lookup was wrong, no acknowledged record was missing, and no record of the schedule was late. The four that failed ended before their recount.
 
 | scenario | commit | faults | records of the schedule | rows with their corrections | lookups | result |
 |---|---|---|---|---|---|---|
@@ -114,8 +114,10 @@ In those that passed, no row, correction or lookup was wrong, no acknowledged re
 | `rolling-upgrade` | `033cd0bc` | 10 | 814,836 | 1,624,256 | 256,332 | passed, with lookups, corrections, long state, three rule updates, and old and empty disks |
 | `long-state` | `033cd0bc` | 16 | 678,457 | 676,567 | 104,575 | passed |
 | `multiple-faults` | `033cd0bc` | 8 | 2,194,131 | 1,976,114 | 108,504 | passed |
+| `short` | `2c7b446a` | 1 | | | | passed |
+| `rolling-upgrade`, seed 2 | `2c7b446a` | | | | | **failed**: results were delayed for 121 s in the rolling restart. Ten other clusters had just started on the same CPUs, and its loops waited for a CPU about three quarters of the time. This seed has never passed |
 
-Three more runs were ended early, without a result. The rule check passed seeds 2 to 7 at `ebd6f2d8` and 8 to 19 at `aad3ca31`: 89 updates and 91 faults, 259,371 rows and 32,557 lookups.
+Three more runs were ended early, without a result. The rule check passed seeds 2 to 7 at `ebd6f2d8` and 8 to 19 at `aad3ca31`: 89 updates and 91 faults, 259,371 rows and 32,557 lookups. At `2c7b446a` seed 20 passed. Seed 21 ended when an update was rightly refused for slots while a worker was down, so the workers now have spare ones.
 
 **A slow start stopped results for 75 s.** After a kill of the whole cluster, a log node that listened but answered nothing for over 2 s counted as a host that had lost power. Starting nine JVMs on three CPUs sufficed.
 Pausing one node for 4 s at that moment reproduced it: a stall of 87 s, against 34 s without the pause. `d5a2096a` fixes it; the stall was then 49 s, on busier CPUs.
@@ -147,6 +149,8 @@ exit with 1 and name the format; all 69 stored files were unchanged, and this re
 
 - The tests between `1ad05edd` and `ebd6f2d8` only add cases. The narrowed next release no longer had a job's own step that needs the new version; `c2a35857` restores one, and such a step now waits.
 - [Seed 540](../bugs/tests/bug-seed-540.md) has its workload again, with ranges four times as large. The cause is shown, and bursts still exceed a range.
+  `7f02e7e2` extends those ranges to all seeds with rules, after seed 4001025 failed. **That is less strict**: no seed now sends most steps of a stage with rules in parts, and the system still sends one part for each round trip.
+  That seed still fails at `c2975c32` with only the backoff of `308b35b7`, so the larger ranges do not hide that livelock.
 - `FetchedInputTest` had stopped comparing the order within a partition; `e1c39a66` restores that. The other tests that changed with the detours, the cells and the fetches are as strict as before.
 
 The capacity page named the hot key group, each node's use and a killed log node, and its disk forecast stayed in hours after a restart. Every example ran as its header says, but the sample input fires only 4 of the 15 rules of `velocity-rules.yaml`.
