@@ -9,6 +9,50 @@ benchmarks/run --checkout CHECKOUT --workers N --rate RATE --seconds 36 --warm-u
 Rates above 1M/s have a ramp of 5 or 6 s. Latencies are in ms, for the slowest topic. CPU is in µs per event, of workers, log and coordinators.
 Unless a section says otherwise, a figure is **one run** without a recount, of a development version between 0.5.0 and 0.6.0. Guests differ by about 10% in CPU time.
 
+## The last measurements of 0.6.0
+
+Commit 033cd0bc and release 0.5.0 alternated at 1M/s in memory. The six runs of 033cd0bc were recounted: exact, with no late record. Those of 0.5.0 were not, for lack of time; its first on 150 workers had a core of steal.
+
+| workers | version | P99 | P99.9 | workers' CPU | log | coordinators |
+|---|---|---|---|---|---|---|
+| 8 | 0.5.0 | 107, 105, 105 | 117, 118, 119 | 4.13, 3.87, 4.01 | 3.07, 2.82, 2.94 | 0.52, 0.48, 0.50 |
+| 8 | new | 115, 114, 112 | 139, 140, 118 | 3.06, 3.00, 2.81 | 1.83, 1.75, 1.70 | 0.24, 0.24, 0.23 |
+| 150 | 0.5.0 | 185, 175, 172 | 197, 184, 181 | 9.04, 8.81, 8.65 | 3.35, 3.19, 3.19 | 0.46, 0.45, 0.43 |
+| 150 | new | 182, 179, 177 | 194, 197, 186 | 7.32, 7.13, 7.10 | 2.11, 1.95, 1.95 | 0.30, 0.28, 0.28 |
+
+That is 67% and 75% of 0.5.0's CPU time in the medians, against a target of 40%. The highest rate under 250 ms has not doubled: it is about 2.5M/s on 8 workers, where 0.5.0 had a P99 of 258, and 1.5M/s on 150, as in 0.5.0.
+
+### What limits 150 workers at 2M/s
+
+| version | P50 | P99 | floor's P99 | CPU | a log loop runs, waits for a CPU |
+|---|---|---|---|---|---|
+| ebd6f2d8 | 295 | 492 | 175 | 5.06, 1.69, 0.17 | 69%, 25% |
+| aad3ca31 | 274 | 537 | 158 | 5.04, 1.68, 0.16 | 70%, 24% |
+| with fetches in advance | 233 | 382 | 147 | 5.11, 1.64, 0.16 | 69%, 24% |
+| and three I/O threads in each log node; two runs | 233, 262 | 347, 544 | 139, 177 | 5.29, 2.04, 0.17 | 50%, 40% |
+| 033cd0bc, measured from second 26 instead of 16 | 235 | 338 | 137 | 5.12, 1.52, 0.17 | 70%, 24% |
+| and the log nodes' autogroups at niceness -20 | 189 | 270 | 109 | 5.06, 1.68, 0.17 | 79%, 8% |
+
+The host has 23 of 32 cores busy, 9 of them for the clients. A data loop runs for 6% of the time, waits for a CPU for 15%, and idles for 79%, while **the three log loops idle for 7%**.
+So most of the log's wait for a CPU is priority: the harness gives its clients a niceness of -15. The harness was not changed, since the one run without that wait still misses 250 ms, with the loops 79% busy.
+
+One guest lost 8 to 11 cores to steal at this load, and delivered only 1.0M to 1.4M/s. There, 3M/s on 8 workers fell behind until the load generator ran out of heap.
+
+### Faults
+
+All runs of `benchmarks/recovery` were in memory and exact. They are of different development versions, so they are no series of repeats.
+
+| fault | setting | stall, ms |
+|---|---|---|
+| a worker killed | 20 workers, 267K/s, 62 s of state; d175a717 and a variant of it, twice each | 262, 194; 175, 163 |
+| a worker paused | the same runs | 827, 864; 761, 795 |
+| workers cut off from a log node | the same runs | 632, 647; 719, 618 |
+| a rolling restart | 3 workers, 200K/s, 10 cores; the same versions | 596, 639; 450, 613 |
+| the same | 033cd0bc, 8 cores | **1,222**, against a target of 1,000 |
+| a burst from 300K to 1.5M/s | 8 workers, 20 cores; d175a717 | P99 182 |
+
+Not measured: a schema registry, 1,000 idle topics in a steady state, and the baseline 97690cb beside this version.
+
 ## Against release 0.5.0 at 1M/s
 
 Commit 97e701ea, in three alternating runs in memory, with `--recount deferred --recount-heap 24g`. All twelve were exact, with no late record. One had 0.3 cores of steal, and the others none.
@@ -111,4 +155,4 @@ benchmarks/run --engine-cores 0-7 --tool-cores 8-19 --parallelism 4 --partitions
 | `--workers 1 --cluster-options='--data-loops 4 --worker-heap 16g --jvm-option=-XX:+AlwaysPreTouch'` | 1.5M; two runs | 302, 210 | 1.9, 1.8 |
 | the same | 2.4M | falls behind at 2.08M/s | 1.5 |
 
-Neither peer's limit was reached. Gangway's four loops sustain at most three times Jet's 700K/s, and about twice within 250 ms, at a quarter of its CPU time per event.
+[The peers' limits](peers.md#the-limits-of-jet-and-spark) were found later. Here, Gangway's four loops sustain at most three times Jet's 700K/s, and about twice within 250 ms, at a quarter of its CPU time per event.

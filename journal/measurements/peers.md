@@ -79,3 +79,25 @@ Eight cores for each engine and its log, one replica in memory, single runs of 5
 Five times the best peer is **not reached**: it is about twice. I had expected Jet to end near 400K, from its 13 µs on 16 cores, but most of that was spinning, which falls as the rate rises.
 Gangway's tail at this rate is in deduplication, which stalls for 40 to 55 ms every 7 s while its index grows.
 The Jet job with incremental snapshots replaced the earlier one, whose latency grew with its state. Spark refuses `groupByKey` with a function in this mode, so the job groups by a column.
+
+## The limits of Jet and Spark
+
+`benchmarks/suites/peer-latency` has the options. Two peers ran at a time, each with eight cores for itself and eight for its clients, without a recount. Gangway ran alone, with six loops.
+
+| engine | offered/s | delivered/s | P99, ms | worker and log µs per event | steal, cores |
+|---|---|---|---|---|---|
+| Jet | 780K | all | 239, 225, 220 | 6.8 to 7.0, 2.1 to 2.2 | 0 |
+| Jet | 850K | all | 853 | 6.5, 1.6 | 2.8 |
+| Jet, four and six threads | 1M | 821K, 879K | 7,547, 6,939 | | 3.8 |
+| Jet | 1.4M | 863K | 15,015 | | 3.5 |
+| Spark | 70K | all | 228, 150, 115 | 69 to 76, 14 | 0 |
+| Spark | 85K, 120K | 77K, 75K | 5,427, 15,247 | | 1.2, 1.4 |
+| Gangway `ebd6f2d8`, 16 GiB | 2M | all | 141 | 1.87, 0.42 | 0.3 |
+| the same, traced | 2.8M | all | 559 | 1.86, 0.39 | 1.2 |
+| `37cfc040`, traced, heap not touched before | 2.4M | all | 224 | 1.69, 0.37 | 0 |
+| `90b2bf78`, likewise | 2.4M | all | 680 | 1.78, 0.41 | 0.8 |
+
+The overloaded runs had steal, so a quiet host may give the peers somewhat more. At 780K, Jet's P99 fell under 250 ms only 25 to 30 s into a run.
+
+**Five times Jet is missed; it is about three.** Five times is 3.9M events/s, or 2.05 µs per event with all eight cores fully busy, and Gangway takes 2.1 to 2.3. At 2.8M, its data loops and the log's loop were 80% busy.
+In all three traces, 77 to 80% of the tail's excess was in [deduplication](../decisions/worker-cpu.md#the-stalls-of-deduplication). The earlier figure of 1.5M had used four loops, on eight cores.
