@@ -82,7 +82,7 @@ The Jet job with incremental snapshots replaced the earlier one, whose latency g
 
 ## The limits of Jet and Spark
 
-`benchmarks/suites/peer-latency` has the options. Two peers ran at a time, each with eight cores for itself and eight for its clients, without a recount. Gangway ran alone, with six loops.
+`benchmarks/suites/peer-latency` has the options. Two peers ran at a time, each with eight cores for itself and eight for its clients. Gangway ran alone, with six loops. Only the last row was recounted.
 
 | engine | offered/s | delivered/s | P99, ms | worker and log µs per event | steal, cores |
 |---|---|---|---|---|---|
@@ -96,8 +96,9 @@ The Jet job with incremental snapshots replaced the earlier one, whose latency g
 | the same, traced | 2.8M | all | 559 | 1.86, 0.39 | 1.2 |
 | `37cfc040`, traced, heap not touched before | 2.4M | all | 224 | 1.69, 0.37 | 0 |
 | `90b2bf78`, likewise | 2.4M | all | 680 | 1.78, 0.41 | 0.8 |
+| `7f02e7e2`, 24 GiB as for Jet; recounted, exact | 2.4M | all | 127, 130, 132 | 1.50 to 1.59, 0.34 to 0.36 | 0 |
 
 The overloaded runs had steal, so a quiet host may give the peers somewhat more. At 780K, Jet's P99 fell under 250 ms only 25 to 30 s into a run.
 
-**Five times Jet is missed; it is about three.** Five times is 3.9M events/s, or 2.05 µs per event with all eight cores fully busy, and Gangway takes 2.1 to 2.3. At 2.8M, its data loops and the log's loop were 80% busy.
+**Five times Jet is missed; it is about three.** Five times is 3.9M events/s, or 2.05 µs per event with all eight cores fully busy, and Gangway takes 1.9 to 2.0. The last commit was not tried above 2.4M; it differs from the traced runs in both the spilling and the heap. At 2.8M, the data loops of `ebd6f2d8` and the log's loop were 80% busy.
 In all three traces, 77 to 80% of the tail's excess was in [deduplication](../decisions/worker-cpu.md#the-stalls-of-deduplication). The earlier figure of 1.5M had used four loops, on eight cores.
