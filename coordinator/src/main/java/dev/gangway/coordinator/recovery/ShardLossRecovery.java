@@ -83,7 +83,7 @@ final class ShardLossRecovery {
     void acceptAbandonedReplicas(String nodeId) {
         for (ShardInfo shard : List.copyOf(metadata.getShards())) {
             if (shard.abandonedReplicas().contains(nodeId)
-                    && health.getRecoveryReport(shard).waitsFor() != Wait.NONE
+                    && isWaiting(shard)
                     && !health.isServing(shard)
                     && listRemainingReplicas(shard).stream().allMatch(id -> canLoad(shard, id))
                     && listMissingBytes(shard).stream()
@@ -96,6 +96,12 @@ final class ShardLossRecovery {
                 acceptLoss(shard);
             }
         }
+    }
+
+    /** A leader reports no wait at the start of each election, such as the one after the previous abandonment. */
+    private boolean isWaiting(ShardInfo shard) {
+        return health.getRecoveryReport(shard).waitsFor() != Wait.NONE
+                || listRemainingReplicas(shard).size() < shard.countMajority();
     }
 
     private boolean canLoad(ShardInfo shard, String nodeId) {
