@@ -93,6 +93,9 @@ They had the same worker hosts, and each had new log hosts. The next run's log h
 
 Other figures than those by topic are of the card rows. No record of 2,373M was late. All unique rows were exact.
 So were the count rows of about the first 180 s, after which each share of their recount ran out of its 25 GiB of heap, of which the default lookahead takes a quarter.
+Run 3's count rows were recounted again in 21 shares, with `--lookahead-mib 600` and 27 GiB. Seven were exact through all its faults. The kernel killed the other 14, whose hosts also ran a log node.
+That lookahead was too short for the merchant rows: their shares counted differences, and the four that finished had none once `verify` had started again with a longer one. Those of the killed shares were in the first 100 s, which the first recount had found exact.
+**So the count rows of runs 1 and 2 are unchecked with full state, and two thirds of run 3's.** Give each share a host of its own.
 
 This is run 2 from second 305 to 355, after those exclusions. The limit is still 63 ms, so the typical row takes 2.4 times that, and took 3.1.
 

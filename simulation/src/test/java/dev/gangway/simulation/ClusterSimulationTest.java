@@ -1,6 +1,7 @@
 package dev.gangway.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gangway.simulatedruntime.Simulator;
 import java.util.stream.LongStream;
@@ -42,6 +43,12 @@ class ClusterSimulationTest {
     @Test
     void startsAnAddedStageAtTheAnnouncedWindow() {
         assertThat(runSeed(1_001_275).faultCount()).isPositive();
+    }
+
+    /** An expected failure. The log's clocks step back while an isolated log node is replaced. */
+    @Test
+    void seed4002827HasUnexplainedLateRecords() {
+        assertThatThrownBy(() -> runSeed(4_002_827)).hasMessageContaining("late records that no exception allows");
     }
 
     private static ClusterSimulation.Summary runSeed(long seed) {
