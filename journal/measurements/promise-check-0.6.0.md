@@ -167,6 +167,16 @@ Run 1 could not show this, since its overlap began more than `max_lateness` befo
 The first guess was the overloaded host. But against librdkafka's own mock broker, the first record took 505 to 509 ms in 3 of 6 starts with idempotence, and at most 50 ms in 6 without. So the wait is in the client.
 The manual said that the default covers new producers.
 
+## After the last fixes
+
+At `7f02e7e2`, the six cases pass, formats 1 to 6 open, and 0.5.0 refuses the new data without a write. The demo is exact from a fresh clone and from the release archive.
+The upgrade from 0.5.0 is exact with timing enforced, in 962,623 rows. Of 5,000 new simulation seeds, 4002827 fails.
+
+Of the 115 reproductions, 113 held at once, F11 among them, and two when repeated. One had found its host too slow. **F70 failed on starved CPUs**, with 5 late records and 247 expired sends of a Java producer that stayed on the dead host.
+It had held at `ebd6f2d8`, so a regression is not excluded.
+
+`ShardLossTest` then failed, because a change of fetch timing had moved a heartbeat between two abandonments. Reverting that change made it pass, and would have hidden the race, which `1d32a3e3` ends. These checks predate that commit.
+
 ## Not checked
 
 - The redirect with TLS, consumer groups, idle producers or Java's default timeouts.
