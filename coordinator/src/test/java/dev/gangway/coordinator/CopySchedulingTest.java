@@ -4,6 +4,7 @@ import static dev.gangway.coordinator.fixtures.SimulatedCluster.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.gangway.coordinator.fixtures.FakeWorker;
 import dev.gangway.coordinator.fixtures.JobSpecs;
 import dev.gangway.coordinator.fixtures.SimulatedCluster;
 import dev.gangway.protocol.admin.AdminError.Kind;
@@ -11,7 +12,9 @@ import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.cluster.LookupRoute;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.runtime.Address;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -166,6 +169,31 @@ class CopySchedulingTest {
         cluster.runForMs(100);
         assertThat(cluster.checker.getLastDeployment("job").base().emitPositions())
                 .allMatch(position -> position.emittedThrough() >= restarted.committedWatermark() - 1_000);
+    }
+
+    @Test
+    void copyHasNoLookupRouteWhileItIsFarBehind() {
+        JobStatus job = cluster.submitJob(createSpec(2));
+        FakeWorker server = cluster.workers.get(getFirstWorker(job, 0));
+        server.subscribeLookupRoutes();
+        cluster.runForMs(1_000);
+        assertThat(server.getLookupRoutes())
+                .isNotEmpty()
+                .allMatch(route -> route.copies().size() == 2);
+
+        cluster.behavior.laggingWorkers = job.copies().get(0).workers();
+        cluster.behavior.emitLagMs = 100_000;
+        cluster.runForMs(10_000);
+        assertThat(server.getLookupRoutes())
+                .flatMap(LookupRoute::copies)
+                .flatMap(LookupRoute.Copy::members)
+                .map(Address::host)
+                .isSubsetOf(job.copies().get(1).workers())
+                .isNotEmpty();
+
+        cluster.behavior.emitLagMs = 0;
+        cluster.runForMs(1_000);
+        assertThat(server.getLookupRoutes()).allMatch(route -> route.copies().size() == 2);
     }
 
     @Test

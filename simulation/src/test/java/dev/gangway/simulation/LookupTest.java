@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -211,6 +212,43 @@ class LookupTest {
         base.runForSeconds(2);
         assertThat(lookUp(1, LookupRequest.ANY_WINDOW_END, 0).error.kind()).isEqualTo(LookupError.Kind.UNAVAILABLE);
         base.cluster.getCoordinators().forEach(SimulatedHost::resumeProcess);
+        assertThat(lookUp(1, fixture.getTimeMs(), 10_000).error).isNull();
+    }
+
+    /** Whatever separates a server from the cluster while the job continues, it gives no outdated answer, and recovers. */
+    @ParameterizedTest
+    @CsvSource({"0,drop", "1,drop", "0,reset", "1,reset", "0,pause", "1,pause", "0,pause-drop", "1,pause-drop"})
+    void serverWithoutACoordinatorGivesNoOutdatedAnswer(int serverIndex, String fault) {
+        startJob(JOB, serverIndex);
+        pollCards(500);
+        SimulatedHost host = getWorker(serverIndex);
+        if (fault.startsWith("pause")) {
+            host.pauseProcess();
+        } else if (fault.equals("reset")) {
+            base.simulator.getNetwork().resetConnections(host, getWorker(1 - serverIndex));
+            base.simulator.runFor(Duration.ofMillis(1));
+        }
+        // The socket of a paused worker receives further messages of the coordinator.
+        base.simulator.runFor(Duration.ofMillis(fault.startsWith("pause") ? 200 : 0));
+        if (!fault.equals("pause")) {
+            base.simulator.getNetwork().isolateHost(host);
+        }
+        base.runForSeconds(8);
+        int firstIndex = outcomes.size();
+        if (host.isPaused()) {
+            host.resumeProcess();
+        }
+        // These requests are the first work after a pause.
+        IntStream.range(0, CARD_COUNT).forEach(card -> submitLookup(card, LookupRequest.ANY_WINDOW_END, 0));
+        base.runForSeconds(2);
+        pollCards(2_000);
+
+        assertThat(base.getJob("job").committedWatermark()).isGreaterThan(fixture.getTimeMs() - 1_000);
+        assertThat(outcomes.subList(firstIndex, outcomes.size()))
+                .allMatch(outcome -> outcome.error == null
+                        ? outcome.answer.readWindowEnd() > outcome.endMs - 1_000
+                        : outcome.error.kind() == LookupError.Kind.UNAVAILABLE);
+        base.simulator.getNetwork().healAllLinks();
         assertThat(lookUp(1, fixture.getTimeMs(), 10_000).error).isNull();
     }
 
@@ -424,6 +462,12 @@ class LookupTest {
 
     private Outcome lookUp(int card, long minWindowEnd, long timeoutMs) {
         int index = outcomes.size();
+        submitLookup(card, minWindowEnd, timeoutMs);
+        base.simulator.runUntil(() -> outcomes.size() > index, Duration.ofSeconds(20));
+        return outcomes.get(index);
+    }
+
+    private void submitLookup(int card, long minWindowEnd, long timeoutMs) {
         long startMs = fixture.getTimeMs();
         BiConsumer<LookupAnswer, LookupError> recorder = (answer, error) ->
                 outcomes.add(new Outcome(card, fixture.getTimeMs(), fixture.getTimeMs() - startMs, answer, error));
@@ -433,8 +477,6 @@ class LookupTest {
                         answers -> recorder.accept(
                                 new LookupAnswer(TOPIC, String.valueOf(card), new String(answers.get(0), UTF_8)), null),
                         error -> recorder.accept(null, error)));
-        base.simulator.runUntil(() -> outcomes.size() > index, Duration.ofSeconds(20));
-        return outcomes.get(index);
     }
 
     private void pollCards(long durationMs) {

@@ -11,6 +11,7 @@ import dev.gangway.protocol.wire.VersionRange;
 import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.EventLoop;
 import dev.gangway.worker.lookup.LookupRouter;
+import dev.gangway.worker.lookup.RouteSubscription;
 import dev.gangway.worker.task.GroupMember;
 import dev.gangway.worker.warmup.SampleWarmUp;
 import java.util.ArrayList;
@@ -52,8 +53,8 @@ public final class Worker implements CoordinatorSession.Listener {
     private final List<ProgressProbe> probes = new ArrayList<>();
     private final Map<Long, AssignedAttempt> attemptsByJobId = new TreeMap<>();
 
-    /** Null until it has had a client. */
-    private @Nullable LookupRouter lookupRouter;
+    /** Null until the lookup server has had a client. */
+    private @Nullable RouteSubscription routeSubscription;
 
     private EventLoop.@Nullable Timer heartbeatTimer;
     private @Nullable SampleWarmUp warmUp;
@@ -103,23 +104,8 @@ public final class Worker implements CoordinatorSession.Listener {
     public LookupRouter createLookupRouter(Environment environment) {
         return new LookupRouter(
                 environment,
-                router -> loop.executeTask(() -> {
-                    lookupRouter = router;
-                    subscribeLookupRoutes();
-                }),
+                router -> loop.executeTask(() -> routeSubscription = new RouteSubscription(loop, session, router)),
                 counts -> loop.executeTask(() -> session.sendMessage(new NodeMessage.LookupReport(counts))));
-    }
-
-    private void subscribeLookupRoutes() {
-        session.sendMessage(new NodeMessage.SubscribeLookupRoutes());
-        runOnLookupRouter(LookupRouter::reportCounts);
-    }
-
-    private void runOnLookupRouter(Consumer<LookupRouter> action) {
-        LookupRouter router = lookupRouter;
-        if (router != null) {
-            router.getLoop().executeTask(() -> action.accept(router));
-        }
     }
 
     /** Null if the worker can be given tasks. Call on the control loop. */
@@ -149,13 +135,16 @@ public final class Worker implements CoordinatorSession.Listener {
         attemptsByJobId
                 .values()
                 .forEach(assigned -> assigned.getUnsettledReports().forEach(session::sendMessage));
-        if (lookupRouter != null) {
-            subscribeLookupRoutes();
+        if (routeSubscription != null) {
+            routeSubscription.subscribeRoutes();
         }
     }
 
     @Override
     public void onMessage(CoordinatorMessage message) {
+        if (routeSubscription != null) {
+            routeSubscription.handleMessage(message);
+        }
         if (message instanceof CoordinatorMessage.PrepareEpoch request) {
             if (loop.getNanoTime() - heartbeatNs >= MIN_HEARTBEAT_INTERVAL_NS) {
                 sendHeartbeat(EPOCH_JITTER_MS);
@@ -187,8 +176,6 @@ public final class Worker implements CoordinatorSession.Listener {
             dataLoops.forEach(dataLoop -> dataLoop.executeTask(self -> self.prepareTakeover(takeover)));
         } else if (message instanceof CoordinatorMessage.DiscardHistory) {
             discardHistory();
-        } else if (message instanceof CoordinatorMessage.LookupRoutes routes) {
-            runOnLookupRouter(router -> router.updateRoutes(routes.routes()));
         }
     }
 
@@ -197,7 +184,6 @@ public final class Worker implements CoordinatorSession.Listener {
                 "Discarding all state, because the cluster was restored to before topologyVersion={}", topologyVersion);
         List.copyOf(attemptsByJobId.values()).forEach(assigned -> abortAttempt(assigned, false));
         dataLoops.forEach(dataLoop -> dataLoop.executeTask(DataLoop::resetTopologyVersion));
-        runOnLookupRouter(LookupRouter::discardHistory);
         clusterId = null;
         topologyVersion = -1;
         position = MetadataPosition.INITIAL;

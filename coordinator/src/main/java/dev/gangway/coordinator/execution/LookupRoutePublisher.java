@@ -51,7 +51,8 @@ public final class LookupRoutePublisher {
     private record StageId(int outputTopicId, int stageId) {}
 
     /** What the routes of one copy depend on. */
-    private record Version(Job.Attempt attempt, JobDefinition definition, JobDefinition runningDefinition) {}
+    private record Version(
+            Job.Attempt attempt, JobDefinition definition, JobDefinition runningDefinition, boolean isOutdated) {}
 
     public LookupRoutePublisher(MetadataStore store, Membership membership) {
         this.store = store;
@@ -94,7 +95,8 @@ public final class LookupRoutePublisher {
     private boolean refreshRoutes() {
         Metadata metadata = store.getCommitted();
         List<Version> versions = metadata.getCopies().stream()
-                .map(copy -> new Version(copy.attempt(), copy.definition(), copy.findRunningDefinition()))
+                .map(copy ->
+                        new Version(copy.attempt(), copy.definition(), copy.findRunningDefinition(), isOutdated(copy)))
                 .toList();
         if (versions.equals(publishedVersions)) {
             return false;
@@ -150,6 +152,14 @@ public final class LookupRoutePublisher {
                 !isBackfill && !job.state().hasEnded());
     }
 
+    /** Whether the job's other copy runs far ahead of {@code copy}. */
+    private boolean isOutdated(Job copy) {
+        Job other = store.getCommitted().findOtherCopy(copy);
+        return other != null
+                && other.state() == JobState.RUNNING
+                && copy.findRowWatermark() < other.findRowWatermark() - LookupRoute.MAX_LEAD_MS;
+    }
+
     /** A copy that waits for slots has the members of its last attempt, which keep their state. */
     private List<LookupRoute.Copy> listCopies(Job job, int stageId) {
         List<LookupRoute.Copy> copies = new ArrayList<>();
@@ -159,7 +169,9 @@ public final class LookupRoutePublisher {
             if (copy.state() == JobState.RUNNING) {
                 unprotectedAttempts.remove(copy.attempt().groupAttempt());
             }
-            if (group != null && !unprotectedAttempts.contains(copy.attempt().groupAttempt())) {
+            if (group != null
+                    && !isOutdated(copy)
+                    && !unprotectedAttempts.contains(copy.attempt().groupAttempt())) {
                 copies.add(new LookupRoute.Copy(
                         copy.id(),
                         group.members().stream().map(TaskGroup.Member::address).toList(),

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
+import dev.gangway.operators.format.avro.AvroKeyReader;
 import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.format.bytes.MalformedDataException;
 import dev.gangway.operators.format.bytes.Utf8;
@@ -15,6 +16,7 @@ import dev.gangway.protocol.job.RowLayout;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -23,33 +25,44 @@ final class KeyParser {
     private static final ObjectReader JSON =
             new ObjectMapper().reader().with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
+    private static final Schema STRING_TYPE = Schema.create(Schema.Type.STRING);
+
     private final List<RowLayout.InputField> fields;
+    private final List<AvroKeyReader> readers;
 
     KeyParser(List<RowLayout.InputField> fields) {
         this.fields = fields;
+        readers = fields.stream()
+                .map(field -> new AvroKeyReader(getSchema(field)))
+                .toList();
     }
 
     /** Throws a {@link MalformedDataException} whose message has no part of {@code text}. */
     void parseKey(byte[] text, Key key) {
         Utf8.validateText(text, 0, text.length);
         if (fields.size() == 1) {
-            parsePart(fields.get(0), text, key);
+            parsePart(0, text, key);
             return;
         }
         JsonNode parts = readJson(text);
         if (parts == null
                 || !parts.isArray()
                 || parts.size() != fields.size()
-                || !parts.valueStream().allMatch(part -> part.isTextual() || part.isIntegralNumber())) {
+                || !parts.valueStream().allMatch(KeyParser::isKeyPart)) {
             throw new MalformedDataException("expected a JSON array with a string or an integer for each of "
                     + fields.stream().map(RowLayout.InputField::name).toList());
         }
         ByteWriter content = new ByteWriter(Key.MAX_ENCODED_BYTES);
         for (int index = 0; index < fields.size(); index++) {
-            parsePart(fields.get(index), parts.get(index).asText().getBytes(UTF_8), key);
+            parsePart(index, parts.get(index).asText().getBytes(UTF_8), key);
             key.writeEncoding(content);
         }
         key.setBytes(content.getArray(), 0, content.getLength());
+    }
+
+    private static boolean isKeyPart(JsonNode part) {
+        return part.isIntegralNumber()
+                || (part.isTextual() && UTF_8.newEncoder().canEncode(part.asText()));
     }
 
     private static @Nullable JsonNode readJson(byte[] text) {
@@ -60,28 +73,28 @@ final class KeyParser {
         }
     }
 
-    private static void parsePart(RowLayout.InputField field, byte[] text, Key key) {
-        Schema schema = field.schema();
-        Schema.Type type = schema == null ? Schema.Type.STRING : schema.getType();
-        if (schema != null && (type == Schema.Type.BYTES || type == Schema.Type.FIXED)) {
-            byte[] content = parseHexadecimal(field, text);
-            if (type == Schema.Type.FIXED && content.length != schema.getFixedSize()) {
-                throw new MalformedDataException(field.name() + " must have " + schema.getFixedSize() + " bytes");
-            }
-            key.setBytes(content, 0, content.length);
-            return;
+    private void parsePart(int index, byte[] text, Key key) {
+        RowLayout.InputField field = fields.get(index);
+        Schema schema = getSchema(field);
+        byte[] content = readers.get(index).isText() ? text : parseHexadecimal(field, text);
+        if (schema.getType() == Schema.Type.FIXED && content.length != schema.getFixedSize()) {
+            throw new MalformedDataException(field.name() + " must have " + schema.getFixedSize() + " bytes");
         }
-        key.setString(text, 0, text.length);
-        if ((type == Schema.Type.LONG || type == Schema.Type.INT) && !key.isInteger()) {
+        readers.get(index).readKey(content, 0, content.length, key);
+        if ((schema.getType() == Schema.Type.LONG || schema.getType() == Schema.Type.INT) && !key.isInteger()) {
             throw new MalformedDataException(field.name() + " must be a decimal integer without leading zeros");
-        } else if (type == Schema.Type.STRING && schema != null && "uuid".equals(schema.getProp("logicalType"))) {
-            KeyText.parseAnyUuid(new String(text, UTF_8), key);
         }
     }
 
+    /** A key of JSON is that of its text. */
+    private static Schema getSchema(RowLayout.InputField field) {
+        return Objects.requireNonNullElse(field.schema(), STRING_TYPE);
+    }
+
     private static byte[] parseHexadecimal(RowLayout.InputField field, byte[] text) {
+        String digits = new String(text, UTF_8);
         try {
-            return HexFormat.of().parseHex(new String(text, UTF_8).replace("-", ""));
+            return HexFormat.of().parseHex(text.length == KeyText.UUID_TEXT_BYTES ? digits.replace("-", "") : digits);
         } catch (IllegalArgumentException e) {
             throw new MalformedDataException(field.name() + " must be hexadecimal, or a UUID");
         }

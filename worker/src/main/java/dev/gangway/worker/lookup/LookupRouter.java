@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends each lookup to the owner of its key group, and repeats it until it has an answer or its timeout has passed. With two copies of a
- * job, repetitions alternate between them. The worker asks for routes at the first session, and a timer runs only while lookups are pending.
+ * job, repetitions alternate between them. The worker asks for routes at the first session that may read a topic, and a timer runs only while lookups are pending.
  *
  * <p>Thread ownership: the worker's lookup loop.
  */
@@ -71,6 +71,9 @@ public final class LookupRouter {
     /** Null until the coordinator has sent them. */
     private @Nullable Map<String, LookupRoute> routesByTopic;
 
+    /** From then on, the routes may lead to state that the job has left behind. */
+    private long leaseEndNs;
+
     private long nextId;
     private int admittedKeyCount;
     private int recentKeyCount;
@@ -78,12 +81,13 @@ public final class LookupRouter {
     private Runnable capacityListener = () -> {};
     private boolean tickScheduled;
 
-    /** {@code routeSubscriber} runs once, and causes the calls of {@link #updateRoutes}. */
+    /** {@code routeSubscriber} runs once, and causes the calls of {@link #updateRoutes} and {@link #renewLease}. */
     public LookupRouter(
             Environment environment, Consumer<LookupRouter> routeSubscriber, Consumer<LookupCounts> countsListener) {
         this.environment = environment;
         counter = new LookupCounter(environment.loop(), countsListener);
         this.routeSubscriber = routeSubscriber;
+        leaseEndNs = environment.loop().getNanoTime();
     }
 
     public EventLoop getLoop() {
@@ -91,7 +95,7 @@ public final class LookupRouter {
     }
 
     public LookupSession openSession(Permissions permissions) {
-        if (routeSubscriber != null) {
+        if (routeSubscriber != null && !permissions.consumeTopicPatterns().isEmpty()) {
             routeSubscriber.accept(this);
             routeSubscriber = null;
         }
@@ -123,6 +127,23 @@ public final class LookupRouter {
         routes.forEach(route -> route.copies().forEach(copy -> copy.members().forEach(unusedAddresses::remove)));
         unusedAddresses.forEach(
                 address -> requireNonNull(linksByAddress.remove(address)).close());
+        resendLookups();
+    }
+
+    /** Lookups may use the routes until {@code endNs}. */
+    public void renewLease(long endNs) {
+        boolean hadLease = hasLease(getLoop().getNanoTime());
+        leaseEndNs = endNs;
+        if (!hadLease) {
+            resendLookups();
+        }
+    }
+
+    private boolean hasLease(long nowNs) {
+        return nowNs - leaseEndNs < 0;
+    }
+
+    private void resendLookups() {
         for (Lookup lookup : List.copyOf(pendingById.values())) {
             lookup.sendCount = 0;
             sendLookup(lookup);
@@ -182,7 +203,7 @@ public final class LookupRouter {
 
     void handleReply(LookupFrames.Reply reply) {
         Lookup lookup = pendingById.get(reply.id());
-        if (lookup == null) {
+        if (lookup == null || !hasLease(getLoop().getNanoTime())) {
             return;
         }
         if (LookupResponder.hasReached(reply.windowEnd(), lookup.minWindowEnd)) {
@@ -215,10 +236,13 @@ public final class LookupRouter {
     }
 
     private void sendLookup(Lookup lookup) {
-        if (!pendingById.containsKey(lookup.id) || routesByTopic == null || !resolveStage(lookup, routesByTopic)) {
+        long nowNs = getLoop().getNanoTime();
+        if (!pendingById.containsKey(lookup.id)
+                || routesByTopic == null
+                || !hasLease(nowNs)
+                || !resolveStage(lookup, routesByTopic)) {
             return;
         }
-        long nowNs = getLoop().getNanoTime();
         List<LookupRoute.Copy> copies = lookup.getStage().getRoute().copies();
         lookup.keyGroup = Key.computeKeyGroup(lookup.keyHash, copies.get(0).owners().length);
         LookupRoute.Copy copy = copies.get(lookup.sendCount % copies.size());
@@ -340,8 +364,8 @@ public final class LookupRouter {
         return nowNs - lookup.startNs >= TimeUnit.MILLISECONDS.toNanos(timeoutMs);
     }
 
-    private static String describeWait(Lookup lookup) {
-        if (lookup.stage == null) {
+    private String describeWait(Lookup lookup) {
+        if (lookup.stage == null || !hasLease(getLoop().getNanoTime())) {
             return "this worker has not reached the active coordinator";
         }
         String cause;

@@ -6,6 +6,7 @@ import dev.gangway.runtime.Environment;
 import dev.gangway.worker.lookup.LookupRouter;
 import dev.gangway.worker.lookup.server.InMemoryRedisClient;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /** Looks up keys in the window stages of a {@link WarmUpRun}, through a private router and Redis connection, and discards the answers. */
@@ -50,6 +51,7 @@ final class SampleLookups {
     /** Sends one epoch's commands, and discards the replies that have arrived. */
     void sendRequests() {
         answerCount += client.discardReplies();
+        router.renewLease(router.getLoop().getNanoTime() + TimeUnit.MILLISECONDS.toNanos(LookupRoute.MAX_LEAD_MS));
         RandomGenerator random = router.getLoop().getRandom();
         for (int index = 0; index < REQUESTS_PER_EPOCH && !routes.isEmpty() && remainingCount > 0; index++) {
             remainingCount--;

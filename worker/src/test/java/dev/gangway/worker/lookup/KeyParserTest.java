@@ -7,13 +7,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.format.bytes.MalformedDataException;
+import dev.gangway.operators.format.decoder.EventDecoder;
 import dev.gangway.operators.format.value.Key;
 import dev.gangway.protocol.cluster.LookupRoute;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.SourceBuilder;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KeyParserTest {
     private static final String UUID_TEXT = "00112233-4455-6677-8899-aabbccddeeff";
@@ -30,6 +36,55 @@ class KeyParserTest {
             """)
     void textIsTheRecordKeyOfItsKey(String type, String text, String expectedText) {
         assertThat(parseKey(text.getBytes(UTF_8), type).formatText()).isEqualTo(expectedText);
+    }
+
+    /** A scorer may derive a key from the bytes or the text in its own event. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "\"bytes\"",
+                "\"string\"",
+                "{\"type\":\"bytes\",\"logicalType\":\"decimal\",\"precision\":38}",
+                "{\"type\":\"fixed\",\"name\":\"F\",\"size\":16,\"logicalType\":\"decimal\",\"precision\":38}",
+                "{\"type\":\"string\",\"logicalType\":\"uuid\"}"
+            })
+    void eventAndLookupHaveOneKeyForEachSpelling(String type) {
+        JobSpec job = new JobSpec(
+                "job",
+                1,
+                1,
+                1,
+                new SourceBuilder("input", JobSpec.Format.AVRO)
+                        .setSchema("{\"type\":\"record\",\"name\":\"E\",\"fields\":[{\"name\":\"k\",\"type\":" + type
+                                + "}]}")
+                        .buildSource(),
+                null,
+                List.of(new JobSpec.Window(1, "k", List.of(1L), List.of("count_1ms"), 1, JobSpec.Emit.ON_EVENT, "out")),
+                "exceptions");
+        EventDecoder decoder = EventDecoder.createDecoder(job);
+        boolean isText = type.contains("string");
+        boolean isFixed = type.contains("fixed");
+        Random random = new Random(1);
+        for (int count = 0; count < 500; count++) {
+            byte[] content = new byte[isFixed || random.nextBoolean() ? 16 : random.nextInt(20)];
+            random.nextBytes(content);
+            Arrays.fill(content, 0, random.nextInt(content.length + 1), (byte) -random.nextInt(2));
+            String text =
+                    (random.nextBoolean() ? HexFormat.of() : HexFormat.of().withUpperCase()).formatHex(content);
+            ByteWriter datum = new ByteWriter(64);
+            if (!isFixed) {
+                datum.writeZigzag(isText ? text.length() : content.length);
+            }
+            datum.writeBytes(isText ? text.getBytes(UTF_8) : content);
+            Key expected =
+                    decoder.decodeValue(datum.getArray(), 0, datum.getLength()).getWindowKey(0);
+
+            for (String spelling : List.of(text, expected.formatText())) {
+                assertThat(parseKey(spelling.getBytes(UTF_8), type).hasSameValue(expected))
+                        .as(spelling)
+                        .isTrue();
+            }
+        }
     }
 
     @Test
@@ -59,6 +114,8 @@ class KeyParserTest {
         assertRefused("4111x", "decimal integer", "\"long\"");
         assertRefused("04111", "decimal integer", "\"int\"");
         assertRefused("4111x1", "hexadecimal", "\"bytes\"");
+        assertRefused("-4111", "hexadecimal", "\"bytes\"");
+        assertRefused("[4111, \"\\ud800\"]", "JSON array", "\"long\"", "\"string\"");
         assertRefused("4111", "must have 3 bytes", "{\"type\":\"fixed\",\"name\":\"Id\",\"size\":3}");
         assertRefused("4111".repeat(65), "the limit is 256", "\"string\"");
         assertRefused("4111\u00ff", "UTF-8", "\"string\"");

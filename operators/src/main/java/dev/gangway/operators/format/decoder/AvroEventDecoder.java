@@ -1,7 +1,6 @@
 package dev.gangway.operators.format.decoder;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
+import dev.gangway.operators.format.avro.AvroKeyReader;
 import dev.gangway.operators.format.avro.AvroType;
 import dev.gangway.operators.format.avro.AvroValueReader;
 import dev.gangway.operators.format.bytes.AsciiWords;
@@ -32,7 +31,6 @@ final class AvroEventDecoder implements EventDecoder {
      * @param usage null if the job does not read the field
      * @param onlyKey the key that receives the value, if that is the field's only use
      * @param defaultDatum what replaces the field if the value ends before it; null if it may not
-     * @param logicalType decides which spellings are one key; empty if each is its own
      * @param valueReader null unless the usage has a value
      * @param children the fields of a record, if the job reads any of them
      */
@@ -44,7 +42,7 @@ final class AvroEventDecoder implements EventDecoder {
             List<Key> enumSymbols,
             @Nullable Key onlyKey,
             byte @Nullable [] defaultDatum,
-            String logicalType,
+            AvroKeyReader keyReader,
             @Nullable AvroValueReader valueReader,
             List<Step> children) {}
 
@@ -123,7 +121,7 @@ final class AvroEventDecoder implements EventDecoder {
                 AvroType.createSymbolKeys(valueSchema),
                 usage != null && usage.keys().length == 1 && !usage.eventTime() ? usage.keys()[0] : null,
                 optional && !required ? AvroSchemas.encodeDefault(field) : null,
-                Objects.requireNonNullElse(valueSchema.getProp("logicalType"), ""),
+                new AvroKeyReader(valueSchema),
                 readsValue ? new AvroValueReader(valueSchema) : null,
                 nestedUsages.isEmpty()
                         ? List.of()
@@ -331,34 +329,16 @@ final class AvroEventDecoder implements EventDecoder {
         }
     }
 
-    private void assignContent(Step step, Key key, AvroType branch, int start, int length) {
-        byte[] array = input.getArray();
-        if (branch.getType() == Schema.Type.STRING) {
-            key.setString(array, start, length);
-            if (!key.isUuid() && step.logicalType.equals("uuid")) {
-                KeyText.parseAnyUuid(new String(array, start, length, ISO_8859_1), key);
-            }
-            return;
-        }
-        if (branch.getType() == Schema.Type.BYTES && step.logicalType.equals("decimal")) {
-            // A two's complement number may repeat its sign in leading bytes.
-            for (; length > 1 && array[start] == array[start + 1] >> 7; length--) {
-                start++;
-            }
-        }
-        key.setBytes(array, start, length);
-    }
-
     private void readContent(Step step, AvroType branch, EventField usage) {
         int start = branch.skipContent(input);
         int length = input.getPosition() - start;
         if (length > Key.MAX_CONTENT_BYTES) {
             usage.markKeysMissing(MissingKeyCause.TOO_LONG);
         } else if (step.onlyKey != null) {
-            assignContent(step, step.onlyKey, branch, start, length);
+            step.keyReader.readKey(input.getArray(), start, length, step.onlyKey);
         } else {
             for (Key key : usage.keys()) {
-                assignContent(step, key, branch, start, length);
+                step.keyReader.readKey(input.getArray(), start, length, key);
             }
         }
         if (usage.eventTime()) {
