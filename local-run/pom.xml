@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.gangway</groupId>
     <artifactId>gangway</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>gangway-local-run</artifactId>
   <description>Runs a job over a file, without a cluster</description>

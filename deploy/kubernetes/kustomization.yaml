@@ -17,4 +17,4 @@ generatorOptions:
 images:
   - name: gangway
     newName: registry.example/gangway
-    newTag: 0.6.0
+    newTag: 0.7.0

@@ -31,7 +31,7 @@ import picocli.CommandLine.TypeConversionException;
 /** The entry point of every command except {@code load} and {@code verify}, which the verifier implements. */
 @Command(
         name = "gangway",
-        version = "gangway 0.6.0",
+        version = "gangway 0.7.0",
         description = "Exactly-once deduplication and sliding-window counts over a Kafka-compatible log.",
         footer = {
             "  load     Produce a seeded load.",

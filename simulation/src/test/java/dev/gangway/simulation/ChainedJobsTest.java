@@ -96,7 +96,7 @@ class ChainedJobsTest {
             JobSpec spec = old.spec()
                     .replaceSource(reader.source())
                     .replaceDecoding(decoding.replaceRules(
-                            new DecodingRules(Watermarks.MIN, Watermarks.MIN, Watermarks.MIN, 300)));
+                            new DecodingRules(Watermarks.MIN, Watermarks.MIN, Watermarks.MIN, 300, null)));
             return old.replaceStages(spec, stage -> stage);
         });
         base.runForSeconds(3);

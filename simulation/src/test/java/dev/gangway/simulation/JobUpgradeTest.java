@@ -42,7 +42,7 @@ class JobUpgradeTest {
 
     /** Makes it a job of release 0.2.0 that has had today's rules for values since {@code currentFromMs}. */
     private void markAsLegacy(long currentFromMs) {
-        DecodingRules rules = new DecodingRules(currentFromMs, Watermarks.MIN, Watermarks.MIN, 0);
+        DecodingRules rules = new DecodingRules(currentFromMs, Watermarks.MIN, Watermarks.MIN, 0, null);
         redefineJob(old -> old.replaceStages(
                 old.spec().replaceDecoding(new Decoding(true, List.of(), null, UpdateHistory.EMPTY, false, rules)),
                 stage -> stage));

@@ -2,6 +2,7 @@ package dev.gangway.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.coordinator.metadata.FormerRules;
 import dev.gangway.log.node.PartitionService;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.AdminRequest;
@@ -89,6 +90,19 @@ final class RecoveryFixture {
         events = new EventSource(simulator.getRandom(), JobSpec.Format.JSON, true);
         admin = new AdminSession(cluster, hostPrefix + "request");
         lastProducerId = hostPrefix.isEmpty() ? 0 : 1_000;
+    }
+
+    /** A cluster of version 7, whose upgrade {@link #finalizeUpgrade} completes. */
+    static RecoveryFixture createBeforeFinalization(int logNodeCount, long seed) {
+        RecoveryFixture fixture = new RecoveryFixture(new Simulator(seed), logNodeCount, "");
+        FormerRules.beginAtFirstVersion(fixture.cluster.getConsensus());
+        fixture.runForSeconds(3);
+        fixture.createTopic(TOPIC);
+        return fixture;
+    }
+
+    void finalizeUpgrade() {
+        callAdmin((service, requestId) -> service.finalizeUpgrade(new AdminRequest.FinalizeUpgrade(requestId)));
     }
 
     void runForSeconds(int seconds) {

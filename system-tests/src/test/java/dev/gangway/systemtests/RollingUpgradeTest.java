@@ -35,8 +35,8 @@ class RollingUpgradeTest {
             CLUSTER.startCluster("");
             job.waitForCommit();
             assertThat(CLUSTER.queryJson("cluster status").path("warnings").toString())
-                    .contains("from cluster version 7 to 8 is not final");
-            assertRefusal("topic delete unused", "needs cluster version=8");
+                    .contains("from cluster version 8 to 9 is not final");
+            assertRefusal("topic delete unused", "needs cluster version=9");
             updated.sendEvents(new Event(1, 1, System.currentTimeMillis()));
             updated.waitForCommit();
             updated.getWindows().remove(1);
@@ -62,7 +62,7 @@ class RollingUpgradeTest {
             assertThat(CLUSTER.queryJson("cluster finalize-upgrade")
                             .path("cluster_version")
                             .asInt())
-                    .isEqualTo(8);
+                    .isEqualTo(9);
             CLUSTER.runSuccessfully("topic delete unused");
             assertFormerBuildIsRefused();
             job.waitForCommit();
@@ -76,7 +76,7 @@ class RollingUpgradeTest {
         CLUSTER.startNode("worker-1");
         Waiting.waitUntil(
                 () -> CLUSTER.queryJson("cluster status").path("warnings").toString(),
-                warnings -> warnings.contains("supports the cluster versions 7 to 7, but the cluster has version=8"));
+                warnings -> warnings.contains("supports the cluster versions 7 to 8, but the cluster has version=9"));
         upgradeNode("worker-1");
 
         CLUSTER.killNode("coordinator-1");

@@ -43,6 +43,7 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.JobSpecValidator;
 import dev.gangway.protocol.job.OutputRetention;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.wire.VersionRange;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -90,7 +91,8 @@ final class JobOperations {
         long jobId = metadata.getNextJobId();
         Topic input = metadata.findTopic(file.source().topic());
         JobSpec spec = RowTimes.adoptRowTimes(
-                metadata, input, JobSchemas.resolveSchema(input, file.replaceFormerWindows(List.of())));
+                        metadata, input, JobSchemas.resolveSchema(input, file.replaceFormerWindows(List.of())))
+                .replaceVersion8Start(metadata.getClusterVersion() < VersionRange.VERSION_8 ? null : Watermarks.MIN);
         if (input != null) {
             ChainedJobs.requireBoundedEventTime(metadata, input, spec);
         }

@@ -29,7 +29,8 @@ public final class RowTimes {
                         findInputDelayMs(metadata, input, spec)
                                 + (followsTimestamps(writer, spec)
                                         ? 0
-                                        : spec.source().maxOutOfOrdernessMs()))));
+                                        : spec.source().maxOutOfOrdernessMs()),
+                        decoding.rules().version8FromMs())));
     }
 
     /**

@@ -44,7 +44,10 @@ public sealed interface Change {
     record RaiseClusterVersion(int version) implements Change {
         @Override
         public void applyTo(Metadata metadata) {
-            metadata.raiseClusterVersion(version);
+            if (version > metadata.getClusterVersion()) {
+                metadata.raiseClusterVersion(version);
+                metadata.advanceTopologyVersion();
+            }
         }
     }
 

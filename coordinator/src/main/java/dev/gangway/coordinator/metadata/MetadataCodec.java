@@ -6,8 +6,6 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
-import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
@@ -40,14 +38,7 @@ final class MetadataCodec {
     /** It also writes every {@code getX} and {@code isX} method, so a stored record must have none. */
     private static final ObjectMapper MAPPER = CBORMapper.builder()
             .addModule(VersionedWriter.MODULE)
-            .annotationIntrospector(new JacksonAnnotationIntrospector() {
-                private static final long serialVersionUID = 1L;
-
-                @Override
-                public Boolean hasRequiredMarker(AnnotatedMember member) {
-                    return !member.hasAnnotation(Since.class);
-                }
-            })
+            .annotationIntrospector(VersionedWriter.REQUIRED_FIELDS)
             .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
             .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
             .build();

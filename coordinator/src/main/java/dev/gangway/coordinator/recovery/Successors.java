@@ -261,7 +261,7 @@ public final class Successors {
                 registry == null ? null : new SchemaRegistry(registry.url(), registry.writerSchemas(), Map.of()),
                 old.updates(),
                 old.readsOutput(),
-                Decoding.CURRENT.rules()));
+                Decoding.CURRENT.rules().replaceVersion8Start(old.rules().version8FromMs())));
     }
 
     /** The rows of a running job follow the log's clock, those of a backfill or of its continuation may be ahead of it. */

@@ -18,6 +18,7 @@ import dev.gangway.protocol.cluster.JobFence;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.RetentionPin;
 import dev.gangway.protocol.control.CoordinatorMessage;
+import dev.gangway.protocol.wire.VersionRange;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -115,6 +116,7 @@ public final class TopologyPublisher {
                 metadata.getLogNodes().stream().map(LogNodeRecord::info).toList(),
                 metadata.getTopics().stream().map(Topic::info).toList(),
                 List.copyOf(metadata.getShards()),
-                metadata.getLossRecords().getDeletions());
+                metadata.getLossRecords().getDeletions(),
+                metadata.getClusterVersion() > VersionRange.FIRST_VERSION ? metadata.getClusterVersion() : 0);
     }
 }

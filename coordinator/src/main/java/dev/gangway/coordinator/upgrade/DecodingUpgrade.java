@@ -85,7 +85,8 @@ public final class DecodingUpgrade {
                 fromMs,
                 RowTimes.findBatchTimesUntilMs(job),
                 Watermarks.MIN,
-                input == null ? 0 : RowTimes.findInputDelayMs(metadata, input, job.spec()));
+                input == null ? 0 : RowTimes.findInputDelayMs(metadata, input, job.spec()),
+                null);
         transaction.addChange(new Change.PutDecoding(
                 job.id(),
                 decoding.replaceRules(rules)

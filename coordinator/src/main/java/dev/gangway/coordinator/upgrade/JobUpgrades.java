@@ -17,8 +17,10 @@ import dev.gangway.coordinator.shard.ShardHealth;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.job.AvroSchemas;
 import dev.gangway.protocol.job.Decoding;
+import dev.gangway.protocol.job.DecodingRules;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.wire.VersionRange;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -81,8 +83,26 @@ public final class JobUpgrades {
                 StageBootstraps.deleteBootstraps(transaction, job);
                 JobSwitches.fenceJob(transaction, job, job.fence().pendingSwitch(), "computing added stages again");
             };
+        } else if (needsVersion8Start(metadata, job)) {
+            return transaction -> {
+                JobSpec spec = job.spec().replaceVersion8Start(DecodingRules.PENDING);
+                transaction.addChange(
+                        new Change.PutDecoding(jobId, spec.source().decoding()));
+                JobSwitches.fenceJob(transaction, job, null, "finalizing the upgrade");
+            };
         }
         return ContinuationRepair.planRepair(metadata, new ShardHealth(membership), newestCopy, timeMs);
+    }
+
+    /** The rows of a backfill depend on all of its input, so it keeps its rules until it continues as a live job. */
+    private static boolean needsVersion8Start(Metadata metadata, Job job) {
+        DecodingRules rules = job.spec().source().decoding().rules();
+        return rules.version8FromMs() == null
+                && metadata.getClusterVersion() >= VersionRange.VERSION_8
+                && !rules.awaitsUpgrade()
+                && job.spec().source().mode() != JobSpec.Mode.BACKFILL
+                && job.fence().endWatermark() != null
+                && job.fence().pendingSwitch() == null;
     }
 
     /** Names what this release would not continue exactly from the job's commit, if anything. */

@@ -96,7 +96,7 @@ class MetadataStateMachineTest {
     void startJob() {
         stateMachine.onLeadershipChange(true, "coordinator");
         JobDefinition job = new JobDefinition(
-                JobSpecs.createSpec("job", 1),
+                JobSpecs.createSpec("job", 1).replaceVersion8Start(null),
                 1,
                 1,
                 2,

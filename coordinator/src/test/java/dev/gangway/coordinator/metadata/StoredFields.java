@@ -88,11 +88,21 @@ public final class StoredFields {
         }
         ObjectNode record = NODES.objectNode();
         for (RecordComponent field : type.getRecordComponents()) {
-            record.set(
-                    getStoredName(field), describeType(MAPPER.constructType(field.getGenericType()), enclosingTypes));
+            if (!isOptional(field)) {
+                record.set(
+                        getStoredName(field),
+                        describeType(MAPPER.constructType(field.getGenericType()), enclosingTypes));
+            }
         }
         enclosingTypes.remove(type);
         return record;
+    }
+
+    /** A field with {@code Since} may be absent. The jars of earlier releases lack that class. */
+    private static boolean isOptional(RecordComponent field) {
+        return Arrays.stream(field.getAccessor().getAnnotations())
+                .anyMatch(annotation ->
+                        annotation.annotationType().getSimpleName().equals("Since"));
     }
 
     private static String getStoredName(RecordComponent field) {

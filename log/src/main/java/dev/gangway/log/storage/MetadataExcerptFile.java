@@ -1,10 +1,10 @@
 package dev.gangway.log.storage;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import dev.gangway.protocol.cluster.MetadataExcerpt;
+import dev.gangway.protocol.wire.VersionedWriter;
 import dev.gangway.runtime.Disk;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -19,8 +19,12 @@ import org.jspecify.annotations.Nullable;
 public final class MetadataExcerptFile {
     private static final String PATH = "cluster.meta";
 
-    private static final ObjectMapper MAPPER =
-            new CBORMapper().enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES);
+    private static final ObjectMapper MAPPER = CBORMapper.builder()
+            .addModule(VersionedWriter.MODULE)
+            .annotationIntrospector(VersionedWriter.REQUIRED_FIELDS)
+            .build();
+
+    private static final VersionedWriter WRITER = new VersionedWriter(MAPPER.writer());
 
     private MetadataExcerptFile() {}
 
@@ -84,8 +88,9 @@ public final class MetadataExcerptFile {
 
     public static void writeCopy(Disk disk, MetadataExcerpt copy, Disk.Callback callback) {
         try {
-            ByteBuf data =
-                    Unpooled.buffer().writeZero(Envelope.HEADER_BYTES).writeBytes(MAPPER.writeValueAsBytes(copy));
+            ByteBuf data = Unpooled.buffer()
+                    .writeZero(Envelope.HEADER_BYTES)
+                    .writeBytes(WRITER.encodeValue(copy).bytes());
             Envelope.sealBuffer(data);
             disk.replaceFile(PATH, data, callback);
         } catch (IOException e) {

@@ -32,7 +32,8 @@ import org.junit.jupiter.api.Test;
 /** Input before a job's {@link DecodingRules#currentFromMs} keeps its classes, and later input has the current ones. */
 class DecodingRulesTest {
     private static final long UPGRADE_MS = 1_800_000_000_000L;
-    private static final DecodingRules UPGRADED = new DecodingRules(UPGRADE_MS, Watermarks.MIN, Watermarks.MIN, 0);
+    private static final DecodingRules UPGRADED =
+            new DecodingRules(UPGRADE_MS, Watermarks.MIN, Watermarks.MIN, 0, null);
     private static final String FIELDS = "{'name':'id','type':'long'},{'name':'card','aliases':['pan'],'type':'long'}";
 
     private final CollectingSink sink = new CollectingSink();
@@ -90,8 +91,8 @@ class DecodingRulesTest {
     @Test
     void addedStageOfALegacyJobClassifiesStoredInputAsANewJobDoes() {
         JobSpec job = SourceJobs.createAppendTimeJob(null)
-                .replaceDecoding(
-                        Decoding.CURRENT.replaceRules(new DecodingRules(UPGRADE_MS, UPGRADE_MS, Watermarks.MIN, 0)));
+                .replaceDecoding(Decoding.CURRENT.replaceRules(
+                        new DecodingRules(UPGRADE_MS, UPGRADE_MS, Watermarks.MIN, 0, null)));
         ByteWriter state = new ByteWriter(16);
         state.writeByte(3); // version
         state.writeZigzag(Long.MAX_VALUE); // end offset
@@ -169,7 +170,7 @@ class DecodingRulesTest {
 
     @Test
     void timestampOfALegacyBatchHoldsOnlyAfterIt() {
-        DecodingRules rules = new DecodingRules(Watermarks.MIN, Watermarks.MIN, UPGRADE_MS, 0);
+        DecodingRules rules = new DecodingRules(Watermarks.MIN, Watermarks.MIN, UPGRADE_MS, 0, null);
         readRows(rules, UPGRADE_MS - 20, UPGRADE_MS - 18, UPGRADE_MS + 10);
 
         assertThat(sink.getClasses()).containsExactly("on_time", "on_time", "late", "on_time", "late", "on_time");
@@ -177,7 +178,7 @@ class DecodingRulesTest {
 
     @Test
     void watermarkOfCountRowsIsDelayedFromTheUpgradeOn() {
-        DecodingRules rules = new DecodingRules(UPGRADE_MS, Watermarks.MIN, Watermarks.MIN, 5);
+        DecodingRules rules = new DecodingRules(UPGRADE_MS, Watermarks.MIN, Watermarks.MIN, 5, null);
         PartitionReader reader = readRows(rules, UPGRADE_MS - 20, UPGRADE_MS + 10);
 
         assertThat(sink.getClasses()).containsExactly("late", "on_time", "on_time", "on_time");

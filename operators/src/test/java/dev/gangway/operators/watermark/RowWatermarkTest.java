@@ -19,7 +19,7 @@ class RowWatermarkTest {
 
     @Test
     void readerOfAnEarlierReleaseReplaysWithItsFormerWatermark() {
-        RowWatermark watermark = new RowWatermark(new DecodingRules(1_000, Watermarks.MIN, Watermarks.MIN, 0));
+        RowWatermark watermark = new RowWatermark(new DecodingRules(1_000, Watermarks.MIN, Watermarks.MIN, 0, null));
 
         watermark.advanceClock(0);
 

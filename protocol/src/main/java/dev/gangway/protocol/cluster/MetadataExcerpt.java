@@ -46,7 +46,8 @@ public record MetadataExcerpt(
                 topology.nodes(),
                 topology.topics(),
                 topology.shards(),
-                topology.deletions());
+                topology.deletions(),
+                topology.clusterVersion());
         return new MetadataExcerpt(firstPosition, position, renamed, encodedJobs, servedPosition);
     }
 

@@ -274,8 +274,21 @@ public record JobSpec(
      */
     public JobSpec completeSwitch(long watermark, long timeMs, long maxLeadMs) {
         long retentionEndMs = Math.max(watermark, Math.min(watermark + maxLeadMs, findMaxWatermark(timeMs)));
-        return replaceDecoding(source.decoding().completeSwitch(watermark, timeMs, retentionEndMs))
+        Decoding decoding = source.decoding().completeSwitch(watermark, timeMs, retentionEndMs);
+        DecodingRules rules = decoding.rules();
+        if (rules.awaitsVersion8Start()) {
+            // The timestamps of another job's rows may be ahead of the clock.
+            long readUntilMs = decoding.readsOutput() ? Math.max(timeMs, watermark + rules.inputDelayMs()) : timeMs;
+            decoding = decoding.replaceRules(
+                    rules.replaceVersion8Start(readUntilMs + maxLeadMs + UpdateHistory.CLOCK_MARGIN_MS));
+        }
+        return replaceDecoding(decoding)
                 .replaceCorrections(corrections == null ? null : corrections.completeSwitch(watermark));
+    }
+
+    public JobSpec replaceVersion8Start(@Nullable Long version8FromMs) {
+        Decoding decoding = source.decoding();
+        return replaceDecoding(decoding.replaceRules(decoding.rules().replaceVersion8Start(version8FromMs)));
     }
 
     /** An upper bound of a live job's watermark while the log's clock is about {@code timeMs}. */

@@ -5,7 +5,10 @@ public record VersionRange(int min, int max) {
     /** The version of release 0.6.0, and of the data that earlier ones stored. */
     public static final int FIRST_VERSION = 7;
 
-    public static final VersionRange SUPPORTED = new VersionRange(FIRST_VERSION, FIRST_VERSION);
+    /** The version of release 0.7.0. */
+    public static final int VERSION_8 = 8;
+
+    public static final VersionRange SUPPORTED = new VersionRange(FIRST_VERSION, VERSION_8);
 
     public boolean contains(int version) {
         return min <= version && version <= max;

@@ -1,10 +1,13 @@
 package dev.gangway.protocol.wire;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.AnnotationIntrospector;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.SerializationConfig;
 import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
+import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.BeanPropertyWriter;
 import com.fasterxml.jackson.databind.ser.BeanSerializerModifier;
@@ -34,6 +37,16 @@ public final class VersionedWriter {
             return properties;
         }
     });
+
+    /** Makes a mapper refuse a record that lacks a field without {@link Since}, since a default in its place would be a wrong state. */
+    public static final AnnotationIntrospector REQUIRED_FIELDS = new JacksonAnnotationIntrospector() {
+        private static final long serialVersionUID = 1L;
+
+        @Override
+        public Boolean hasRequiredMarker(AnnotatedMember member) {
+            return !member.hasAnnotation(Since.class);
+        }
+    };
 
     /** The state of one encoding. */
     private static final class Versions {

@@ -75,6 +75,12 @@ public final class FormerRules {
         });
     }
 
+    /** Makes a cluster that has not started yet one of version 7, as it is during an upgrade from release 0.6.0. */
+    public static void beginAtFirstVersion(ConsensusGroup consensus) {
+        consensus.injectCommand(commands -> MetadataCodec.encodeValue(
+                new Command(1, 0, List.of(new Change.InitializeCluster(consensus.getIdentity())))));
+    }
+
     public static DecodingRules readRules(List<byte[]> committedCommands, String jobName) {
         return Objects.requireNonNull(replayCommands(committedCommands).findJob(jobName))
                 .spec()

@@ -80,7 +80,7 @@ public final class ConsensusGroup {
         return replica;
     }
 
-    String getIdentity() {
+    public String getIdentity() {
         return identity;
     }
 
