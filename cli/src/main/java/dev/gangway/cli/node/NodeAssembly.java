@@ -129,6 +129,7 @@ public final class NodeAssembly {
                 .withCacheBytes(Math.max(
                         LogNodeConfig.DEFAULT_CACHE_BYTES,
                         Math.min(Runtime.getRuntime().maxMemory() / 8, MAX_LOG_CACHE_BYTES)))
+                .withHeapBytes(Runtime.getRuntime().maxMemory())
                 .withDiskLimitBytes(
                         config.diskLimit() == null
                                 ? LogNodeConfig.NO_DISK_LIMIT

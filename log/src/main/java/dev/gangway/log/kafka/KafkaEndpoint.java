@@ -14,7 +14,6 @@ import dev.gangway.log.kafka.produce.ProduceHandler;
 import dev.gangway.log.kafka.topology.ClusterViewCache;
 import dev.gangway.log.kafka.wire.ApiTable;
 import dev.gangway.log.kafka.wire.KafkaServer;
-import dev.gangway.log.kafka.wire.ResponseBudget;
 import dev.gangway.log.node.PartitionService;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Environment;
@@ -46,16 +45,14 @@ public final class KafkaEndpoint {
         GroupRegistry groups = new GroupRegistry(service, views, loop);
         MembershipHandler membershipHandler = new MembershipHandler(groups);
         GroupAdminHandler groupAdminHandler = new GroupAdminHandler(groups, service);
-        ResponseBudget responses = new ResponseBudget(loop);
-        MetadataHandler metadataHandler = new MetadataHandler(service, views, loop, responses);
-        fetchHandler = new FetchHandler(service, views, loop, responses);
+        MetadataHandler metadataHandler = new MetadataHandler(service, views, loop);
+        fetchHandler = new FetchHandler(service, views, loop);
 
         ApiTable apis = new ApiTable();
         apis.addHandler(ApiKeys.PRODUCE, produceHandler::handleProduce);
         apis.addHandler(ApiKeys.INIT_PRODUCER_ID, produceHandler::handleInitProducerId);
         apis.addHandler(ApiKeys.FETCH, fetchHandler::handleFetch);
-        apis.addHandler(
-                ApiKeys.LIST_OFFSETS, new ListOffsetsHandler(service, views, loop, responses)::handleListOffsets);
+        apis.addHandler(ApiKeys.LIST_OFFSETS, new ListOffsetsHandler(service, views, loop)::handleListOffsets);
         apis.addHandler(ApiKeys.METADATA, metadataHandler::handleMetadata);
         apis.addHandler(ApiKeys.DESCRIBE_CLUSTER, metadataHandler::handleDescribeCluster);
         apis.addHandler(ApiKeys.CREATE_TOPICS, topicAdminHandler::handleCreateTopics);
@@ -72,7 +69,7 @@ public final class KafkaEndpoint {
         apis.addHandler(ApiKeys.DELETE_GROUPS, groupAdminHandler::handleDeleteGroups);
         apis.addHandler(ApiKeys.OFFSET_COMMIT, new OffsetCommitHandler(groups, views)::handleOffsetCommit);
         apis.addHandler(ApiKeys.OFFSET_FETCH, new OffsetFetchHandler(service, views)::handleOffsetFetch);
-        server = new KafkaServer(environment, apis, service, responses);
+        server = new KafkaServer(environment, apis, service);
     }
 
     /** Call on the event loop. */

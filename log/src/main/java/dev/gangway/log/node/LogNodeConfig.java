@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param diskLimitBytes the node divides the smaller of this and the disk's available space. Nodes that share a disk
  *     need a limit each
  * @param cacheBytes memory for the newest entries of the shards that the node leads
+ * @param heapBytes the size of the heap, and the least size of direct memory. The node's memory budgets are shares of it
  */
 public record LogNodeConfig(
         String nodeId,
@@ -25,10 +26,12 @@ public record LogNodeConfig(
         List<Address> coordinators,
         long segmentBytes,
         long diskLimitBytes,
-        long cacheBytes) {
+        long cacheBytes,
+        long heapBytes) {
     public static final long DEFAULT_SEGMENT_BYTES = 64 << 20;
     public static final long NO_DISK_LIMIT = Long.MAX_VALUE;
     public static final long DEFAULT_CACHE_BYTES = 96 << 20;
+    public static final long DEFAULT_HEAP_BYTES = 512 << 20;
 
     private static final long MAX_SEGMENT_BYTES = 1 << 30;
 
@@ -57,26 +60,59 @@ public record LogNodeConfig(
                 coordinators,
                 DEFAULT_SEGMENT_BYTES,
                 NO_DISK_LIMIT,
-                DEFAULT_CACHE_BYTES);
+                DEFAULT_CACHE_BYTES,
+                DEFAULT_HEAP_BYTES);
     }
 
     public LogNodeConfig withZone(@Nullable String newZone) {
         return new LogNodeConfig(
-                nodeId, host, newZone, address, kafkaAddress, coordinators, segmentBytes, diskLimitBytes, cacheBytes);
+                nodeId,
+                host,
+                newZone,
+                address,
+                kafkaAddress,
+                coordinators,
+                segmentBytes,
+                diskLimitBytes,
+                cacheBytes,
+                heapBytes);
     }
 
     public LogNodeConfig withSegmentBytes(long bytes) {
         return new LogNodeConfig(
-                nodeId, host, zone, address, kafkaAddress, coordinators, bytes, diskLimitBytes, cacheBytes);
+                nodeId, host, zone, address, kafkaAddress, coordinators, bytes, diskLimitBytes, cacheBytes, heapBytes);
     }
 
     public LogNodeConfig withDiskLimitBytes(long bytes) {
         return new LogNodeConfig(
-                nodeId, host, zone, address, kafkaAddress, coordinators, segmentBytes, bytes, cacheBytes);
+                nodeId, host, zone, address, kafkaAddress, coordinators, segmentBytes, bytes, cacheBytes, heapBytes);
     }
 
     public LogNodeConfig withCacheBytes(long bytes) {
         return new LogNodeConfig(
-                nodeId, host, zone, address, kafkaAddress, coordinators, segmentBytes, diskLimitBytes, bytes);
+                nodeId,
+                host,
+                zone,
+                address,
+                kafkaAddress,
+                coordinators,
+                segmentBytes,
+                diskLimitBytes,
+                bytes,
+                heapBytes);
+    }
+
+    public LogNodeConfig withHeapBytes(long bytes) {
+        return new LogNodeConfig(
+                nodeId,
+                host,
+                zone,
+                address,
+                kafkaAddress,
+                coordinators,
+                segmentBytes,
+                diskLimitBytes,
+                cacheBytes,
+                bytes);
     }
 }

@@ -1,6 +1,7 @@
 package dev.gangway.log.partition;
 
 import io.netty.buffer.ByteBuf;
+import java.util.List;
 
 /**
  * Where one record batch is stored.
@@ -9,6 +10,14 @@ import io.netty.buffer.ByteBuf;
  * @param timestampMs once the batch is decided, the largest timestamp of it and all earlier batches of its partition
  */
 public record StoredBatch(int ordinal, long position, int size, long baseOffset, long endOffset, long timestampMs) {
+    public static int sumSizes(List<StoredBatch> batches) {
+        int byteCount = 0;
+        for (StoredBatch batch : batches) {
+            byteCount += batch.size;
+        }
+        return byteCount;
+    }
+
     static StoredBatch readFrom(ByteBuf input) {
         return new StoredBatch(
                 input.readInt(),

@@ -33,7 +33,14 @@ public final class StoredBatchReader {
     public record Result(ByteBuf data, @Nullable StoredBatch lastBatch) {}
 
     /** {@code events} are all those from the start of a read through the clock {@code throughMs}. */
-    public record EventRange(List<LogEvent> events, long throughMs) {}
+    public record EventRange(List<LogEvent> events, long throughMs) {
+        /** A view of the events after {@code afterMs}, through {@code lastMs}. */
+        public List<LogEvent> selectEvents(long afterMs, long lastMs) {
+            return events.isEmpty() || lastMs <= afterMs
+                    ? List.of()
+                    : events.subList(findFirstIndex(events, afterMs), findFirstIndex(events, lastMs));
+        }
+    }
 
     StoredBatchReader(ShardFiles files, ShardLog log, ShardIndex index) {
         this.files = files;
@@ -42,10 +49,15 @@ public final class StoredBatchReader {
     }
 
     public void readBatches(BatchQuery query, Consumer<@Nullable Result> callback) {
+        locateBatches(query, batches -> readData(batches, callback));
+    }
+
+    /** Reads only the index, so that the caller can reserve memory for {@link #readData}. */
+    public void locateBatches(BatchQuery query, Consumer<@Nullable List<StoredBatch>> callback) {
         if (index.startsInOpenSegment(query)) {
-            readData(selectBatches(query, List.of(index.getOpenSegment().getRun(query.ordinal()))), callback);
+            callback.accept(selectBatches(query, List.of(index.getOpenSegment().getRun(query.ordinal()))));
         } else {
-            findBatches(query, batches -> readData(batches, callback));
+            findBatches(query, callback);
         }
     }
 
@@ -73,12 +85,16 @@ public final class StoredBatchReader {
         }
     }
 
+    private static int findFirstIndex(List<LogEvent> events, long afterMs) {
+        return BinarySearch.findFirstIndex(
+                0, events.size(), index -> events.get(index).timeMs() > afterMs);
+    }
+
     private static EventRange selectEvents(List<List<LogEvent>> lists, long afterMs, long clockMs, int maxEventCount) {
         List<LogEvent> selected = new ArrayList<>();
         long throughMs = clockMs;
         for (List<LogEvent> events : lists) {
-            int eventIndex = BinarySearch.findFirstIndex(
-                    0, events.size(), candidate -> events.get(candidate).timeMs() > afterMs);
+            int eventIndex = findFirstIndex(events, afterMs);
             for (; eventIndex < events.size() && events.get(eventIndex).timeMs() <= throughMs; eventIndex++) {
                 selected.add(events.get(eventIndex));
                 if (selected.size() == maxEventCount) {
@@ -223,7 +239,8 @@ public final class StoredBatchReader {
         return batches;
     }
 
-    private void readData(@Nullable List<StoredBatch> batches, Consumer<@Nullable Result> callback) {
+    /** Yields null for null {@code batches}. */
+    public void readData(@Nullable List<StoredBatch> batches, Consumer<@Nullable Result> callback) {
         if (batches == null || batches.isEmpty()) {
             callback.accept(batches == null ? null : NO_BATCHES);
             return;

@@ -6,7 +6,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The unfinished reads of Kafka clients in one term. They fail when it ends, because a disk read may never return. */
+/** The unfinished reads of Kafka clients and workers in one term. They fail when it ends, because a disk read may never return. */
 public final class ClientReads {
     private final Set<Runnable> failureCallbacks = new LinkedHashSet<>();
 

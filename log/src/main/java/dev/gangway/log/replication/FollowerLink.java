@@ -1,5 +1,7 @@
 package dev.gangway.log.replication;
 
+import dev.gangway.log.memory.ByteBudget;
+import dev.gangway.log.memory.NodeBudgets;
 import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.storage.ShardLog;
 import dev.gangway.runtime.MalformedFrameException;
@@ -13,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Steps: fence, receive a promise, wait for the election, truncate the follower if its log diverges, then stream
  * entries without waiting for acknowledgements. The end of the session returns to the first step.
+ *
+ * <p>Entries count in the {@link NodeBudgets.PeerBudgets} from before their read until the follower has synced them.
  */
 final class FollowerLink {
     static final long NO_SESSION = 0;
@@ -25,9 +29,6 @@ final class FollowerLink {
      */
     private static final long MAX_UNSYNCED_BACKLOG_BYTES = CHUNK_BYTES;
 
-    /** Above this total for one peer, each shard of this node waits at {@link #CHUNK_BYTES} unsynced. */
-    private static final long MAX_PEER_UNSYNCED_BYTES = 2 * MAX_UNSYNCED_BYTES;
-
     /** A follower that has refused sessions for this long is asked less often. */
     private static final long FAST_RETRY_PERIOD_MS = 1_000;
 
@@ -39,6 +40,8 @@ final class FollowerLink {
     private final String peerId;
     private final ReplicationChannel channel;
     private final LagTracker lag;
+    private final ByteBudget.Account liveAccount;
+    private final ByteBudget.Account backlogAccount;
     private PeerMessage.@Nullable Promise promise;
     private @Nullable Progress stream;
     private long sessionId = NO_SESSION;
@@ -58,8 +61,15 @@ final class FollowerLink {
         long joinPosition;
         long sentCommitPosition;
         boolean sentSinceTick;
-        boolean reading;
         boolean readFailed;
+
+        /** The unsynced entries before it count as backlog. */
+        long backlogEndPosition;
+
+        /** From the request for {@link #reservation} to the end of its read. */
+        boolean reading;
+
+        ByteBudget.@Nullable Reservation reservation;
 
         boolean isWindowFull() {
             long limitBytes = nextPosition < joinPosition ? MAX_UNSYNCED_BACKLOG_BYTES : MAX_UNSYNCED_BYTES;
@@ -67,7 +77,11 @@ final class FollowerLink {
         }
 
         long getUnsyncedBytes() {
-            return Math.max(0, nextPosition - Math.max(startPosition, syncedPosition));
+            return countUnsyncedBytes(nextPosition);
+        }
+
+        long countUnsyncedBytes(long endPosition) {
+            return Math.max(0, endPosition - Math.max(startPosition, syncedPosition));
         }
     }
 
@@ -80,6 +94,9 @@ final class FollowerLink {
         channel.addLink(this);
         lastContactNs = node.getNanoTime();
         lag = new LagTracker(node.getNanoTime());
+        NodeBudgets.PeerBudgets budgets = node.getBudgets().getPeerBudgets(peerId);
+        liveAccount = budgets.live().openAccount();
+        backlogAccount = budgets.backlog().openAccount();
     }
 
     void handleTick() {
@@ -121,6 +138,7 @@ final class FollowerLink {
         } else if (stream != null) {
             Progress current = stream;
             current.syncedPosition = ack.syncedPosition();
+            updateAccounts();
             streamEntries();
             leader.advanceCommit();
             recordLag(current);
@@ -136,8 +154,22 @@ final class FollowerLink {
         accepted = false;
         sessionId = NO_SESSION;
         promise = null;
-        stream = null;
+        setStream(null);
         leader.wakeReplica();
+    }
+
+    private void setStream(@Nullable Progress newStream) {
+        if (stream != null && stream.reservation != null) {
+            stream.reservation.release();
+        }
+        stream = newStream;
+        updateAccounts();
+    }
+
+    private void updateAccounts() {
+        long backlogBytes = stream == null ? 0 : stream.countUnsyncedBytes(stream.backlogEndPosition);
+        backlogAccount.setHeldBytes(backlogBytes);
+        liveAccount.setHeldBytes(stream == null ? 0 : stream.getUnsyncedBytes() - backlogBytes);
     }
 
     /** Whether the follower answers, has synced every entry, and has been told that they are committed. */
@@ -169,7 +201,7 @@ final class FollowerLink {
         started.startPosition = ownLog.findResumePosition(current.log().endPosition());
         started.nextPosition = started.startPosition;
         started.joinPosition = current.healthy() ? 0 : leader.appendJoin(current.incarnation());
-        stream = started;
+        setStream(started);
         sendMessage(new PeerMessage.RequestAck(sessionId));
     }
 
@@ -180,8 +212,7 @@ final class FollowerLink {
         if (current == null
                 || current.reading
                 || current.nextPosition >= log.getFlushedPosition()
-                || current.isWindowFull()
-                || isPeerWindowFull()) {
+                || current.isWindowFull()) {
             return;
         }
         if (!log.containsPosition(current.nextPosition)
@@ -190,8 +221,21 @@ final class FollowerLink {
             closeSession();
             return;
         }
+        boolean live = log.isCached(current.nextPosition);
+        int minBytes = (int) Math.min(CHUNK_BYTES, log.getFlushedPosition() - current.nextPosition);
         current.reading = true;
-        log.readEntries(current.nextPosition, CHUNK_BYTES, entries -> {
+        ByteBudget.Reservation reservation = (live ? liveAccount : backlogAccount)
+                .reserveBytes(minBytes, CHUNK_BYTES, granted -> readEntries(current, live, granted));
+        if (current.reservation == null && current.reading) {
+            current.reservation = reservation;
+        }
+    }
+
+    private void readEntries(Progress current, boolean live, ByteBudget.Reservation reservation) {
+        current.reservation = reservation;
+        store.getLog().readEntries(current.nextPosition, reservation.getBytes(), reservation::resize, entries -> {
+            reservation.release();
+            current.reservation = null;
             current.reading = false;
             current.readFailed = !entries.isReadable();
             if (stream != current || !entries.isReadable()) {
@@ -199,22 +243,11 @@ final class FollowerLink {
                 return;
             }
             current.nextPosition += entries.readableBytes();
+            current.backlogEndPosition = live ? current.backlogEndPosition : current.nextPosition;
+            updateAccounts();
             sendEntries(current, entries);
             streamEntries();
         });
-    }
-
-    /** A link that waits has unsynced entries, so its own next acknowledgement resumes it. */
-    private boolean isPeerWindowFull() {
-        return getUnsyncedBytes() >= CHUNK_BYTES
-                && node.getLeaders().stream()
-                                .mapToLong(other -> other.countUnsyncedBytes(peerId))
-                                .sum()
-                        >= MAX_PEER_UNSYNCED_BYTES;
-    }
-
-    long getUnsyncedBytes() {
-        return stream == null ? 0 : stream.getUnsyncedBytes();
     }
 
     private void sendEntries(Progress current, ByteBuf entries) {

@@ -426,14 +426,6 @@ public final class Leader {
         return responsiveCount >= getShard().countMajority() ? 0 : shortestSilenceMs;
     }
 
-    /** The bytes that were sent to {@code peerId} in its current session, and that it has not synced. */
-    long countUnsyncedBytes(String peerId) {
-        return links.stream()
-                .filter(link -> link.getPeerId().equals(peerId))
-                .mapToLong(FollowerLink::getUnsyncedBytes)
-                .sum();
-    }
-
     /** Whether the entries that only memory holds are within their limit. */
     public boolean hasCapacity() {
         long byteCount = getUncommittedBytes();

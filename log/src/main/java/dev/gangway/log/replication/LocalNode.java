@@ -1,5 +1,6 @@
 package dev.gangway.log.replication;
 
+import dev.gangway.log.memory.NodeBudgets;
 import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.ShardInfo;
@@ -21,6 +22,7 @@ public final class LocalNode {
     private final String id;
     private final long incarnation;
     private final Environment environment;
+    private final NodeBudgets budgets;
     private final BackgroundRate copyRate = BackgroundRate.createCopyRate();
     private final BackgroundRate scrubRate = BackgroundRate.createScrubRate();
     private final LoadPermits loadPermits;
@@ -30,7 +32,8 @@ public final class LocalNode {
 
     private record ChannelKey(String peerId, TopicKind kind) {}
 
-    public LocalNode(String id, Environment environment) {
+    public LocalNode(String id, Environment environment, long heapBytes) {
+        budgets = new NodeBudgets(environment.loop(), heapBytes);
         this.id = id;
         this.environment = environment;
         loadPermits = new LoadPermits(environment.loop());
@@ -72,6 +75,11 @@ public final class LocalNode {
 
     public void setTopology(LogTopology topology) {
         this.topology = topology;
+        budgets.setLogNodeCount(topology.nodes().size());
+    }
+
+    public NodeBudgets getBudgets() {
+        return budgets;
     }
 
     /** The shard's other voters and learners. */

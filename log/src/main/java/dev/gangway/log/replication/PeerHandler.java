@@ -1,6 +1,9 @@
 package dev.gangway.log.replication;
 
+import dev.gangway.log.memory.ByteBudget;
+import dev.gangway.log.memory.ResponseBudget;
 import dev.gangway.log.partition.ShardStore;
+import dev.gangway.log.storage.ReadResizer;
 import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
@@ -23,7 +26,12 @@ public final class PeerHandler implements Connection.Listener {
     private final Connection connection;
     private final Node owner;
     private final Map<Long, FollowerSession> sessionsById = new LinkedHashMap<>();
+    private final ResponseBudget.Account account;
+
     private long lastMessageNs;
+
+    /** Of the last {@code ReadEntries}. A peer sends the next one only after the response. */
+    private ByteBudget.@Nullable Reservation reservation;
 
     /** What a peer may ask of this node. */
     public interface Node {
@@ -37,6 +45,7 @@ public final class PeerHandler implements Connection.Listener {
         this.node = node;
         this.connection = connection;
         this.owner = owner;
+        account = node.getBudgets().getRepairs().openAccount(connection::getPendingBytes, this::closeConnection);
     }
 
     @Override
@@ -50,7 +59,8 @@ public final class PeerHandler implements Connection.Listener {
         } else if (message instanceof PeerMessage.Ping ping) {
             sendMessage(owner.answerPing(ping), Unpooled.EMPTY_BUFFER);
         } else if (message instanceof PeerMessage.ReadEntries request) {
-            readEntries(request);
+            releaseReservation();
+            reservation = account.reserveBytes(0, FollowerLink.CHUNK_BYTES, granted -> readEntries(request, granted));
         } else if (message instanceof PeerMessage.ListSegments request) {
             listSegments(request);
         } else {
@@ -100,17 +110,23 @@ public final class PeerHandler implements Connection.Listener {
         return node.getElapsedMs(lastMessageNs);
     }
 
-    private void readEntries(PeerMessage.ReadEntries request) {
+    private void readEntries(PeerMessage.ReadEntries request, ByteBudget.Reservation granted) {
         Replica replica = findReplica(request.clusterId(), request.shardId());
         if (replica == null) {
-            connection.close();
+            granted.release();
+            closeConnection();
             return;
         }
         ShardStore store = replica.getStore();
         long position = request.position();
-        Consumer<ByteBuf> sendEntries = entries -> sendMessage(new PeerMessage.EntryData(), entries);
+        Consumer<ByteBuf> sendEntries = entries -> {
+            sendMessage(new PeerMessage.EntryData(), entries);
+            account.updateUnsentBytes();
+            granted.release();
+        };
+        ReadResizer resizer = (byteCount, onGranted) -> account.resizeReservation(granted, byteCount, onGranted);
         if (store != null && store.getLog().isCached(position)) {
-            store.getLog().readEntries(position, FollowerLink.CHUNK_BYTES, sendEntries);
+            store.getLog().readEntries(position, granted.getBytes(), sendEntries);
             return;
         }
         Runnable reportDamage = () -> {
@@ -121,7 +137,8 @@ public final class PeerHandler implements Connection.Listener {
         replica.getFiles()
                 .readStoredEntries(
                         position,
-                        FollowerLink.CHUNK_BYTES,
+                        granted.getBytes(),
+                        resizer,
                         entries -> {
                             if (!entries.isReadable()) {
                                 reportDamage.run();
@@ -130,8 +147,20 @@ public final class PeerHandler implements Connection.Listener {
                         },
                         error -> {
                             reportDamage.run();
-                            connection.close();
+                            granted.release();
+                            closeConnection();
                         });
+    }
+
+    private void releaseReservation() {
+        if (reservation != null) {
+            reservation.release();
+        }
+    }
+
+    private void closeConnection() {
+        connection.close();
+        onClose();
     }
 
     private void listSegments(PeerMessage.ListSegments request) {
@@ -160,6 +189,8 @@ public final class PeerHandler implements Connection.Listener {
     /** A session outlives its connection, harmlessly, until the next fence replaces it. */
     @Override
     public void onClose() {
+        releaseReservation();
+        account.updateUnsentBytes();
         List<FollowerSession> ended = List.copyOf(sessionsById.values());
         sessionsById.clear();
         ended.forEach(FollowerSession::handleDisconnect);

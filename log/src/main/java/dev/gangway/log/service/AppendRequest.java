@@ -79,7 +79,7 @@ record AppendRequest(Shard shard, LogRequest.Append request, ByteBuf payload, Re
     }
 
     @Override
-    public int getPayloadBytes() {
-        return payload.readableBytes();
+    public int getMemoryBytes() {
+        return WaitingRequests.REQUEST_BYTES + payload.readableBytes();
     }
 }

@@ -3,15 +3,16 @@ package dev.gangway.log.service;
 import dev.gangway.log.partition.BatchQuery;
 import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.partition.StoredBatch;
+import dev.gangway.log.partition.StoredBatchReader;
 import dev.gangway.log.replication.Leader;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A worker's changelog read. It waits while this node is being elected. */
 record ChangelogRequest(Shard shard, LogRequest.FetchChangelog request, Responder responder)
         implements WaitingRequests.Request {
-    private static final int MAX_RESPONSE_BYTES = 16 << 20;
 
     @Override
     public boolean tryComplete() {
@@ -27,37 +28,45 @@ record ChangelogRequest(Shard shard, LogRequest.FetchChangelog request, Responde
         if (store.getState().getJob().isDataLost()) {
             responder.sendDataLost(leader, request.shardId());
         } else {
-            readBatches(store);
+            responder
+                    .reads()
+                    .submitRead(
+                            leader,
+                            true,
+                            getMemoryBytes(),
+                            Math.max(0, request.maxBytes()),
+                            responder,
+                            read -> locateBatches(store, read));
         }
         return true;
     }
 
-    private void readBatches(ShardStore store) {
+    private void locateBatches(ShardStore store, WorkerReads.Read read) {
         int ordinal = store.getState().getPartitions().findOrdinal(request.topicId(), request.partition());
         long deletedThroughMs = store.getIndex().getLogStart().bounds().getMaxTimestampMs(ordinal);
         if (deletedThroughMs > request.afterTimestampMs()) {
-            responder.sendFailure(
-                    LogResponse.Code.OUT_OF_RANGE,
-                    "changelog partition=" + request.partition() + " is deleted through timestampMs=" + deletedThroughMs
-                            + ", above afterTimestampMs=" + request.afterTimestampMs());
+            read.finishOutOfRange("changelog partition=" + request.partition() + " is deleted through timestampMs="
+                    + deletedThroughMs + ", above afterTimestampMs=" + request.afterTimestampMs());
             return;
         }
         long endOffset = store.getIndex().getEndOffset(ordinal);
         BatchQuery query = new BatchQuery(
-                ordinal,
-                request.offset(),
-                request.afterTimestampMs(),
-                Long.MAX_VALUE,
-                Math.min(request.maxBytes(), MAX_RESPONSE_BYTES));
-        store.getReader().readBatches(query, result -> {
-            if (result == null) {
-                responder.sendReadFailure(request.shardId());
-                return;
+                ordinal, request.offset(), request.afterTimestampMs(), Long.MAX_VALUE, read.getReservedBytes());
+        store.getReader().locateBatches(query, batches -> {
+            if (batches == null || read.resize(StoredBatch.sumSizes(batches))) {
+                store.getReader().readData(batches, result -> finishRead(read, result, endOffset));
             }
-            StoredBatch lastBatch = result.lastBatch();
-            boolean complete = lastBatch == null || lastBatch.endOffset() == endOffset;
-            responder.sendResponse(new LogResponse.Changelog(request.requestId(), complete), List.of(result.data()));
         });
+    }
+
+    private void finishRead(WorkerReads.Read read, StoredBatchReader.@Nullable Result result, long endOffset) {
+        if (result == null) {
+            read.fail();
+            return;
+        }
+        StoredBatch lastBatch = result.lastBatch();
+        boolean complete = lastBatch == null || lastBatch.endOffset() == endOffset;
+        read.finish(new LogResponse.Changelog(request.requestId(), complete), List.of(result.data()));
     }
 
     @Override
@@ -66,7 +75,7 @@ record ChangelogRequest(Shard shard, LogRequest.FetchChangelog request, Responde
     }
 
     @Override
-    public int getPayloadBytes() {
-        return 0;
+    public int getMemoryBytes() {
+        return WaitingRequests.REQUEST_BYTES;
     }
 }

@@ -11,14 +11,15 @@ import dev.gangway.protocol.log.FetchStreams;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Connection;
+import dev.gangway.runtime.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one connection to the node's internal port: a worker's requests, or another log node's messages. */
 final class InboundConnection implements Connection.Listener {
-    /** A worker that does not read its responses gets no more data. */
-    static final long MAX_PENDING_BYTES = 128 << 20;
+    /** Far above two for each partition of a topic. The descriptions of many more would exceed a frame. */
+    private static final int MAX_POSITION_COUNT = 1 << 16;
 
     private final LocalNode node;
     private final Connection connection;
@@ -26,7 +27,8 @@ final class InboundConnection implements Connection.Listener {
     private final TrafficMeter traffic;
     private final PeerHandler peerHandler;
     private final NodeMetadataStore metadataStore;
-    private final FetchStreams streams = new FetchStreams();
+    private final FetchStreams streams;
+    private final WorkerReads reads;
     private LogRequest.@Nullable Hello hello;
     private @Nullable RelayedConnection relay;
 
@@ -35,7 +37,10 @@ final class InboundConnection implements Connection.Listener {
             Connection connection,
             ShardRegistry shards,
             NodeMetadataStore metadataStore,
-            TrafficMeter traffic) {
+            TrafficMeter traffic,
+            FetchStreams streams) {
+        this.streams = streams;
+        reads = new WorkerReads(node.getBudgets(), connection);
         this.traffic = traffic;
         this.metadataStore = metadataStore;
         this.node = node;
@@ -59,15 +64,14 @@ final class InboundConnection implements Connection.Listener {
             return;
         }
         LogRequest request = LogRequest.CODEC.decodeMessage(frame);
-        Responder responder = new Responder(node.getAllocator(), connection, request.requestId(), traffic, streams);
+        Responder responder =
+                new Responder(node.getAllocator(), connection, request.requestId(), traffic, streams, reads);
         if (request instanceof LogRequest.Hello firstMessage) {
             hello = firstMessage;
         } else if (request instanceof LogRequest.Relay relayRequest) {
             startRelay(relayRequest.targetId());
         } else if (request instanceof LogRequest.Append append) {
             handleAppend(append, frame, responder);
-        } else if (connection.getPendingBytes() > MAX_PENDING_BYTES) {
-            responder.sendRetry("the connection has more than " + MAX_PENDING_BYTES + " unsent bytes");
         } else if (request instanceof LogRequest.FetchInput fetch) {
             handleFetchInput(fetch, responder);
         } else if (request instanceof LogRequest.FetchChangelog fetch) {
@@ -90,7 +94,8 @@ final class InboundConnection implements Connection.Listener {
         if (address == null) {
             connection.close();
         } else {
-            relay = new RelayedConnection(node.getEnvironment().network(), connection, address);
+            relay = new RelayedConnection(
+                    node.getEnvironment().network(), node.getBudgets().getInput(), connection, address);
         }
     }
 
@@ -116,6 +121,10 @@ final class InboundConnection implements Connection.Listener {
     }
 
     private void handleFetchInput(LogRequest.FetchInput request, Responder responder) {
+        if (request.positions().size() > MAX_POSITION_COUNT) {
+            throw new MalformedFrameException(
+                    "positionCount=" + request.positions().size() + " exceeds " + MAX_POSITION_COUNT);
+        }
         Shard shard = findInputShard(request.shardId(), request.topologyVersion());
         Leader leader = shard == null ? null : shard.getServingLeader();
         if (shard == null
@@ -156,6 +165,7 @@ final class InboundConnection implements Connection.Listener {
     @Override
     public void onClose() {
         peerHandler.onClose();
+        reads.close();
         if (relay != null) {
             relay.onClose();
         }

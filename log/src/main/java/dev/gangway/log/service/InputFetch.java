@@ -68,7 +68,7 @@ final class InputFetch implements WaitingRequests.Request {
     }
 
     @Override
-    public int getPayloadBytes() {
-        return 0;
+    public int getMemoryBytes() {
+        return InputRequests.estimateRequestBytes(request);
     }
 }

@@ -14,6 +14,7 @@ import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.CoordinatorSession;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.control.TrafficMeter;
+import dev.gangway.protocol.log.FetchStreams;
 import dev.gangway.protocol.wire.VersionRange;
 import dev.gangway.runtime.Disk;
 import dev.gangway.runtime.Environment;
@@ -36,6 +37,7 @@ public final class LogService implements CoordinatorSession.Listener {
     private final CoordinatorClient coordinator;
     private final CoordinatorRequests coordinatorRequests;
     private final LocalPartitionService partitionService;
+    private final FetchStreams streams = new FetchStreams();
     private final ShardReports sentReports = new ShardReports();
     private final NodeMetadataStore metadataStore;
 
@@ -50,7 +52,7 @@ public final class LogService implements CoordinatorSession.Listener {
         this.config = config;
         this.disk = disk;
         metadataStore = new NodeMetadataStore(disk, this::applyDeferredAssignment);
-        node = new LocalNode(config.nodeId(), environment);
+        node = new LocalNode(config.nodeId(), environment, config.heapBytes());
         services = NodeServices.createServices(node, disk, config.diskLimitBytes());
         traffic = new TrafficMeter(TimeUnit.NANOSECONDS.toMillis(node.getNanoTime()));
         shards = new ShardRegistry(services, disk, config, this::handleShardChange);
@@ -70,7 +72,8 @@ public final class LogService implements CoordinatorSession.Listener {
                 .network()
                 .listen(
                         config.address(),
-                        connection -> new InboundConnection(node, connection, shards, metadataStore, traffic));
+                        connection -> new InboundConnection(
+                                node, connection, shards, metadataStore, traffic, streams.createView()));
         coordinator.start();
         MetadataExcerpt copy = metadataStore.getCopy();
         services.faults().start(copy == null ? null : copy.topology());

@@ -46,7 +46,10 @@ final class QueuedProduce implements WaitingRequests.Request {
     }
 
     @Override
-    public int getPayloadBytes() {
-        return batches.stream().mapToInt(batch -> batch.data().readableBytes()).sum();
+    public int getMemoryBytes() {
+        return WaitingRequests.REQUEST_BYTES
+                + batches.stream()
+                        .mapToInt(batch -> batch.data().readableBytes())
+                        .sum();
     }
 }

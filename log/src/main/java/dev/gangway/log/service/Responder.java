@@ -13,7 +13,12 @@ import java.util.List;
 
 /** Sends the one response to a worker's request. */
 record Responder(
-        ByteBufAllocator allocator, Connection connection, long requestId, TrafficMeter traffic, FetchStreams streams) {
+        ByteBufAllocator allocator,
+        Connection connection,
+        long requestId,
+        TrafficMeter traffic,
+        FetchStreams streams,
+        WorkerReads reads) {
     void sendResponse(LogResponse response) {
         connection.sendFrame(LogResponse.CODEC.encodeMessage(allocator, response));
     }

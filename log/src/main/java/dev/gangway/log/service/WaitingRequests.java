@@ -1,18 +1,20 @@
 package dev.gangway.log.service;
 
+import dev.gangway.log.memory.ByteBudget;
 import dev.gangway.log.replication.LocalNode;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
 /** Workers' requests that wait for one shard's election, fence or clock. They are tried again in arrival order. */
 final class WaitingRequests {
+    /** The heap of a waiting request without its positions and payload. */
+    static final int REQUEST_BYTES = 512;
+
     private static final long TIMEOUT_MS = 900;
-    private static final int MAX_REQUEST_COUNT = 20_000;
-    private static final long MAX_PAYLOAD_BYTES = 64 << 20;
 
     private final LocalNode node;
+    private final ByteBudget.Account account;
     private Deque<Waiter> waiters = new ArrayDeque<>();
-    private long payloadBytes;
 
     /** Exactly one call ends a request: a successful {@code tryComplete}, or {@code reject}. */
     interface Request {
@@ -21,24 +23,25 @@ final class WaitingRequests {
 
         void rejectRequest();
 
-        int getPayloadBytes();
+        int getMemoryBytes();
     }
 
-    private record Waiter(Request request, int payloadBytes, long sinceNs) {}
+    private record Waiter(Request request, ByteBudget.Reservation reservation, long sinceNs) {}
 
     WaitingRequests(LocalNode node) {
         this.node = node;
+        account = node.getBudgets().getRequests().openAccount();
     }
 
     void submitRequest(Request request) {
         if (request.tryComplete()) {
             return;
         }
-        if (waiters.size() >= MAX_REQUEST_COUNT || payloadBytes >= MAX_PAYLOAD_BYTES) {
+        ByteBudget.Reservation reservation = account.tryReserveBytes(request.getMemoryBytes());
+        if (reservation == null) {
             request.rejectRequest();
         } else {
-            waiters.add(new Waiter(request, request.getPayloadBytes(), node.getNanoTime()));
-            payloadBytes += request.getPayloadBytes();
+            waiters.add(new Waiter(request, reservation, node.getNanoTime()));
         }
     }
 
@@ -50,7 +53,7 @@ final class WaitingRequests {
         waiters = new ArrayDeque<>();
         for (Waiter waiter : candidates) {
             if (waiter.request.tryComplete()) {
-                payloadBytes -= waiter.payloadBytes;
+                waiter.reservation.release();
             } else {
                 waiters.add(waiter);
             }
@@ -75,7 +78,7 @@ final class WaitingRequests {
 
     private void rejectOldest() {
         Waiter waiter = waiters.removeFirst();
-        payloadBytes -= waiter.payloadBytes;
+        waiter.reservation.release();
         waiter.request.rejectRequest();
     }
 }

@@ -364,6 +364,17 @@ public final class ShardFiles {
             Consumer<ByteBuf> onData,
             Consumer<IOException> onError) {
 
+        readEntries(base, position, limit, maxBytes, ReadResizer.UNLIMITED, onData, onError);
+    }
+
+    void readEntries(
+            long base,
+            long position,
+            long limit,
+            int maxBytes,
+            ReadResizer resizer,
+            Consumer<ByteBuf> onData,
+            Consumer<IOException> onError) {
         Consumer<ByteBuf> validate = data -> {
             int validBytes = Entries.measureValidPrefix(data, position);
             int firstSize = Entries.peekPosition(data) == position ? data.getInt(data.readerIndex()) : 0;
@@ -371,7 +382,10 @@ public final class ShardFiles {
                     && firstSize != maxBytes
                     && firstSize <= Math.min(Entries.MAX_BYTES, limit - position)) {
                 data.release();
-                readEntries(base, position, limit, firstSize, onData, onError);
+                Runnable readFirstEntry = () -> readEntries(base, position, limit, firstSize, resizer, onData, onError);
+                if (resizer.resize(firstSize, readFirstEntry)) {
+                    readFirstEntry.run();
+                }
             } else {
                 onData.accept(data.slice(data.readerIndex(), validBytes));
             }
@@ -381,9 +395,16 @@ public final class ShardFiles {
 
     /** Like {@link #readEntries}, from whichever file covers {@code position}. The entries may be uncommitted. */
     public void readStoredEntries(
-            long position, int maxBytes, Consumer<ByteBuf> onData, Consumer<IOException> onError) {
+            long position, int maxBytes, ReadResizer resizer, Consumer<ByteBuf> onData, Consumer<IOException> onError) {
         Map.Entry<Long, Long> segment = sizeByBase.floorEntry(position);
-        readEntries(segment == null ? position : segment.getKey(), position, Long.MAX_VALUE, maxBytes, onData, onError);
+        readEntries(
+                segment == null ? position : segment.getKey(),
+                position,
+                Long.MAX_VALUE,
+                maxBytes,
+                resizer,
+                onData,
+                onError);
     }
 
     /** Reads {@code maxBytes}, or fewer at the end of the file. A file that was deleted or shortened is no error. */

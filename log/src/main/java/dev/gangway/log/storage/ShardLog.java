@@ -169,6 +169,10 @@ public final class ShardLog {
      * is empty if no intact entry starts at {@code position}.
      */
     public void readEntries(long position, int maxBytes, Consumer<ByteBuf> callback) {
+        readEntries(position, maxBytes, ReadResizer.UNLIMITED, callback);
+    }
+
+    public void readEntries(long position, int maxBytes, ReadResizer resizer, Consumer<ByteBuf> callback) {
         if (closed || !containsPosition(position)) {
             callback.accept(Unpooled.EMPTY_BUFFER);
         } else if (cache.containsPosition(position)) {
@@ -186,6 +190,7 @@ public final class ShardLog {
                     position,
                     limit,
                     maxBytes,
+                    resizer,
                     complete,
                     error -> complete.accept(Unpooled.EMPTY_BUFFER));
         }

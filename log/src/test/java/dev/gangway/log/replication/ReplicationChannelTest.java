@@ -2,6 +2,7 @@ package dev.gangway.log.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.log.storage.EntryType;
 import dev.gangway.log.storage.ShardFiles;
 import dev.gangway.log.storage.TermHistory;
 import dev.gangway.protocol.cluster.LogNodeInfo;
@@ -18,18 +19,24 @@ import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The leaders of one node replicate to a scripted follower, which has the only other replica of each shard. */
 class ReplicationChannelTest {
     private static final Address FOLLOWER_ADDRESS = new Address("follower", 1);
+    private static final long HEAP_BYTES = 16 << 20;
     private static final LogSummary EMPTY_LOG = new LogSummary(0, 0, 0, 0, TermHistory.EMPTY, false, false);
 
     private final Simulator simulator = new Simulator(1);
     private final SimulatedProcess process = simulator.addHost("leader").start();
-    private final LocalNode node = new LocalNode("leader", process.createEnvironment());
+    private final LocalNode node = new LocalNode("leader", process.createEnvironment(), HEAP_BYTES);
     private final Environment follower = simulator.addHost("follower").start().createEnvironment();
     private final List<Replica> replicas = new ArrayList<>();
     private final List<AcceptedConnection> connections = new ArrayList<>();
@@ -38,6 +45,8 @@ class ReplicationChannelTest {
     private final class AcceptedConnection implements Connection.Listener {
         final Connection connection;
         final List<PeerMessage> messages = new ArrayList<>();
+        final Map<Long, Long> receivedPositionsBySessionId = new TreeMap<>();
+        long entryBytes;
         boolean hasHello;
         boolean closed;
 
@@ -51,6 +60,10 @@ class ReplicationChannelTest {
             if (hasHello) {
                 PeerMessage message = PeerMessage.CODEC.decodeMessage(frame);
                 messages.add(message);
+                if (message instanceof PeerMessage.Replicate replicate && frame.isReadable()) {
+                    entryBytes += frame.readableBytes();
+                    receivedPositionsBySessionId.merge(replicate.sessionId(), (long) frame.readableBytes(), Long::sum);
+                }
                 if (message instanceof PeerMessage.KeepAlive && answersKeepAlives) {
                     sendMessage(message);
                 }
@@ -224,5 +237,53 @@ class ReplicationChannelTest {
         closeLeader(second);
 
         assertThat(accepted.closed).isTrue();
+    }
+
+    /** The follower promises an empty log for each shard. */
+    private void promiseSessions(AcceptedConnection accepted) {
+        runOnFollower(() -> replicas.forEach(replica -> accepted.sendMessage(new PeerMessage.Promise(
+                accepted.listSessionIds(replica.getShard().id()).get(0), 1, true, EMPTY_LOG))));
+    }
+
+    private void acknowledgeReceivedEntries(AcceptedConnection accepted) {
+        runOnFollower(() -> accepted.receivedPositionsBySessionId.forEach(
+                (sessionId, position) -> accepted.sendMessage(new PeerMessage.Ack(sessionId, position))));
+    }
+
+    /** The entries are read from the disk if {@code reconnects}, and otherwise from the cache. */
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, true", "3, true"})
+    void followerThatSyncsNothingGetsBoundedEntriesOfManyShardsAndThenCatchesUp(long seed, boolean reconnects) {
+        Random random = new Random(seed);
+        int maxEntryBytes = 200_000;
+        for (int shardId = 1; shardId <= 40; shardId++) {
+            startLeader(shardId, TopicKind.INPUT).getStore().getLog().setCacheLimitBytes(reconnects ? 0 : 1 << 20);
+        }
+        promiseSessions(connections.get(0));
+        acknowledgeReceivedEntries(connections.get(0));
+        for (int round = 0; round < 3; round++) {
+            runOnLeader(() -> replicas.forEach(replica -> {
+                int bodyBytes = random.nextInt(maxEntryBytes);
+                Leader leader = replica.getLeader();
+                leader.appendEntry(
+                        leader.allocateEntry(EntryType.CLOCK, bodyBytes).writeZero(bodyBytes));
+            }));
+        }
+        if (reconnects) {
+            runOnFollower(connections.get(0).connection::close);
+            promiseSessions(connections.get(1));
+        }
+        AcceptedConnection accepted = connections.get(connections.size() - 1);
+
+        long acknowledgedBytes = 0;
+        for (int round = 0; round < 50 && accepted.entryBytes > acknowledgedBytes; round++) {
+            assertThat(accepted.entryBytes - acknowledgedBytes).isLessThan(HEAP_BYTES / 4);
+            acknowledgedBytes = accepted.entryBytes;
+            acknowledgeReceivedEntries(accepted);
+        }
+
+        assertThat(replicas)
+                .allSatisfy(replica -> assertThat(replica.getLeader().getCommitPosition())
+                        .isEqualTo(replica.getStore().getLog().getEndPosition()));
     }
 }

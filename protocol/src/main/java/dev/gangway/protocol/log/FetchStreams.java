@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where the last response of each <em>stream</em> of one connection has ended. A reader has several fetches of a stream in flight,
@@ -15,14 +16,43 @@ import java.util.Map;
 public final class FetchStreams {
     public static final long NO_STREAM = 0;
 
-    private static final int MAX_STREAM_COUNT = 4_096;
+    /** The heap of one {@link InputPosition} in a list. */
+    public static final int POSITION_BYTES = 40;
 
-    /** The least recently used first. */
-    private final Map<Long, List<InputPosition>> endsByStreamId = new LinkedHashMap<>(16, 0.75f, true);
+    static final long MAX_TABLE_BYTES = 16 << 20;
+    private static final int STREAM_BYTES = 128;
+
+    private final Table table;
+    private final long connectionIndex;
+
+    private record Key(long connectionIndex, long streamId) {}
+
+    /** The streams of all connections that share one limit. Those that have ended stay until they are the oldest. */
+    private static final class Table {
+        /** The least recently used first. */
+        final Map<Key, List<InputPosition>> endsByKey = new LinkedHashMap<>(16, 0.75f, true);
+
+        long byteCount;
+        long connectionCount;
+    }
+
+    public FetchStreams() {
+        this(new Table());
+    }
+
+    private FetchStreams(Table table) {
+        this.table = table;
+        connectionIndex = table.connectionCount++;
+    }
+
+    /** The streams of another connection, within the memory limit of this one. */
+    public FetchStreams createView() {
+        return new FetchStreams(table);
+    }
 
     /** Returns {@code fetch} without the input that its stream has already returned. */
     public FetchInput continueStream(FetchInput fetch) {
-        List<InputPosition> ends = endsByStreamId.get(fetch.streamId());
+        List<InputPosition> ends = table.endsByKey.get(new Key(connectionIndex, fetch.streamId()));
         if (ends == null || ends.size() != fetch.positions().size()) {
             return fetch;
         }
@@ -39,11 +69,18 @@ public final class FetchStreams {
     }
 
     public void recordEnds(long streamId, List<InputPosition> ends) {
-        if (streamId != NO_STREAM) {
-            endsByStreamId.put(streamId, ends);
+        if (streamId == NO_STREAM) {
+            return;
         }
-        if (endsByStreamId.size() > MAX_STREAM_COUNT) {
-            endsByStreamId.remove(endsByStreamId.keySet().iterator().next());
+        table.byteCount +=
+                estimateBytes(ends) - estimateBytes(table.endsByKey.put(new Key(connectionIndex, streamId), ends));
+        while (table.byteCount > MAX_TABLE_BYTES) {
+            table.byteCount -= estimateBytes(
+                    table.endsByKey.remove(table.endsByKey.keySet().iterator().next()));
         }
+    }
+
+    private static long estimateBytes(@Nullable List<InputPosition> ends) {
+        return ends == null ? 0 : STREAM_BYTES + (long) POSITION_BYTES * ends.size();
     }
 }

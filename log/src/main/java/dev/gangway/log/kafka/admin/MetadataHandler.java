@@ -5,7 +5,7 @@ import dev.gangway.log.kafka.topology.ClusterViewCache;
 import dev.gangway.log.kafka.topology.FailoverWait;
 import dev.gangway.log.kafka.wire.AuthorizedOperations;
 import dev.gangway.log.kafka.wire.KafkaRequest;
-import dev.gangway.log.kafka.wire.ResponseBudget;
+import dev.gangway.log.memory.ResponseBudget;
 import dev.gangway.log.node.PartitionService;
 import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.cluster.ShardInfo;
@@ -46,16 +46,16 @@ public final class MetadataHandler {
     /** A response with more partitions waits for the {@link ResponseBudget}. Smaller ones must not, since failovers need them. */
     private static final int MAX_UNBUDGETED_PARTITION_COUNT = 4096;
 
+    private static final int LARGE_RESPONSE_BYTES = 1 << 20;
+
     private final PartitionService service;
     private final ClusterViewCache views;
     private final EventLoop loop;
-    private final ResponseBudget budget;
 
-    public MetadataHandler(PartitionService service, ClusterViewCache views, EventLoop loop, ResponseBudget budget) {
+    public MetadataHandler(PartitionService service, ClusterViewCache views, EventLoop loop) {
         this.service = service;
         this.views = views;
         this.loop = loop;
-        this.budget = budget;
     }
 
     /** A prompt answer would name the failed leader, and the client would back off or keep that until its next send. */
@@ -101,7 +101,7 @@ public final class MetadataHandler {
                         .anyMatch(topic -> topic != null && service.isFailingOver(topic.id()));
     }
 
-    /** The budget counts a response once it is sent, so the reservation is empty. The view may change during the wait. */
+    /** The budget counts a response once it is sent, so the reservation is an estimate. The view may change during the wait. */
     private void sendMetadata(KafkaRequest<MetadataRequestData> request) {
         MetadataResponseData response = createResponse(request, views.getView());
         if (response.topics().stream()
@@ -110,7 +110,10 @@ public final class MetadataHandler {
                 <= MAX_UNBUDGETED_PARTITION_COUNT) {
             sendWithRedirects(request, response);
         } else {
-            budget.reserveBytes(0, byteCount -> sendWithRedirects(request, createResponse(request, views.getView())));
+            request.getResponseAccount().reserveBytes(LARGE_RESPONSE_BYTES, LARGE_RESPONSE_BYTES, reservation -> {
+                sendWithRedirects(request, createResponse(request, views.getView()));
+                reservation.release();
+            });
         }
     }
 

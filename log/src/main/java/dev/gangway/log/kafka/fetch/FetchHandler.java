@@ -2,7 +2,6 @@ package dev.gangway.log.kafka.fetch;
 
 import dev.gangway.log.kafka.topology.ClusterViewCache;
 import dev.gangway.log.kafka.wire.KafkaRequest;
-import dev.gangway.log.kafka.wire.ResponseBudget;
 import dev.gangway.log.node.PartitionService;
 import dev.gangway.runtime.EventLoop;
 import java.util.LinkedHashSet;
@@ -18,21 +17,19 @@ public final class FetchHandler {
     private final PartitionService service;
     private final ClusterViewCache views;
     private final EventLoop loop;
-    private final ResponseBudget budget;
     private final BacklogPacer pacer;
     private final Set<PendingFetch> pendingFetches = new LinkedHashSet<>();
     private final Set<Integer> changedShardIds = new LinkedHashSet<>();
 
-    public FetchHandler(PartitionService service, ClusterViewCache views, EventLoop loop, ResponseBudget budget) {
+    public FetchHandler(PartitionService service, ClusterViewCache views, EventLoop loop) {
         this.service = service;
         this.views = views;
         this.loop = loop;
-        this.budget = budget;
         pacer = new BacklogPacer(loop, service::getAppendBytesPerSecond);
     }
 
     public void handleFetch(KafkaRequest<FetchRequestData> request) {
-        PendingFetch fetch = new PendingFetch(request, service, views, budget, pacer, loop, pendingFetches::remove);
+        PendingFetch fetch = new PendingFetch(request, service, views, pacer, loop, pendingFetches::remove);
         pendingFetches.add(fetch);
         long waitMs = request.getBody().minBytes() <= 0
                 ? 0

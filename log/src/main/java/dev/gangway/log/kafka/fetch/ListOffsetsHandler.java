@@ -4,7 +4,6 @@ import dev.gangway.log.kafka.topology.ClusterViewCache;
 import dev.gangway.log.kafka.wire.Countdown;
 import dev.gangway.log.kafka.wire.ErrorCodes;
 import dev.gangway.log.kafka.wire.KafkaRequest;
-import dev.gangway.log.kafka.wire.ResponseBudget;
 import dev.gangway.log.node.PartitionService;
 import dev.gangway.log.node.PartitionService.OffsetRange;
 import dev.gangway.log.node.PartitionService.Status;
@@ -31,19 +30,17 @@ public final class ListOffsetsHandler {
     private final PartitionService service;
     private final ClusterViewCache views;
     private final EventLoop loop;
-    private final ResponseBudget budget;
 
-    public ListOffsetsHandler(PartitionService service, ClusterViewCache views, EventLoop loop, ResponseBudget budget) {
+    public ListOffsetsHandler(PartitionService service, ClusterViewCache views, EventLoop loop) {
         this.service = service;
         this.views = views;
         this.loop = loop;
-        this.budget = budget;
     }
 
     public void handleListOffsets(KafkaRequest<ListOffsetsRequestData> request) {
         ListOffsetsResponseData response = new ListOffsetsResponseData();
         Countdown countdown = new Countdown(() -> request.sendResponse(response));
-        SearchQueue searches = new SearchQueue(budget, loop);
+        SearchQueue searches = new SearchQueue(request.getResponseAccount(), loop);
         Map<Integer, List<Consumer<Boolean>>> lookupsByShardId = new TreeMap<>();
         for (ListOffsetsTopic requestedTopic : request.getBody().topics()) {
             ListOffsetsTopicResponse topicResponse = new ListOffsetsTopicResponse().setName(requestedTopic.name());

@@ -7,7 +7,8 @@ import dev.gangway.log.kafka.topology.ClusterViewCache;
 import dev.gangway.log.kafka.wire.BufferRecords;
 import dev.gangway.log.kafka.wire.ErrorCodes;
 import dev.gangway.log.kafka.wire.KafkaRequest;
-import dev.gangway.log.kafka.wire.ResponseBudget;
+import dev.gangway.log.memory.ByteBudget;
+import dev.gangway.log.memory.ResponseBudget;
 import dev.gangway.log.node.PartitionService;
 import dev.gangway.log.node.PartitionService.OffsetRange;
 import dev.gangway.log.node.PartitionService.ReadResult;
@@ -58,7 +59,6 @@ final class PendingFetch {
     private final PartitionService service;
     private final ClusterViewCache views;
     private final ClusterView view;
-    private final ResponseBudget budget;
     private final BacklogPacer pacer;
     private final EventLoop loop;
     private final Consumer<PendingFetch> answerListener;
@@ -71,6 +71,7 @@ final class PendingFetch {
 
     private final int maxResponseBytes;
     private EventLoop.@Nullable Timer timer;
+    private ByteBudget.@Nullable Reservation reservation;
     private State state = State.WAITING;
     private boolean answerDue;
     private boolean changedWhileReading;
@@ -93,7 +94,6 @@ final class PendingFetch {
             KafkaRequest<FetchRequestData> request,
             PartitionService service,
             ClusterViewCache views,
-            ResponseBudget budget,
             BacklogPacer pacer,
             EventLoop loop,
             Consumer<PendingFetch> answerListener) {
@@ -101,7 +101,6 @@ final class PendingFetch {
         this.service = service;
         this.views = views;
         view = views.getView();
-        this.budget = budget;
         this.pacer = pacer;
         this.loop = loop;
         this.answerListener = answerListener;
@@ -214,10 +213,15 @@ final class PendingFetch {
         queue.addAll(readable);
     }
 
+    /** The last read returns a whole batch however little remains, so the reservation has one batch more. */
     private void reserveBytes() {
-        budget.reserveBytes(Math.min(maxResponseBytes, TARGET_RESPONSE_BYTES), byteCount -> {
-            reservedBytes = byteCount;
-            bytesPerRead = Math.max(MIN_READ_BYTES, byteCount / (unreadPartitions.size() + backlogPartitions.size()));
+        int batchBytes = BatchValidator.MAX_BATCH_BYTES;
+        int maxBytes = batchBytes + Math.min(maxResponseBytes, TARGET_RESPONSE_BYTES);
+        request.getResponseAccount().reserveBytes(batchBytes, maxBytes, granted -> {
+            reservation = granted;
+            reservedBytes = granted.getBytes() - batchBytes;
+            bytesPerRead =
+                    Math.max(MIN_READ_BYTES, reservedBytes / (unreadPartitions.size() + backlogPartitions.size()));
             startReads();
         });
     }
@@ -295,7 +299,9 @@ final class PendingFetch {
     }
 
     private void finishRound() {
-        budget.releaseBytes(reservedBytes);
+        if (reservation != null) {
+            reservation.release();
+        }
         reservedBytes = 0;
         if (paced) {
             pacer.finishRead(backlogBytes);

@@ -1,7 +1,7 @@
 package dev.gangway.log.kafka.fetch;
 
 import dev.gangway.log.kafka.produce.BatchValidator;
-import dev.gangway.log.kafka.wire.ResponseBudget;
+import dev.gangway.log.memory.ResponseBudget;
 import dev.gangway.runtime.EventLoop;
 import java.util.ArrayDeque;
 
@@ -16,13 +16,13 @@ final class SearchQueue {
         void startSearch(Runnable onComplete);
     }
 
-    private final ResponseBudget budget;
+    private final ResponseBudget.Account account;
     private final EventLoop loop;
     private final ArrayDeque<Search> waitingSearches = new ArrayDeque<>();
     private int runningCount;
 
-    SearchQueue(ResponseBudget budget, EventLoop loop) {
-        this.budget = budget;
+    SearchQueue(ResponseBudget.Account account, EventLoop loop) {
+        this.account = account;
         this.loop = loop;
     }
 
@@ -38,10 +38,11 @@ final class SearchQueue {
         runningCount++;
         Search search = waitingSearches.remove();
         // A search may complete inside the call, so the next one starts in a task of its own.
-        budget.reserveBytes(
+        account.reserveBytes(
                 BatchValidator.MAX_BATCH_BYTES,
-                byteCount -> search.startSearch(() -> loop.executeTask(() -> {
-                    budget.releaseBytes(byteCount);
+                BatchValidator.MAX_BATCH_BYTES,
+                reservation -> search.startSearch(() -> loop.executeTask(() -> {
+                    reservation.release();
                     runningCount--;
                     startNextSearch();
                 })));

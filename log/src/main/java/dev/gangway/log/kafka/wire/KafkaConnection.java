@@ -2,6 +2,7 @@ package dev.gangway.log.kafka.wire;
 
 import dev.gangway.log.fault.ClientQueue;
 import dev.gangway.log.kafka.topology.ClientView;
+import dev.gangway.log.memory.ResponseBudget;
 import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.ConnectionBudget;
 import dev.gangway.runtime.Environment;
@@ -47,7 +48,7 @@ final class KafkaConnection implements Connection.Listener {
     private final ApiTable apis;
     private final ChangeSender changeSender;
     private final ConnectionBudget.Account requestAccount;
-    private final ResponseBudget responses;
+    private final ResponseBudget.Account responseAccount;
     private final Supplier<Runnable> blockListener;
     private final ClientQueue clientQueue;
     private final CloseListener closeListener;
@@ -83,7 +84,7 @@ final class KafkaConnection implements Connection.Listener {
         this.connection = connection;
         this.environment = environment;
         this.apis = apis;
-        this.responses = responses;
+        responseAccount = responses.openAccount(this::getUnsentBytes, this::abortConnection);
         this.blockListener = blockListener;
         this.clientQueue = clientQueue;
         this.closeListener = closeListener;
@@ -149,7 +150,11 @@ final class KafkaConnection implements Connection.Listener {
         return clientQueue;
     }
 
-    long getUnsentBytes() {
+    ResponseBudget.Account getResponseAccount() {
+        return responseAccount;
+    }
+
+    private long getUnsentBytes() {
         return closed ? 0 : connection.getPendingBytes();
     }
 
@@ -176,7 +181,7 @@ final class KafkaConnection implements Connection.Listener {
         reportRequestLimit();
         // The log has copied the batches of a running produce request, and bounds them itself.
         requestAccount.setBufferedBytes(waitingBytes + (isProducing() ? 0 : runningBytes));
-        responses.updateUnsentBytes(this);
+        responseAccount.updateUnsentBytes();
         if (!closed) {
             connection.setReadEnabled(canRead());
         } else if (waitingFrames.isEmpty() && !closeReported) {

@@ -2,6 +2,7 @@ package dev.gangway.log.kafka.wire;
 
 import dev.gangway.log.fault.ClientQueue;
 import dev.gangway.log.kafka.topology.ClientView;
+import dev.gangway.log.memory.ResponseBudget;
 import dev.gangway.runtime.Permissions;
 import dev.gangway.runtime.Role;
 import io.netty.buffer.ByteBuf;
@@ -80,6 +81,10 @@ public final class KafkaRequest<T extends ApiMessage> {
 
     public ClientView getClientView() {
         return connection.getClientView();
+    }
+
+    public ResponseBudget.Account getResponseAccount() {
+        return connection.getResponseAccount();
     }
 
     public boolean expectsResponse() {

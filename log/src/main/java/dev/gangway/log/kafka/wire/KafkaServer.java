@@ -1,5 +1,6 @@
 package dev.gangway.log.kafka.wire;
 
+import dev.gangway.log.memory.ResponseBudget;
 import dev.gangway.log.node.PartitionService;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Connection;
@@ -16,6 +17,9 @@ public final class KafkaServer {
     private static final Logger LOG = LoggerFactory.getLogger(KafkaServer.class);
     private static final int MAX_CONNECTIONS = 4096;
     private static final long MAX_WAITING_REQUEST_BYTES = 64 << 20;
+    private static final long MAX_RESPONSE_BYTES = 128 << 20;
+    private static final int RESPONSE_SHARE_COUNT = 16;
+    private static final long STALL_TIMEOUT_MS = 1_000;
 
     private final Environment environment;
     private final ApiTable apis;
@@ -24,11 +28,11 @@ public final class KafkaServer {
     private final ConnectionBudget requests = new ConnectionBudget(MAX_WAITING_REQUEST_BYTES);
     private final Map<Long, KafkaConnection> connectionsById = new LinkedHashMap<>();
 
-    public KafkaServer(Environment environment, ApiTable apis, PartitionService service, ResponseBudget responses) {
+    public KafkaServer(Environment environment, ApiTable apis, PartitionService service) {
         this.environment = environment;
         this.apis = apis;
         this.service = service;
-        this.responses = responses;
+        responses = new ResponseBudget(environment.loop(), MAX_RESPONSE_BYTES, RESPONSE_SHARE_COUNT, STALL_TIMEOUT_MS);
     }
 
     public void startListener(Address address) {

@@ -1,2 +1,2 @@
-/** Kafka connections: framing, API versions, error codes and the memory budget of responses. */
+/** Kafka connections: framing, API versions and error codes. */
 package dev.gangway.log.kafka.wire;

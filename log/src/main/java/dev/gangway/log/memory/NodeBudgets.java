@@ -1,0 +1,77 @@
+package dev.gangway.log.memory;
+
+import dev.gangway.runtime.EventLoop;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * The memory that a log node uses for workers and other log nodes, in fractions of its heap size. Each kind of work has a
+ * budget of its own, so a restore or a follower's backlog delays no input.
+ */
+public final class NodeBudgets {
+    /** Below a worker's own timeout of 3 s, after which the waiting ones would lose their turns. */
+    private static final long STALL_TIMEOUT_MS = 2_000;
+
+    private final EventLoop loop;
+    private final long heapBytes;
+    private final ResponseBudget input;
+    private final ResponseBudget changelogs;
+    private final ResponseBudget repairs;
+    private final ByteBudget requests;
+    private final Map<String, PeerBudgets> budgetsByPeerId = new LinkedHashMap<>();
+
+    private int peerCount = 1;
+
+    /**
+     * The entries on their way between this node and one other, until the receiver has synced them. Each shard is an
+     * account. The peers divide one total, so the sum over a follower's leaders is bounded too.
+     *
+     * @param live entries from the cache
+     * @param backlog entries from the disk, and those that a new leader copies
+     */
+    public record PeerBudgets(ByteBudget live, ByteBudget backlog) {}
+
+    public NodeBudgets(EventLoop loop, long heapBytes) {
+        this.loop = loop;
+        this.heapBytes = heapBytes;
+        input = new ResponseBudget(loop, heapBytes / 8, 4, STALL_TIMEOUT_MS);
+        changelogs = new ResponseBudget(loop, heapBytes / 8, 8, STALL_TIMEOUT_MS);
+        repairs = new ResponseBudget(loop, heapBytes / 32, 8, STALL_TIMEOUT_MS);
+        requests = new ByteBudget(loop, heapBytes / 8, 1);
+    }
+
+    /** For the workers' reads of input and output topics, and for relayed ones. */
+    public ResponseBudget getInput() {
+        return input;
+    }
+
+    public ResponseBudget getChangelogs() {
+        return changelogs;
+    }
+
+    /** For the entries that other replicas request. */
+    public ResponseBudget getRepairs() {
+        return repairs;
+    }
+
+    /** For the requests that wait in a queue. One that does not fit gets a retriable error. */
+    public ByteBudget getRequests() {
+        return requests;
+    }
+
+    public PeerBudgets getPeerBudgets(String peerId) {
+        return budgetsByPeerId.computeIfAbsent(
+                peerId, id -> applyLimits(new PeerBudgets(new ByteBudget(loop, 0, 1), new ByteBudget(loop, 0, 1))));
+    }
+
+    public void setLogNodeCount(int nodeCount) {
+        peerCount = Math.max(1, nodeCount - 1);
+        budgetsByPeerId.values().forEach(this::applyLimits);
+    }
+
+    private PeerBudgets applyLimits(PeerBudgets budgets) {
+        budgets.live.setLimitBytes(heapBytes / 8 / peerCount);
+        budgets.backlog.setLimitBytes(heapBytes / 16 / peerCount);
+        return budgets;
+    }
+}
