@@ -260,7 +260,10 @@ class ReadBudgetTest {
     }
 
     private WorkerConnection requestChangelog(int partition, int requestCount, boolean readsResponses) {
-        WorkerConnection worker = connectWorker();
+        return requestChangelog(connectWorker(), partition, requestCount, readsResponses);
+    }
+
+    private static WorkerConnection requestChangelog(WorkerConnection worker, int partition, int requestCount, boolean readsResponses) {
         worker.setReadEnabled(readsResponses);
         for (int requestId = 0; requestId < requestCount; requestId++) {
             worker.sendRequest(new LogRequest.FetchChangelog(
@@ -342,6 +345,21 @@ class ReadBudgetTest {
         paused.forEach(worker -> worker.setReadEnabled(true));
         cluster.runForMs(100);
         assertThat(paused).anyMatch(WorkerConnection::isClosed);
+    }
+
+    @Test
+    void relayClosesInsteadOfQueueingForAWorkerThatReadsNothing() {
+        startChangelog(100_000);
+        WorkerConnection worker = connectWorker();
+        worker.sendRequest(new LogRequest.Relay(NODE_ID));
+        requestChangelog(worker, 0, 30, false);
+        cluster.runForMs(1_000);
+
+        worker.setReadEnabled(true);
+        cluster.runForMs(100);
+
+        assertThat(worker.isClosed()).isTrue();
+        assertThat(worker.getReceivedBytes()).isLessThan(BUDGET_BYTES);
     }
 
     @Test

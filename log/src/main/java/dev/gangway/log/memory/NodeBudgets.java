@@ -17,6 +17,7 @@ public final class NodeBudgets {
     private final ResponseBudget input;
     private final ResponseBudget changelogs;
     private final ResponseBudget repairs;
+    private final ByteBudget segmentCopies;
     private final ByteBudget requests;
     private final Map<String, PeerBudgets> budgetsByPeerId = new LinkedHashMap<>();
 
@@ -27,9 +28,10 @@ public final class NodeBudgets {
      * account. The peers divide one total, so the sum over a follower's leaders is bounded too.
      *
      * @param live entries from the cache
-     * @param backlog entries from the disk, and those that a new leader copies
+     * @param backlog entries from the disk
+     * @param adoptions entries that this node copies as a new leader
      */
-    public record PeerBudgets(ByteBudget live, ByteBudget backlog) {}
+    public record PeerBudgets(ByteBudget live, ByteBudget backlog, ByteBudget adoptions) {}
 
     public NodeBudgets(EventLoop loop, long heapBytes) {
         this.loop = loop;
@@ -37,6 +39,7 @@ public final class NodeBudgets {
         input = new ResponseBudget(loop, heapBytes / 8, 4, STALL_TIMEOUT_MS);
         changelogs = new ResponseBudget(loop, heapBytes / 8, 8, STALL_TIMEOUT_MS);
         repairs = new ResponseBudget(loop, heapBytes / 32, 8, STALL_TIMEOUT_MS);
+        segmentCopies = new ByteBudget(loop, heapBytes / 32, 1);
         requests = new ByteBudget(loop, heapBytes / 8, 1);
     }
 
@@ -54,6 +57,11 @@ public final class NodeBudgets {
         return repairs;
     }
 
+    /** For the entries that this node's repairs have requested and not yet written. */
+    public ByteBudget getSegmentCopies() {
+        return segmentCopies;
+    }
+
     /** For the requests that wait in a queue. One that does not fit gets a retriable error. */
     public ByteBudget getRequests() {
         return requests;
@@ -61,7 +69,7 @@ public final class NodeBudgets {
 
     public PeerBudgets getPeerBudgets(String peerId) {
         return budgetsByPeerId.computeIfAbsent(
-                peerId, id -> applyLimits(new PeerBudgets(new ByteBudget(loop, 0, 1), new ByteBudget(loop, 0, 1))));
+                peerId, id -> applyLimits(new PeerBudgets(new ByteBudget(loop, 0, 1), new ByteBudget(loop, 0, 1), new ByteBudget(loop, 0, 1))));
     }
 
     public void setLogNodeCount(int nodeCount) {
@@ -72,6 +80,7 @@ public final class NodeBudgets {
     private PeerBudgets applyLimits(PeerBudgets budgets) {
         budgets.live.setLimitBytes(heapBytes / 8 / peerCount);
         budgets.backlog.setLimitBytes(heapBytes / 16 / peerCount);
+        budgets.adoptions.setLimitBytes(heapBytes / 16 / peerCount);
         return budgets;
     }
 }

@@ -1,5 +1,7 @@
 package dev.gangway.log.replication;
 
+import dev.gangway.log.memory.ByteBudget;
+import org.jspecify.annotations.Nullable;
 import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.storage.ShardLog;
 
@@ -8,8 +10,10 @@ final class LogAdoption {
     private final ShardStore store;
     private final LogSummary source;
     private final EntryFetcher fetcher;
+    private final ByteBudget.Account account;
     private final Listener listener;
     private boolean fetching;
+    private ByteBudget.@Nullable Reservation reservation;
 
     interface Listener {
         void onAdopted();
@@ -17,7 +21,8 @@ final class LogAdoption {
         void onAdoptionFailed();
     }
 
-    LogAdoption(ShardStore store, LogSummary source, EntryFetcher fetcher, Listener listener) {
+    LogAdoption(ShardStore store, LogSummary source, EntryFetcher fetcher, ByteBudget budget, Listener listener) {
+        account = budget.openAccount();
         this.store = store;
         this.source = source;
         this.fetcher = fetcher;
@@ -27,6 +32,7 @@ final class LogAdoption {
     /** Called at the start and after each sync. */
     void continueCopy() {
         ShardLog log = store.getLog();
+        account.setHeldBytes(log.getUnsyncedBytes());
         if (fetching || log.getUnsyncedBytes() > FollowerLink.MAX_UNSYNCED_BYTES) {
             return;
         }
@@ -36,8 +42,14 @@ final class LogAdoption {
         }
         fetching = true;
         long position = source.findResumePosition(log.getEndPosition());
+        int byteCount = (int) Math.min(FollowerLink.CHUNK_BYTES, source.endPosition() - position);
+        reservation = account.reserveBytes(byteCount, byteCount, granted -> fetchEntries(position, granted));
+    }
+
+    private void fetchEntries(long position, ByteBudget.Reservation granted) {
         fetcher.fetchEntries(position, source.endPosition(), source.terms()::containsEntry, entries -> {
             fetching = false;
+            granted.release();
             if (entries.isReadable()) {
                 store.appendAll(entries);
                 store.commitThrough(source.commitPosition());
@@ -54,5 +66,9 @@ final class LogAdoption {
 
     void close() {
         fetcher.close();
+        account.setHeldBytes(0);
+        if (reservation != null) {
+            reservation.release();
+        }
     }
 }

@@ -1,5 +1,6 @@
 package dev.gangway.log.replication;
 
+import dev.gangway.log.memory.ByteBudget;
 import dev.gangway.log.partition.IndexRebuilder;
 import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.storage.Entries;
@@ -31,6 +32,7 @@ final class SegmentRepair {
     private final ShardFiles files;
     private final ShardStore store;
     private final PeerReader peers;
+    private final ByteBudget.Account account;
     private final LongPredicate isListedBase;
     private final Listener listener;
     private final long base;
@@ -40,6 +42,9 @@ final class SegmentRepair {
     private long end;
     private long syncedPosition;
     private boolean closed;
+
+    /** Covers one chunk, from its read until it is written. */
+    private ByteBudget.@Nullable Reservation reservation;
 
     interface Listener {
         /** Runs {@code next} once the repair may continue. */
@@ -71,6 +76,7 @@ final class SegmentRepair {
             ShardFiles files,
             ShardStore store,
             PeerReader peers,
+            ByteBudget budget,
             long base,
             long limit,
             LongPredicate isListedBase,
@@ -79,6 +85,7 @@ final class SegmentRepair {
         this.files = files;
         this.store = store;
         this.peers = peers;
+        account = budget.openAccount();
         this.base = base;
         this.listener = listener;
         end = limit;
@@ -102,6 +109,24 @@ final class SegmentRepair {
             completeSegment();
             return;
         }
+        account.reserveBytes(READ_BYTES, READ_BYTES, granted -> {
+            reservation = granted;
+            if (closed) {
+                granted.release();
+            } else {
+                readChunk(position);
+            }
+        });
+    }
+
+    private void releaseReservation() {
+        account.setHeldBytes(0);
+        if (reservation != null) {
+            reservation.release();
+        }
+    }
+
+    private void readChunk(long position) {
         Consumer<ByteBuf> onData = data -> {
             ByteBuf entries = Entries.slicePrefix(data, this::isOwnEntry);
             if (!closed && entries.isReadable()) {
@@ -167,7 +192,11 @@ final class SegmentRepair {
         int byteCount = entries.readableBytes();
         long nextPosition = position + byteCount;
         rebuilder.addEntries(entries.slice());
-        Runnable next = () -> listener.onProgress(byteCount, () -> onAdded.accept(nextPosition));
+        account.setHeldBytes(Math.max(0, byteCount - READ_BYTES));
+        Runnable next = () -> {
+            releaseReservation();
+            listener.onProgress(byteCount, () -> onAdded.accept(nextPosition));
+        };
         if (!needsWrite) {
             next.run();
         } else if (!inGap) {
@@ -208,7 +237,7 @@ final class SegmentRepair {
 
     private void finishRepair(@Nullable Failure failure) {
         if (!closed) {
-            closed = true;
+            close();
             listener.onFinished(failure);
         }
     }
@@ -216,6 +245,7 @@ final class SegmentRepair {
     /** The caller also closes the peer reader. */
     void close() {
         closed = true;
+        releaseReservation();
     }
 
     long getBase() {

@@ -1,5 +1,7 @@
 package dev.gangway.log.service;
 
+import dev.gangway.protocol.control.ConsumerOffset;
+import dev.gangway.protocol.control.GroupMembership;
 import dev.gangway.log.replication.LocalNode;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.CoordinatorSession;
@@ -13,12 +15,19 @@ import java.util.function.LongFunction;
 /** The Kafka endpoint's requests that the coordinator has not answered yet. */
 final class CoordinatorRequests {
     private static final long TIMEOUT_MS = 5_000;
-    private static final int MAX_REQUEST_COUNT = 10_000;
+    private static final long MAX_PENDING_BYTES = 32 << 20;
+
+    /** Includes the client's request that the callback holds. It limits the requests to about 10,000. */
+    private static final int REQUEST_BYTES = 3 << 10;
+
+    /** For each offset, member and protocol. */
+    private static final int ELEMENT_BYTES = 128;
 
     private final LocalNode node;
     private final CoordinatorSession session;
     private final NavigableMap<Long, PendingRequest> requestsById = new TreeMap<>();
     private long nextRequestId;
+    private long pendingBytes;
 
     private record PendingRequest(long sentNs, NodeMessage message, Consumer<CoordinatorMessage.Reply> callback) {}
 
@@ -29,18 +38,37 @@ final class CoordinatorRequests {
     }
 
     void sendRequest(LongFunction<NodeMessage> requestFactory, Consumer<CoordinatorMessage.Reply> callback) {
-        if (requestsById.size() == MAX_REQUEST_COUNT) {
-            failRequest(requestsById.firstKey(), "too many requests wait for the coordinator");
-        }
         long requestId = nextRequestId++;
         NodeMessage message = requestFactory.apply(requestId);
         requestsById.put(requestId, new PendingRequest(node.getNanoTime(), message, callback));
+        pendingBytes += estimateBytes(message);
         session.sendMessage(message);
+        while (pendingBytes > MAX_PENDING_BYTES && requestsById.size() > 1) {
+            failRequest(requestsById.firstKey(), "too many requests wait for the coordinator");
+        }
+    }
+
+    private static long estimateBytes(NodeMessage message) {
+        long byteCount = REQUEST_BYTES;
+        if (message instanceof NodeMessage.CommitOffsets commit) {
+            for (ConsumerOffset offset : commit.offsets()) {
+                byteCount += ELEMENT_BYTES + offset.metadata().length();
+            }
+        } else if (message instanceof NodeMessage.StoreMembership store) {
+            for (GroupMembership.Member member : store.membership().members()) {
+                byteCount += ELEMENT_BYTES + member.assignment().length;
+                for (GroupMembership.Protocol protocol : member.protocols()) {
+                    byteCount += ELEMENT_BYTES + protocol.subscription().length;
+                }
+            }
+        }
+        return byteCount;
     }
 
     void completeRequest(CoordinatorMessage.Reply reply) {
         PendingRequest request = requestsById.remove(reply.requestId());
         if (request != null) {
+            pendingBytes -= estimateBytes(request.message);
             request.callback.accept(reply);
         }
     }

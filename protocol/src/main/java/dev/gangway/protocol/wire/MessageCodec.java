@@ -43,6 +43,9 @@ public final class MessageCodec<M> {
     /** A restart waits while the coordinator sends a topology and a deployment to every worker. */
     private static final int MIN_COMPRESSED_BYTES = 2 << 10;
 
+    /** With the metadata at all its limits, a log node's assignment fits a frame only once it is compressed. */
+    private static final int MAX_BODY_BYTES = 2 * Network.MAX_FRAME_BYTES;
+
     /** Writes each record without a {@link JsonFormat} as an array, since field names would be most of a deployment or a topology. */
     private static final ObjectMapper MAPPER = new CBORMapper()
             .registerModule(VersionedWriter.MODULE)
@@ -139,7 +142,7 @@ public final class MessageCodec<M> {
         try {
             VersionedWriter.Encoding encoding = writer.encodeValue(message);
             byte[] body = encoding.bytes();
-            boolean compressed = body.length >= MIN_COMPRESSED_BYTES && body.length <= Network.MAX_FRAME_BYTES;
+            boolean compressed = body.length >= MIN_COMPRESSED_BYTES && body.length <= MAX_BODY_BYTES;
             BinaryFormat.writeBytes(buffer.writeBoolean(compressed), compressed ? compressBody(body) : body);
             return encoding.version();
         } catch (IOException e) {
@@ -156,10 +159,10 @@ public final class MessageCodec<M> {
         }
     }
 
-    /** A body that would not fit a frame is truncated, and so undecodable. */
+    /** A larger body than {@link #MAX_BODY_BYTES} is truncated, and so undecodable. */
     private static byte[] decompressBody(byte[] body) throws IOException {
         try (InputStream input = new InflaterInputStream(new ByteArrayInputStream(body))) {
-            return input.readNBytes(Network.MAX_FRAME_BYTES);
+            return input.readNBytes(MAX_BODY_BYTES);
         }
     }
 

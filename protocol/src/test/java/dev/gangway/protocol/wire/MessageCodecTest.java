@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import dev.gangway.protocol.cluster.LogTopology;
+import dev.gangway.protocol.cluster.MetadataPosition;
 import dev.gangway.protocol.cluster.BarrierTrace;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.EmitPosition;
@@ -20,9 +22,11 @@ import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.protocol.log.OutputPosition;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.MalformedFrameException;
+import dev.gangway.runtime.Network;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -123,6 +127,24 @@ final class MessageCodecTest {
         LogResponse message = new LogResponse.Failure(1, LogResponse.Code.RETRY, "x".repeat(100_000));
         assertThat(LogResponse.CODEC.encodeMessage(ALLOCATOR, message).readableBytes())
                 .isLessThan(1_000);
+    }
+
+    @Test
+    void assignmentAboveAFrameFitsOnceCompressed() {
+        int jobBytes = Network.MAX_FRAME_BYTES + 1;
+        ByteBuf frame = CoordinatorMessage.CODEC.encodeMessage(
+                ALLOCATOR,
+                new CoordinatorMessage.LogAssignment(
+                        new LogTopology("cluster", 1, List.of(), List.of(), List.of()),
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        new MetadataPosition(1, 1),
+                        ByteBuffer.allocate(jobBytes)));
+
+        assertThat(frame.readableBytes()).isLessThan(Network.MAX_FRAME_BYTES);
+        var decoded = (CoordinatorMessage.LogAssignment) CoordinatorMessage.CODEC.decodeMessage(frame);
+        assertThat(decoded.encodedJobs().remaining()).isEqualTo(jobBytes);
     }
 
     @ParameterizedTest

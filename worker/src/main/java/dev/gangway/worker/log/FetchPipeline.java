@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>The fetches of the next ticks are sent in advance, as a {@linkplain FetchStreams stream}. A read gets the first response
- *       that starts at or before its positions, which may be that of an earlier tick.
+ *       that starts at or before its positions, which may be that of an earlier tick. Above the data loop's limit,
+ *       responses that no read awaits are dropped.
  *   <li>An overdue read is sent again through a follower, which relays it to the leader. So are the next ones, until the direct
  *       connection answers.
  * </ul>
@@ -98,8 +99,15 @@ public final class FetchPipeline {
         streamId = log.createStreamId();
         lastTickMs = Long.MIN_VALUE;
         sentTicksMs.clear();
-        answers.forEach(answer -> answer.payload.release());
-        answers.clear();
+        while (!answers.isEmpty()) {
+            removeAnswer().payload.release();
+        }
+    }
+
+    private Answer removeAnswer() {
+        Answer answer = answers.remove();
+        log.addPrefetchedBytes(-answer.payload.readableBytes());
+        return answer;
     }
 
     private void sendFetches(Read read) {
@@ -136,7 +144,11 @@ public final class FetchPipeline {
 
     private void handleDirectResponse(Read read, LogResponse response, ByteBuf payload, long tickMs) {
         if (response instanceof LogResponse.Input input) {
+            boolean isAwaited = currentRead != null && answers.isEmpty();
             answers.add(new Answer(input, payload.retainedSlice(), tickMs));
+            if (!log.addPrefetchedBytes(payload.readableBytes()) && !isAwaited) {
+                restartStream();
+            }
             return;
         }
         // A failure applies to the positions of its own read, which retention may have passed since.
@@ -177,10 +189,10 @@ public final class FetchPipeline {
         if (!answers.isEmpty() && !leavesNoGap(answers.element().response.starts(), read.fetch.positions())) {
             restartStream();
         }
-        Answer answer = answers.poll();
-        if (answer == null) {
+        if (answers.isEmpty()) {
             sendFetches(read);
         } else {
+            Answer answer = removeAnswer();
             answerRead(read, answer.response, answer.payload, answer.tickMs);
             answer.payload.release();
         }

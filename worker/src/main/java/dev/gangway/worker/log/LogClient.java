@@ -1,5 +1,6 @@
 package dev.gangway.worker.log;
 
+import dev.gangway.runtime.Network;
 import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.ShardInfo;
@@ -36,6 +37,11 @@ public final class LogClient {
     /** A connection with requests in flight that is silent for this long is replaced. */
     private static final long SILENCE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
 
+    /** A log entry has 62 MiB, and adds some bytes for each range and batch. */
+    static final int MAX_PAYLOAD_BYTES = Network.MAX_FRAME_BYTES - (3 << 20);
+
+    private static final long MAX_PREFETCHED_BYTES = 16 << 20;
+
     private final Environment environment;
     /** The key of a relayed queue is the complement of its shard id. */
     private final Map<Integer, ShardQueue> queuesByKey = new TreeMap<>();
@@ -49,6 +55,7 @@ public final class LogClient {
     private long topologyVersion = -1;
     private long nextRequestId;
     private long lastStreamId;
+    private long prefetchedBytes;
 
     /** Receives any response but a {@code RETRY} failure. The payload is valid only during the call. */
     public interface Callback {
@@ -118,6 +125,7 @@ public final class LogClient {
      *
      * @param owner identifies the request in {@link #cancelRequests} and {@link #listAwaitedNodes}
      * @param factory builds the request for a given request id
+     * @throws IllegalArgumentException if no log node would accept {@code payload}, which ends the job's attempt
      */
     public void submitRequest(
             Object owner, int shardId, LongFunction<LogRequest> factory, ByteBuf payload, Callback callback) {
@@ -126,6 +134,12 @@ public final class LogClient {
 
     long createStreamId() {
         return ++lastStreamId;
+    }
+
+    /** Counts the responses that the loop's {@link FetchPipeline}s hold. Returns false if they exceed their limit. */
+    boolean addPrefetchedBytes(long byteCount) {
+        prefetchedBytes += byteCount;
+        return prefetchedBytes <= MAX_PREFETCHED_BYTES;
     }
 
     /** Whether the shard has a follower through which a request can reach its leader. */
@@ -141,6 +155,12 @@ public final class LogClient {
             LongFunction<LogRequest> factory,
             ByteBuf payload,
             Callback callback) {
+        int payloadBytes = payload.readableBytes();
+        if (payloadBytes > MAX_PAYLOAD_BYTES) {
+            payload.release();
+            throw new IllegalArgumentException("an append of payloadBytes=" + payloadBytes + " to shardId=" + shardId
+                    + " exceeds the log's limit of " + MAX_PAYLOAD_BYTES + " bytes");
+        }
         int key = relayed ? ~shardId : shardId;
         ShardQueue queue = queuesByKey.get(key);
         if (queue == null) {

@@ -43,6 +43,8 @@ class FetchPipelineTest {
     private long offset = simulator.getCurrentTimeMs();
     private long repeatedCount;
     private boolean hasLostInput;
+    private int payloadBytes;
+    private boolean continuesReading = true;
 
     private final class FakeLeader implements Connection.Listener {
         final Connection connection;
@@ -68,7 +70,7 @@ class FetchPipelineTest {
                     new LogResponse.Input(fetch.requestId(), fetch.positions(), List.of(partition), LogPosition.NONE));
             nextResponseChange = UnaryOperator.identity();
             connection.sendFrame(LogResponse.CODEC.encodeMessage(
-                    UnpooledByteBufAllocator.DEFAULT, hasLostInput ? createFailure(response) : response));
+                    UnpooledByteBufAllocator.DEFAULT, hasLostInput ? createFailure(response) : response).writeZero(payloadBytes));
         }
 
         @Override
@@ -117,7 +119,9 @@ class FetchPipelineTest {
                 repeatedCount += offset - input.starts().get(0).offset();
                 offset = Math.max(offset, input.partitions().get(0).endOffset());
                 delaysMs.add(simulator.getCurrentTimeMs() - tickMs);
-                submitRead();
+                if (continuesReading) {
+ submitRead();
+}
             } else {
                 failures.add(response);
             }
@@ -168,5 +172,20 @@ class FetchPipelineTest {
         simulator.runFor(Duration.ofSeconds(1));
 
         assertThat(failures).hasSize(1);
+    }
+
+    @Test
+    void largeResponsesThatNoReadAwaitsAreDroppedAndFetchedAgain() {
+        continuesReading = false;
+        payloadBytes = 9 << 20;
+        simulator.runFor(Duration.ofMillis(200));
+        assertThat(client.addPrefetchedBytes(0)).as("within the limit").isTrue();
+
+        payloadBytes = 0;
+        continuesReading = true;
+        submitRead();
+        simulator.runFor(Duration.ofSeconds(1));
+
+        assertEachStepArrivesOnceAndPromptly();
     }
 }

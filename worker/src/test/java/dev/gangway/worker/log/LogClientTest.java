@@ -1,6 +1,7 @@
 package dev.gangway.worker.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.cluster.LogTopology;
@@ -14,6 +15,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
@@ -57,6 +59,23 @@ class LogClientTest {
                 .containsExactlyInAnyOrder(
                         List.of(LogRequest.Hello.class, LogRequest.FetchChangelog.class),
                         List.of(LogRequest.Hello.class, LogRequest.FetchInput.class));
+    }
+
+    @Test
+    void appendThatNoLogNodeAcceptsFailsInsteadOfBeingRetried() {
+        ByteBuf[] parts = new ByteBuf[62];
+        byte[] bytes = new byte[1 << 20];
+        Arrays.setAll(parts, index -> Unpooled.wrappedBuffer(bytes));
+        ByteBuf payload = Unpooled.wrappedBuffer(parts);
+
+        assertThatThrownBy(() -> client.submitRequest(
+                        this,
+                        1,
+                        requestId -> new LogRequest.Append(requestId, 1, 1, List.of()),
+                        payload,
+                        (response, data) -> {}))
+                .hasMessageContaining("payloadBytes=" + (62 << 20));
+        assertThat(payload.refCnt()).isZero();
     }
 
     private void submitRequest(int shardId, LongFunction<LogRequest> factory) {
