@@ -79,6 +79,7 @@ The [manual](../README.md) describes the present.
 
 - [log-storage](decisions/log-storage.md): Replicas have identical segments, each of which starts with a snapshot.
 - [log-replication](decisions/log-replication.md): One quorum rule for elections and commits, and everything visible is an entry.
+- [log-read-budgets](decisions/log-read-budgets.md): Every read of a log node reserves its bytes from a budget of the node.
 - [log-recovery](decisions/log-recovery.md): A replica distinguishes absent data from lost data, and votes once it has the tail.
 - [log-group-commit](decisions/log-group-commit.md): The interval between flushes grows with their entries, up to 8 ms. Superseded for shards of jobs by one-schedule.
 - [input-commit](decisions/input-commit.md): A source waits for one commit and its answer, not for round trips, blocked producers or a stalled connection.

@@ -263,7 +263,8 @@ class ReadBudgetTest {
         return requestChangelog(connectWorker(), partition, requestCount, readsResponses);
     }
 
-    private static WorkerConnection requestChangelog(WorkerConnection worker, int partition, int requestCount, boolean readsResponses) {
+    private static WorkerConnection requestChangelog(
+            WorkerConnection worker, int partition, int requestCount, boolean readsResponses) {
         worker.setReadEnabled(readsResponses);
         for (int requestId = 0; requestId < requestCount; requestId++) {
             worker.sendRequest(new LogRequest.FetchChangelog(

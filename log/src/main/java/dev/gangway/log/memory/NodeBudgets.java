@@ -69,7 +69,9 @@ public final class NodeBudgets {
 
     public PeerBudgets getPeerBudgets(String peerId) {
         return budgetsByPeerId.computeIfAbsent(
-                peerId, id -> applyLimits(new PeerBudgets(new ByteBudget(loop, 0, 1), new ByteBudget(loop, 0, 1), new ByteBudget(loop, 0, 1))));
+                peerId,
+                id -> applyLimits(new PeerBudgets(
+                        new ByteBudget(loop, 0, 1), new ByteBudget(loop, 0, 1), new ByteBudget(loop, 0, 1))));
     }
 
     public void setLogNodeCount(int nodeCount) {

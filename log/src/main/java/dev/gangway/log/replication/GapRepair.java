@@ -85,7 +85,15 @@ final class GapRepair implements SegmentRepair.Listener {
             attemptedBases.add(base);
             long end = store.getLog().findGapEnd(base);
             if (end > Math.max(base, store.getState().getLogStart().dataPosition())) {
-                repair = new SegmentRepair(files, store, peers, node.getBudgets().getSegmentCopies(), base, end, attemptedBases::contains, this);
+                repair = new SegmentRepair(
+                        files,
+                        store,
+                        peers,
+                        node.getBudgets().getSegmentCopies(),
+                        base,
+                        end,
+                        attemptedBases::contains,
+                        this);
                 repair.start();
                 return;
             }

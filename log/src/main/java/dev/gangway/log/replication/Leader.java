@@ -200,7 +200,11 @@ public final class Leader {
     private void adoptLog(String peerId, LogSummary source) {
         phase = Phase.ADOPTING;
         adoption = new LogAdoption(
-                store, source, new EntryFetcher(node, getShard().id(), peerId), node.getBudgets().getPeerBudgets(peerId).adoptions(), new LogAdoption.Listener() {
+                store,
+                source,
+                new EntryFetcher(node, getShard().id(), peerId),
+                node.getBudgets().getPeerBudgets(peerId).adoptions(),
+                new LogAdoption.Listener() {
                     @Override
                     public void onAdopted() {
                         closeAdoption();

@@ -1,9 +1,9 @@
 package dev.gangway.log.replication;
 
 import dev.gangway.log.memory.ByteBudget;
-import org.jspecify.annotations.Nullable;
 import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.storage.ShardLog;
+import org.jspecify.annotations.Nullable;
 
 /** Copies the end of the most complete log of a quorum to the new leader, whose log is a prefix of it. */
 final class LogAdoption {

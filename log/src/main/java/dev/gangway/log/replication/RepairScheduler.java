@@ -96,7 +96,8 @@ final class RepairScheduler implements SegmentRepair.Listener {
             if (log.containsPosition(base)) {
                 peers = new PeerReader(node, shard.get());
                 long end = Math.min(log.findSegmentEnd(base), log.getSyncedPosition());
-                repair = new SegmentRepair(files, store, peers, node.getBudgets().getSegmentCopies(), base, end, position -> false, this);
+                repair = new SegmentRepair(
+                        files, store, peers, node.getBudgets().getSegmentCopies(), base, end, position -> false, this);
                 repair.start();
             }
         }

@@ -1,10 +1,10 @@
 package dev.gangway.log.service;
 
-import dev.gangway.protocol.control.ConsumerOffset;
-import dev.gangway.protocol.control.GroupMembership;
 import dev.gangway.log.replication.LocalNode;
+import dev.gangway.protocol.control.ConsumerOffset;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.CoordinatorSession;
+import dev.gangway.protocol.control.GroupMembership;
 import dev.gangway.protocol.control.NodeMessage;
 import java.util.List;
 import java.util.NavigableMap;

@@ -403,6 +403,18 @@ class WireProtocolTest {
         assertThat(cluster.getMaxRunningReadBytes()).isLessThan(128 << 20);
     }
 
+    @Test
+    void boundsTheReadsOfFetchesWhoseLimitIsBelowOneBatch() {
+        appendLargeBatches(1);
+        List<RawClient> clients =
+                Stream.generate(this::connectClient).limit(160).toList();
+        clients.forEach(client -> client.sendRequest(createFetch().setMaxBytes(1), 11));
+
+        clients.forEach(client -> waitForResponses(client, 1));
+
+        assertThat(cluster.getMaxRunningReadBytes()).isLessThan(128 << 20);
+    }
+
     private void appendLargeBatches(int partitionCount) {
         RawClient producer = connectClient();
         for (int partition = 0; partition < partitionCount; partition++) {

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
-import dev.gangway.protocol.cluster.LogTopology;
-import dev.gangway.protocol.cluster.MetadataPosition;
 import dev.gangway.protocol.cluster.BarrierTrace;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.EmitPosition;
+import dev.gangway.protocol.cluster.LogTopology;
+import dev.gangway.protocol.cluster.MetadataPosition;
 import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.control.CoordinatorMessage;
@@ -139,7 +139,7 @@ final class MessageCodecTest {
                         List.of(),
                         List.of(),
                         List.of(),
-                        new MetadataPosition(1, 1),
+                        MetadataPosition.INITIAL,
                         ByteBuffer.allocate(jobBytes)));
 
         assertThat(frame.readableBytes()).isLessThan(Network.MAX_FRAME_BYTES);

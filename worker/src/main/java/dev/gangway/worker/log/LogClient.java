@@ -1,6 +1,5 @@
 package dev.gangway.worker.log;
 
-import dev.gangway.runtime.Network;
 import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.ShardInfo;
@@ -11,6 +10,7 @@ import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.EventLoop;
+import dev.gangway.runtime.Network;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;

@@ -69,8 +69,9 @@ class FetchPipelineTest {
             LogResponse response = nextResponseChange.apply(
                     new LogResponse.Input(fetch.requestId(), fetch.positions(), List.of(partition), LogPosition.NONE));
             nextResponseChange = UnaryOperator.identity();
-            connection.sendFrame(LogResponse.CODEC.encodeMessage(
-                    UnpooledByteBufAllocator.DEFAULT, hasLostInput ? createFailure(response) : response).writeZero(payloadBytes));
+            connection.sendFrame(LogResponse.CODEC
+                    .encodeMessage(UnpooledByteBufAllocator.DEFAULT, hasLostInput ? createFailure(response) : response)
+                    .writeZero(payloadBytes));
         }
 
         @Override
@@ -120,8 +121,8 @@ class FetchPipelineTest {
                 offset = Math.max(offset, input.partitions().get(0).endOffset());
                 delaysMs.add(simulator.getCurrentTimeMs() - tickMs);
                 if (continuesReading) {
- submitRead();
-}
+                    submitRead();
+                }
             } else {
                 failures.add(response);
             }
