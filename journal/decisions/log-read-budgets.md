@@ -35,4 +35,7 @@ A disk read may never return, so the end of a term or a session releases its res
 ## Costs
 
 - A response with large batches has about 4 MiB, where it had one batch of every partition. Such a backlog takes more round trips.
-- One shard's unsynced entries for one follower are limited to half of that peer's budget, and to 16 MiB as before. That is 16 MiB with three nodes of 512 MiB, and 7.5 MiB with 18 nodes of 2 GiB.
+- One shard's unsynced entries for one follower are limited to half of that peer's budget, and to 16 MiB as before. That is 16 MiB with three nodes of 512 MiB, and 10 MiB with 18 nodes of 2 GiB.
+
+**Wrong guess.** An eighth of the heap for live entries equals the former 32 MiB for each of two peers. But the shares leave a part unused, so four shards had only 27 MiB in flight, and
+`LogLinkFaultTest.followerWithAHungDiskReceivesABoundedTotal` failed at its lower bound. It is now a sixth.

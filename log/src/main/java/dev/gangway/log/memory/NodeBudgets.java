@@ -80,7 +80,7 @@ public final class NodeBudgets {
     }
 
     private PeerBudgets applyLimits(PeerBudgets budgets) {
-        budgets.live.setLimitBytes(heapBytes / 8 / peerCount);
+        budgets.live.setLimitBytes(heapBytes / 6 / peerCount);
         budgets.backlog.setLimitBytes(heapBytes / 16 / peerCount);
         budgets.adoptions.setLimitBytes(heapBytes / 16 / peerCount);
         return budgets;
