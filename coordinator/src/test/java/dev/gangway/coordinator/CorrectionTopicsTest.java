@@ -16,6 +16,7 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.OutputRetention;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class CorrectionTopicsTest {
@@ -98,6 +99,46 @@ class CorrectionTopicsTest {
         assertThat(getTopic(TOPIC).retentionMs()).isEqualTo(7_000);
         cluster.updateJob(setRetentions(9_000, 7_000));
         assertThat(getTopic(TOPIC).retentionMs()).isEqualTo(9_000);
+    }
+
+    @Test
+    void noCommandLetsCorrectionsExpireBeforeTheirRows() {
+        cluster.submitJob(setRetentions(5_000, 7_000));
+        List<String> topics = List.of("job-cards", "job-merchants", TOPIC);
+        Random random = new Random(1);
+        for (int step = 0; step < 60; step++) {
+            long retentionMs = 1_000L * (1 + random.nextInt(20));
+            String topic = topics.get(random.nextInt(topics.size()));
+            if (random.nextInt(4) == 0) {
+                cluster.updateJob(setRetentions(retentionMs, 7_000));
+            } else if (topic.equals(TOPIC) && retentionMs < findRowRetentionMs()) {
+                assertRefused(() -> alterRetention(topic, retentionMs), Kind.INVALID, "lower the retention of");
+            } else {
+                alterRetention(topic, retentionMs);
+                assertThat(getTopic(topic).retentionMs()).isEqualTo(retentionMs);
+            }
+            assertThat(getTopic(TOPIC).retentionMs()).isGreaterThanOrEqualTo(findRowRetentionMs());
+        }
+    }
+
+    @Test
+    void lowerRetentionOfTheRowsAppliesToCorrectionsUnlessTheyHaveTheirOwn() {
+        cluster.submitJob(setRetentions(5_000, 7_000));
+        alterRetention("job-merchants", 6_000);
+        assertThat(getTopic(TOPIC).retentionMs()).isEqualTo(6_000);
+        alterRetention(TOPIC, 20_000);
+        alterRetention("job-merchants", 1_000);
+        assertThat(getTopic(TOPIC).retentionMs()).isEqualTo(20_000);
+    }
+
+    private long findRowRetentionMs() {
+        return Math.max(
+                getTopic("job-cards").retentionMs(), getTopic("job-merchants").retentionMs());
+    }
+
+    private void alterRetention(String topic, long retentionMs) {
+        var request = new AdminRequest.AlterTopic(cluster.createRequestId(), topic, retentionMs, null, null);
+        cluster.callAdmin(admin -> admin.alterTopic(request));
     }
 
     @Test

@@ -167,17 +167,12 @@ class ContinuedBackfillLossTest {
         fixture.stopSending("job");
 
         List<String> exceptions = fixture.readRows("job-exceptions.successor-1");
-        boolean isCorrected = job.deduplicate() == null;
-        assertThat(exceptions)
-                .hasSize(2)
-                .allMatch(row -> row.contains("\"late\"") && row.contains("not corrected") != isCorrected);
-        long watermark = Long.parseLong(exceptions.get(0).replaceAll(".*\"watermark\":(\\d+).*", "$1"));
-        int windowCount = isCorrected ? 45 : (int) (lostEvent.timeMs() / 1_000 + 45 - watermark / 1_000);
-        assertCardIsCountedOnce(job, LOST_CARD, windowCount);
-        assertCardIsCountedOnce(job, NEW_CARD, windowCount);
+        assertThat(exceptions).hasSize(2).allMatch(row -> row.contains("\"late\"") && !row.contains("not corrected"));
+        assertCardIsCountedOnce(job, LOST_CARD, 45);
+        assertCardIsCountedOnce(job, NEW_CARD, 45);
     }
 
-    /** Each window has a row or a correction. An event beyond {@code max_lateness} counts only in the windows that were open. */
+    /** Each window has a row or a correction. */
     private void assertCardIsCountedOnce(JobSpec job, int card, int windowCount) {
         List<String> rows = Stream.of("cards", "job-corrections")
                 .flatMap(topic -> fixture.readSplicedRows(topic).stream())

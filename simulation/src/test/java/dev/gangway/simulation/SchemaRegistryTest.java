@@ -8,6 +8,7 @@ import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.operators.format.bytes.ByteReader;
 import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.protocol.admin.AdminRequest;
+import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.TopicSchema;
 import dev.gangway.protocol.job.AvroSchemas;
@@ -227,6 +228,61 @@ class SchemaRegistryTest {
                 .endsWith(sentIds.get(sentIds.size() - 1))
                 .doesNotContain(malformedId);
         assertThat(fixture.readRows("job-exceptions")).hasSize(1);
+    }
+
+    /** The watermark of a continued backfill starts at the end of its rows, which is ahead of the log's clock. */
+    @Test
+    void denialDoesNotExtendToAWatermarkThatIsAhead() {
+        JobSpec job = createJob(
+                VERSION_1,
+                new JobSpec.Window(
+                        0, "card", List.of(20_000L), List.of("count_20s"), 1_000, JobSpec.Emit.EVERY_WINDOW, "cards"));
+        sendEvent(VERSION_1);
+        base.runForSeconds(1);
+        fixture.submitJob(job.replaceSource(job.source().replaceTiming(300, JobSpec.Mode.BACKFILL)));
+        fixture.waitForJob("job", status -> status.state() == JobState.FINISHED);
+        fixture.updateJob(job);
+        base.runForSeconds(2);
+        sendEvent(registry.countSchemas() + 1, VERSION_2);
+        base.runForSeconds(4);
+        sendEvent(VERSION_2);
+        base.runForSeconds(20);
+        fixture.stopSending("job");
+
+        assertThat(readField("job-unique", "id")).containsExactly(0L, 2L);
+    }
+
+    /** A bridged watermark can be far before the append time from which the job has read. */
+    @Test
+    void denialDoesNotExtendToInputThatTheJobHasNotRead() {
+        long eventTimeMs = fixture.getTimeMs() - 3_000;
+        sendEvent(VERSION_2);
+        long unreadAppendMs = fixture.getTimeMs();
+        base.runForSeconds(100);
+        JobSpec job = createJob(VERSION_1, CountingFixture.createWindow("card", "cards"));
+        fixture.submitJob(job.replaceSource(new SourceBuilder(job.source())
+                .setMode(JobSpec.Mode.BRIDGED)
+                .setStartFromMs(fixture.getTimeMs())
+                .buildSource()));
+        for (int round = 0; round < 2; round++) {
+            eventAgeMs = fixture.getTimeMs() - eventTimeMs - 10_000L * round;
+            sendEvent(VERSION_1);
+            sendEvent(VERSION_1);
+            base.runForSeconds(1);
+            sendEvent(1_000 + round, VERSION_1);
+            base.runForSeconds(3);
+        }
+
+        SchemaRegistry stored = FormerRules.replayCommands(
+                        base.cluster.getConsensus().listCommittedCommands())
+                .findJob("job")
+                .spec()
+                .source()
+                .decoding()
+                .registry();
+        assertThat(stored.findWriterSchema(1_001)).isNotNull();
+        assertThat(stored.findWriterSchema(WriterSchema.OTHER_IDS).coversRecord(unreadAppendMs))
+                .isFalse();
     }
 
     @Test

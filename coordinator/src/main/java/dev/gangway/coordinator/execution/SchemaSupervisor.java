@@ -15,6 +15,7 @@ import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.TopicSchema;
+import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.job.JobSpec;
@@ -253,15 +254,25 @@ public final class SchemaSupervisor {
         }
     }
 
-    /** A live job has read every record that was appended before its committed watermark. The range begins at its first denial. */
+    /**
+     * The job has read every record that was appended from its read-back on and before the result. The watermark alone shows no
+     * such thing: that of a continued backfill may be ahead of the log's clock.
+     */
+    private static long findReadUntilMs(Job job) {
+        return job.findCommittedEpoch().checkpoints().stream()
+                .mapToLong(SourceCheckpoint::readClockMs)
+                .reduce(job.findCommittedEpoch().watermark(), Math::min);
+    }
+
+    /** The range of a live job begins at its first denial, and has only records that the job has read. */
     private static List<WriterSchema> extendCheckedRange(Job job, SchemaRegistry registry) {
-        long watermark = job.findCommittedEpoch().watermark();
-        if (job.spec().source().mode() == JobSpec.Mode.BACKFILL || watermark <= Watermarks.MIN) {
+        long readUntilMs = findReadUntilMs(job);
+        if (job.spec().source().mode() == JobSpec.Mode.BACKFILL || readUntilMs <= Watermarks.MIN) {
             return List.of();
         }
         WriterSchema old = registry.findWriterSchema(WriterSchema.OTHER_IDS);
-        long fromMs = old == null ? watermark : old.missingFromMs();
-        long throughMs = Math.max(watermark - 1, old == null ? Long.MIN_VALUE : old.missingThroughMs());
+        long fromMs = old == null ? Math.max(readUntilMs, job.definition().findReadFromMs()) : old.missingFromMs();
+        long throughMs = Math.max(readUntilMs - 1, old == null ? Long.MIN_VALUE : old.missingThroughMs());
         return List.of(new WriterSchema(WriterSchema.OTHER_IDS, fromMs, throughMs, Long.MIN_VALUE, null));
     }
 
@@ -292,7 +303,7 @@ public final class SchemaSupervisor {
                 .filter(entry -> entry.schema() == null && entry.id() != WriterSchema.OTHER_IDS)
                 .sorted(Comparator.comparingLong(WriterSchema::findDecidedThroughMs))
                 .toList();
-        long passedMs = job.findCommittedEpoch().watermark() - job.spec().computeReadBackMs();
+        long passedMs = findReadUntilMs(job) - job.spec().computeReadBackMs();
         return Stream.concat(
                         missing.stream()
                                 .filter(entry -> others.coversRecord(entry.missingFromMs())

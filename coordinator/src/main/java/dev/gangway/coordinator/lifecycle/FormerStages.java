@@ -28,7 +28,7 @@ import java.util.function.UnaryOperator;
  * </ol>
  */
 public final class FormerStages {
-    /** The status lists this many former definitions, and any earlier ones that corrections still need. */
+    /** The status lists this many former definitions, and any earlier ones that corrections or the types of row fields still need. */
     private static final int MAX_FORMER_WINDOW_COUNT = 64;
 
     private FormerStages() {}
@@ -196,9 +196,10 @@ public final class FormerStages {
         formerWindows
                 .subList(0, Math.max(0, formerWindows.size() - MAX_FORMER_WINDOW_COUNT))
                 .removeIf(former -> former.endsStage()
-                        ? stages.stream()
-                                .noneMatch(stage ->
-                                        stage.stageId() == former.window().stageId())
+                        ? !RowSchemas.fixesFieldTypes(old.spec(), former)
+                                && stages.stream()
+                                        .noneMatch(stage -> stage.stageId()
+                                                == former.window().stageId())
                         : !mayBeCorrected(old.spec(), former.window(), former.endMs(), watermark));
         transaction.addChange(new Change.DefineJob(
                 job.id(),

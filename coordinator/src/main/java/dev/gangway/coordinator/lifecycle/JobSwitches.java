@@ -10,6 +10,7 @@ import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.coordinator.topic.CorrectionTopics;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.cluster.LookupRoute;
+import dev.gangway.protocol.job.Corrections;
 import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
@@ -209,9 +210,12 @@ public final class JobSwitches {
 
     /**
      * The rows of a backfill end up to one window after its last event. New events follow the backfill's submission, so
-     * nothing expires between it and {@code liveFromMs}. An earlier start would change how the backfill's own input replays.
+     * nothing expires or becomes too late for a correction between it and {@code liveFromMs}. An earlier start would change how the backfill's own input replays.
      */
-    private static JobSpec suspendExpiry(JobSpec spec, long liveFromMs, long submittedAtMs) {
+    private static JobSpec suspendExpiry(JobSpec live, long liveFromMs, long submittedAtMs) {
+        Corrections corrections = live.corrections();
+        JobSpec spec = live.replaceCorrections(
+                corrections == null ? null : corrections.suspendLimit(submittedAtMs, liveFromMs));
         JobSpec.Deduplicate deduplicate = spec.deduplicate();
         if (deduplicate == null || liveFromMs == Watermarks.MIN) {
             return spec;

@@ -13,12 +13,16 @@ import dev.gangway.protocol.admin.OutputSchemas;
 import dev.gangway.protocol.admin.TopicSchema;
 import dev.gangway.protocol.job.AvroSchemas;
 import dev.gangway.protocol.job.Decoding;
+import dev.gangway.protocol.job.FormerWindow;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.RowLayout;
+import dev.gangway.protocol.job.WindowRules;
 import dev.gangway.protocol.registry.SchemaRegistry;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaCompatibility;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +47,63 @@ public final class RowSchemas {
         String problem = job.source().decoding().registry() == null
                 ? describeRawConflict(old, schema)
                 : describeConflict(old, schema);
+        refuseConflict(topic, problem);
+    }
+
+    /**
+     * Refuses {@code update} if it adds a field to {@code topicSchema} that a former definition in {@code job} has written with
+     * another type. A registry compares a schema only with the previous one.
+     */
+    public static void requireFormerFieldTypes(
+            Job job, @Nullable TopicSchema topicSchema, JobSpec spec, JobSpec.Window update) {
+        String topicText = topicSchema == null ? null : topicSchema.schema();
+        if (topicText == null || spec.source().decoding().registry() == null) {
+            return;
+        }
+        Schema current = AvroSchemas.parseWriterSchema(topicText);
+        List<JobSpec.Window> formerWindows = Stream.concat(
+                        spec.formerWindows().stream().map(FormerWindow::window),
+                        job.findRunningDefinition().spec().windows().stream())
+                .filter(former -> former.outputTopic().equals(update.outputTopic()))
+                .toList();
+        for (Schema.Field field :
+                RowLayout.createLayout(spec, update).buildAvroSchema().getFields()) {
+            if (current.getField(field.name()) == null) {
+                formerWindows.forEach(
+                        former -> refuseConflict(update.outputTopic(), describeFormerConflict(spec, former, field)));
+            }
+        }
+    }
+
+    /** Whether {@link #requireFormerFieldTypes} needs {@code former} for as long as the job exists. */
+    static boolean fixesFieldTypes(JobSpec spec, FormerWindow former) {
+        return spec.source().decoding().registry() != null
+                && !former.window().rules().aggregates().isEmpty();
+    }
+
+    private static @Nullable String describeFormerConflict(JobSpec spec, JobSpec.Window former, Schema.Field field) {
+        Schema input = AvroSchemas.parseSchema(requireNonNull(spec.source().schema()));
+        for (WindowRules.Aggregate aggregate : former.rules().aggregates()) {
+            if (former.countFields().stream()
+                    .noneMatch(
+                            count -> RowLayout.buildResultName(aggregate, count).equals(field.name()))) {
+                continue;
+            }
+            if (aggregate.field() != null && AvroSchemas.findFieldType(input, aggregate.field()) == null) {
+                return "earlier rows have the field " + field.name()
+                        + " with a type that followed from the input field " + aggregate.field()
+                        + ", which source.schema lacks";
+            }
+            WindowRules rules = former.rules();
+            JobSpec.Window writer = former.replaceRules(new WindowRules(
+                    rules.extraKeyFields(), null, List.of(aggregate), null, List.of(), rules.computedKeys()));
+            return describeTypeConflict(
+                    RowLayout.createLayout(spec, writer).buildAvroSchema().getField(field.name()), field);
+        }
+        return null;
+    }
+
+    private static void refuseConflict(String topic, @Nullable String problem) {
         if (problem != null) {
             throw new AdminException(
                     AdminError.Kind.INVALID,
@@ -67,12 +128,20 @@ public final class RowSchemas {
             if (oldField == null && !field.hasDefaultValue()) {
                 return "the added field " + field.name()
                         + " has no default, so the new Avro schema could not read the earlier rows";
-            } else if (oldField != null && !isCompatible(oldField.schema(), field.schema())) {
-                return "the Avro type of field " + field.name() + " would change from " + oldField.schema() + " to "
-                        + field.schema();
+            }
+            String conflict = oldField == null ? null : describeTypeConflict(oldField, field);
+            if (conflict != null) {
+                return conflict;
             }
         }
         return null;
+    }
+
+    private static @Nullable String describeTypeConflict(Schema.Field old, Schema.Field update) {
+        return isCompatible(old.schema(), update.schema())
+                ? null
+                : "the Avro type of field " + update.name() + " would change from " + old.schema() + " to "
+                        + update.schema();
     }
 
     private static boolean isCompatible(Schema old, Schema update) {

@@ -5,6 +5,8 @@ import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.protocol.admin.AdminError;
+import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.OutputSchemas;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.Corrections;
@@ -57,18 +59,50 @@ public final class CorrectionTopics {
         if (!rowTopics.equals(topic.info().rowTopics())) {
             transaction.addChange(
                     new Change.PutTopic(topic.replaceInfo(topic.info().replaceRowTopics(rowTopics))));
-            adoptRowRetention(transaction, metadata.getTopic(topic.info().id()));
+            adoptRowRetention(
+                    transaction,
+                    metadata.getTopic(topic.info().id()),
+                    topic.info().hasCorrections() ? findRowRetentionMs(metadata, topic) : Long.MAX_VALUE);
         }
         return spec.replaceCorrections(corrections);
     }
 
-    /** Gives the corrections {@code topic} the longest retention of its rows. */
-    static void adoptRowRetention(Transaction transaction, Topic topic) {
-        streamRowTopics(transaction.getMetadata(), topic)
+    /**
+     * Adds {@code change}, which sets the retention of {@code topic}. Rows are wrong without their corrections, so the retention of
+     * those follows, and a shorter one is refused.
+     */
+    static void changeRetention(Transaction transaction, Topic topic, Change change) {
+        Metadata metadata = transaction.getMetadata();
+        Topic corrections = metadata.findCorrectionsTopic(topic.jobId());
+        long formerRowRetentionMs = corrections == null ? 0 : findRowRetentionMs(metadata, corrections);
+        transaction.addChange(change);
+        if (corrections != null
+                && corrections.info().rowTopics().contains(topic.info().name())) {
+            adoptRowRetention(transaction, corrections, formerRowRetentionMs);
+        } else if (topic.info().hasCorrections()
+                && metadata.getTopic(topic.info().id()).info().retentionMs() < formerRowRetentionMs) {
+            throw new AdminException(
+                    AdminError.Kind.INVALID,
+                    "topic " + topic.info().name() + " needs at least retention_ms=" + formerRowRetentionMs
+                            + ", since the rows of " + topic.info().rowTopics()
+                            + " are wrong without their corrections; lower the retention of those topics, and it follows");
+        }
+    }
+
+    /** Gives the corrections {@code topic} the longest retention of its rows, unless it was set to a longer one than {@code formerRowRetentionMs}. */
+    private static void adoptRowRetention(Transaction transaction, Topic topic, long formerRowRetentionMs) {
+        long retentionMs = findRowRetentionMs(transaction.getMetadata(), topic);
+        long oldMs = topic.info().retentionMs();
+        if (retentionMs > oldMs || (retentionMs > 0 && oldMs <= formerRowRetentionMs)) {
+            TopicOperations.setRetention(transaction, topic.info().name(), retentionMs, null);
+        }
+    }
+
+    /** 0 if all row topics are deleted. */
+    private static long findRowRetentionMs(Metadata metadata, Topic topic) {
+        return streamRowTopics(metadata, topic)
                 .mapToLong(rows -> rows.info().retentionMs())
-                .max()
-                .ifPresent(retentionMs ->
-                        TopicOperations.setRetention(transaction, topic.info().name(), retentionMs, null));
+                .reduce(0, Math::max);
     }
 
     /**

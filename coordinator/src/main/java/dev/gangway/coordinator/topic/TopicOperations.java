@@ -82,17 +82,8 @@ public final class TopicOperations {
 
     /** Applies what the job file sets to the output topics, which must exist. */
     public static void applyOutputRetentions(Transaction transaction, JobSpec spec) {
-        Metadata metadata = transaction.getMetadata();
         for (OutputRetention retention : spec.outputRetentions()) {
-            Topic rows = requireTopic(metadata, retention.topic());
             setRetention(transaction, retention.topic(), retention.retentionMs(), retention.retentionBytes());
-            Topic corrections = metadata.findCorrectionsTopic(rows.jobId());
-            if (corrections != null
-                    && corrections.info().rowTopics().contains(retention.topic())
-                    && metadata.getTopic(rows.info().id()).info().retentionMs()
-                            != rows.info().retentionMs()) {
-                CorrectionTopics.adoptRowRetention(transaction, corrections);
-            }
         }
     }
 
@@ -179,11 +170,16 @@ public final class TopicOperations {
                         partitionRetentionBytes,
                         retentionBytes == null ? old.partitionRetentionBytes() : TopicInfo.UNLIMITED),
                 old.rowTopics());
-        transaction.addChange(new Change.PutTopic(new Topic(
+        Change change = new Change.PutTopic(new Topic(
                 info,
                 topic.jobId(),
                 schema == null ? topic.schema() : schema,
-                schema != null || topic.schemaDeclared())));
+                schema != null || topic.schemaDeclared()));
+        if (retentionMs == null) {
+            transaction.addChange(change);
+        } else {
+            CorrectionTopics.changeRetention(transaction, topic, change);
+        }
     }
 
     private static void validateSchema(TopicInfo topic, TopicSchema schema) {

@@ -186,6 +186,7 @@ public final class JobDefinitions {
 
             Topic topic = transaction.getMetadata().getTopic(removed.outputTopicId());
             RowSchemas.requireCompatibleRows(window.outputTopic(), topic.schema(), spec, window);
+            RowSchemas.requireFormerFieldTypes(job, topic.schema(), spec, window);
             transaction.addChange(
                     new Change.PutTopic(topic.replaceSchema(OutputSchemas.buildCountSchema(spec, window))));
         }

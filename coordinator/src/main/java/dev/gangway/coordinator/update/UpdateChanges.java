@@ -2,17 +2,22 @@ package dev.gangway.coordinator.update;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.protocol.job.AvroSchemas;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +56,8 @@ public final class UpdateChanges {
                     update.spec().buildMaxLateness().currentMs());
         }
         if (old.spec().source().mode() != update.spec().source().mode()) {
-            changes.add("continue the finished backfill as a live job, in the same topics");
+            changes.add("continue the finished backfill as a live job, in the same topics"
+                    + describeRowsEnd(before.findNewestCopy(before.getJob(jobId))));
         }
         String registryUrl = update.spec().source().decoding().findRegistryUrl();
         if (!Objects.equals(registryUrl, old.spec().source().decoding().findRegistryUrl())) {
@@ -98,6 +104,21 @@ public final class UpdateChanges {
             }
         }
         return changes;
+    }
+
+    /** Empty unless the rows of {@code backfill} may end after its submission. All stages continue at that one watermark. */
+    private static String describeRowsEnd(Job backfill) {
+        long maxEventTimeMs = LiveContinuation.findMaxEventTimeMs(backfill);
+        ToLongFunction<JobSpec.Window> findRowsEndMs = window -> Watermarks.roundDown(maxEventTimeMs, window.slideMs())
+                + (window.emit() == JobSpec.Emit.EVERY_WINDOW ? window.findLargestSizeMs() : window.slideMs());
+        return backfill.spec().windows().stream()
+                .filter(window -> maxEventTimeMs != Watermarks.MAX
+                        && findRowsEndMs.applyAsLong(window) > backfill.submittedAtMs())
+                .max(Comparator.comparingLong(findRowsEndMs))
+                .map(window -> "; the rows of " + window.outputTopic() + " end by "
+                        + Instant.ofEpochMilli(findRowsEndMs.applyAsLong(window))
+                        + ", so until then no stage writes a row, and new records are late and get corrections")
+                .orElse("");
     }
 
     private static void addNumberChange(List<String> changes, String field, long old, long update) {

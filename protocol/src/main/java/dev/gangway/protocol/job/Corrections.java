@@ -41,6 +41,17 @@ public record Corrections(
         return new Corrections(outputTopic, explicitOutput, maxLatenessMs, newFormerMaxLateness);
     }
 
+    /**
+     * A continued backfill's watermark starts at {@code liveFromMs}, which may be ahead of its events. This keeps the limit of
+     * {@code fromMs} until the watermark has passed it. A backfill writes no correction, so no former value has applied.
+     */
+    public Corrections suspendLimit(long fromMs, long liveFromMs) {
+        FormerValue suspended = new FormerValue(maxLatenessMs, fromMs);
+        return fromMs >= liveFromMs
+                ? this
+                : replaceFormerMaxLateness(List.of(suspended, UpdateHistory.createSuspension(suspended, liveFromMs)));
+    }
+
     Corrections completeSwitch(long watermark) {
         return new Corrections(
                 outputTopic,

@@ -166,12 +166,13 @@ public record JobSpec(
 
     /**
      * The earliest event time that the round of {@code window}'s corrections at {@code timeMs}, or a later one, can correct.
-     * It is {@code timeMs} if no record can be late.
+     * It is {@code timeMs} if no record can be late. Without an event time, only those before the end of a continued backfill's rows are.
      */
     public long findCorrectableMs(Window window, long timeMs) {
-        return source.mode() == Mode.BACKFILL || source.eventTimeField() == null
-                ? timeMs
-                : buildMaxLateness().subtractFrom(timeMs - window.computeCorrectionIntervalMs());
+        long roundStartMs = timeMs - window.computeCorrectionIntervalMs();
+        Long liveFromMs = source.decoding().updates().liveFromMs();
+        boolean mayBeLate = source.eventTimeField() != null || (liveFromMs != null && roundStartMs <= liveFromMs);
+        return source.mode() != Mode.BACKFILL && mayBeLate ? buildMaxLateness().subtractFrom(roundStartMs) : timeMs;
     }
 
     /**

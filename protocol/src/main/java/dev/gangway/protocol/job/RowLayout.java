@@ -74,8 +74,7 @@ public record RowLayout(List<InputField> keyFields, List<Result> results, List<I
                     && aggregate.scale() == null
                     && (type == null || !AvroSchemas.isNumeric(type));
             for (String countField : window.countFields()) {
-                String name = aggregate.name() + countField.substring(countField.indexOf('_'));
-                results.add(new Result(name, aggregate.function(), scale, isText));
+                results.add(new Result(buildResultName(aggregate, countField), aggregate.function(), scale, isText));
             }
         }
         return new RowLayout(
@@ -86,6 +85,11 @@ public record RowLayout(List<InputField> keyFields, List<Result> results, List<I
                 window.rules().includedFields().stream()
                         .map(path -> copyField(input, path))
                         .toList());
+    }
+
+    /** The field of {@code aggregate} for the size of {@code countField}. */
+    public static String buildResultName(WindowRules.Aggregate aggregate, String countField) {
+        return aggregate.name() + countField.substring(countField.indexOf('_'));
     }
 
     private static InputField describeKeyPart(@Nullable Schema input, String name, @Nullable Expression value) {

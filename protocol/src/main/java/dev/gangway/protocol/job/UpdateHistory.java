@@ -105,7 +105,7 @@ public record UpdateHistory(
         return null;
     }
 
-    private static FormerValue createSuspension(FormerValue suspended, long endMs) {
+    static FormerValue createSuspension(FormerValue suspended, long endMs) {
         return new FormerValue(suspended.durationMs() + endMs - suspended.untilMs(), endMs + 1);
     }
 
