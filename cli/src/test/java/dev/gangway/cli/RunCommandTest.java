@@ -124,6 +124,9 @@ class RunCommandTest {
         where: a >= 1.2    | u;1.250; / u;0.125; / u;49.900;               | count_2s:2
         where: a = '1.250' | u;1.250; / u;300;                             | count_2s:1
         aggregates: [{name: n, function: count_distinct, field: a}] | u;17.0; / u;17.1; | n_2s:2
+        where: a < '41'    | u;DE; / u;#; / u;FR;                          | count_2s:1
+        where: a LIKE 'x%' OR a = 'NULL' | u;NULL; / u;x1; / u;;           | count_2s:2
+        where: SUBSTRING(a FROM 2) = b | u;x05;5 / u;xAB;12 / u;x12;12     | count_2s:1
         where: user = '1e5' | 1e5;;                                        | count_2s:1
         aggregates: [{name: n, function: count_distinct, field: a}] | u;1001; / u;NULL; / u;1001; | n_2s:1
         """)
@@ -159,6 +162,8 @@ class RunCommandTest {
         where: a = b    | u;1;1 / u;17.10;17.1    | field a: a condition compares it with another spelling
         where: a <> b   | u;1;1 / u;007;7         | field b: a condition compares it with another spelling
         where: a = '12.50' | u;1; / u;12.5;       | field a: a condition compares it with another spelling
+        where: a > '100' | u;500; / u;n/a;        | field a: a condition orders it against a quoted number
+        where: a LIKE '60__' | u;; / u;6011.0;    | field a: all values are integers
         where: NOT a    | u;true; / u;Y;          | field a: a condition tests it as a boolean
         emit: on_event  | 1;; / 5.5e+15;;         | field user: the number is in scientific notation
         emit: on_event  | 1;; / 5e+15;;           | field user: the number is in scientific notation
@@ -251,6 +256,38 @@ class RunCommandTest {
 
         assertThat(result.exitCode()).isEqualTo(2);
         assertThat(result.stderr()).contains("line 2: field card_id: the point may separate thousands or decimals");
+    }
+
+    @Test
+    void refusesToOrderCsvAmountsAgainstAPreviousThatIsText() throws IOException {
+        String job = JSON_JOB.replace(
+                "1s, emit: every_window",
+                "1ms, aggregates: [{name: p, function: previous, field: a}], include: a, having: a > p_2s");
+        Path file = Files.writeString(directory.resolve("job.yaml"), job);
+
+        assertThat(runJob(file, "time,user,a\n1,u,9\n2,u,10\n3,u,2\n").stdout().lines())
+                .singleElement()
+                .asString()
+                .contains("\"a\":10");
+        assertThat(runJob(file, "time,user,a\n1,u,9\n2,u,10.5\n").stderr())
+                .contains("line 3: field a: a condition orders it against a previous value that is text");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"a\": {\"string\": \"5411\"}", "\"b\": {\"shop.Place\": {\"city\": \"Rome\"}}"})
+    void namesAvrosJsonEncodingAsTheCause(String member) throws IOException {
+        Files.writeString(directory.resolve("input.avsc"), """
+                {"type": "record", "name": "Login", "namespace": "shop", "fields": [{"name": "time", "type": "long"},
+                  {"name": "user", "type": "string"}, {"name": "a", "type": ["null", "string"]}, {"name": "b", "type":
+                    ["null", {"type": "record", "name": "Place", "fields": [{"name": "city", "type": "string"}]}]}]}""");
+        Path job = Files.writeString(
+                directory.resolve("job.yaml"), JSON_JOB.replace("format: json", "schema: input.avsc"));
+
+        CommandResult result = runJob(job, "{\"time\": 1, \"user\": \"u\", " + member + "}\n");
+
+        assertThat(result.exitCode()).isEqualTo(2);
+        assertThat(result.stderr())
+                .contains("line 1: field Login." + member.charAt(1), "Avro's JSON encoding", "the bare value");
     }
 
     @Test

@@ -5,6 +5,7 @@ import java.util.List;
 
 /**
  * Finds a CSV column whose points are ambiguous: {@code 1.250} may be 1250, and the key {@code 1001.0} may be 1001.
+ * So is a word that a condition orders against {@code '100'}, which may be a code or stand for a missing amount.
  * The column's other cells may settle that, so the check follows the last row. Each parser has its own instance.
  */
 final class ColumnNotations {
@@ -30,11 +31,20 @@ final class ColumnNotations {
     /** The first line with a point in each column. */
     private final long[] firstLines;
 
+    /** The first line of {@link #addOrderedWord} in each column. */
+    private final long[] firstWordLines;
+
     ColumnNotations(List<CsvFormat.Column> columns) {
         this.columns = columns;
         notations = new int[columns.size()];
         firstLines = new long[columns.size()];
         Arrays.fill(firstLines, Long.MAX_VALUE);
+        firstWordLines = firstLines.clone();
+    }
+
+    /** Records a cell without digits that a condition orders against a quoted number. */
+    void addOrderedWord(long line, int column) {
+        firstWordLines[column] = Math.min(firstWordLines[column], line);
     }
 
     void addCell(long line, int column, byte[] text, int start, int end) {
@@ -49,6 +59,7 @@ final class ColumnNotations {
         for (int column = 0; column < notations.length; column++) {
             notations[column] |= other.notations[column];
             firstLines[column] = Math.min(firstLines[column], other.firstLines[column]);
+            addOrderedWord(other.firstWordLines[column], column);
         }
     }
 
@@ -96,6 +107,20 @@ final class ColumnNotations {
                         firstLines[index],
                         "field " + column.field() + ": all values are integers, so 1001.0 may stand for the key 1001;"
                                 + " export the column as integers, or use JSON Lines to keep it as text");
+            }
+        }
+    }
+
+    /** Throws {@link InputFileException}. */
+    void requireUnambiguousWords() {
+        for (int index = 0; index < notations.length; index++) {
+            if (firstWordLines[index] != Long.MAX_VALUE && hasNotation(index, ~TEXT)) {
+                throw InputFileException.createForLine(
+                        firstWordLines[index],
+                        "field " + columns.get(index).field()
+                                + ": a condition orders it against a quoted number, but the"
+                                + " column has both words and numbers; remove the quotes to compare numbers, or use JSON"
+                                + " Lines or an Avro schema to compare text");
             }
         }
     }

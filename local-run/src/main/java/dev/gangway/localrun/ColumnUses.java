@@ -3,6 +3,8 @@ package dev.gangway.localrun;
 import dev.gangway.protocol.job.Expression;
 import dev.gangway.protocol.job.Expression.Kind;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.OperandTypes;
+import dev.gangway.protocol.job.RowLayout;
 import dev.gangway.protocol.job.WindowRules;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -26,8 +28,14 @@ final class ColumnUses {
         BOOLEAN,
         /** In a comparison with a string. */
         TEXT,
-        /** By a distinct count or by {@code SUBSTRING}, so every character matters. */
-        DISTINCT
+        /** By a distinct count or as a previous value, so every character matters. */
+        DISTINCT,
+        /** As text by {@code SUBSTRING}, by {@code LIKE} or beside a computed text, so every character matters too. */
+        SPELLING,
+        /** In an equality with a {@code SUBSTRING}. */
+        EQUATED_WITH_SUBSTRING,
+        /** In a comparison other than an equality with a previous value that is text. */
+        ORDERED_BY_TEXT_RESULT
     }
 
     /**
@@ -55,7 +63,7 @@ final class ColumnUses {
         for (JobSpec.Window window : job.windows()) {
             WindowRules rules = window.rules();
             if (rules != null) {
-                addRules(rules);
+                addRules(rules, RowLayout.createLayout(job, window).havingTypes());
             }
         }
     }
@@ -76,15 +84,15 @@ final class ColumnUses {
         return comparisons;
     }
 
-    private void addRules(WindowRules rules) {
-        addExpression(rules.where());
-        rules.computedKeys().forEach(key -> addExpression(key.value()));
+    private void addRules(WindowRules rules, OperandTypes havingTypes) {
+        addExpression(rules.where(), OperandTypes.NONE);
+        rules.computedKeys().forEach(key -> addExpression(key.value(), OperandTypes.NONE));
         if (rules.includedFields().contains(field)) {
-            addExpression(rules.having());
+            addExpression(rules.having(), havingTypes);
         }
         for (WindowRules.Aggregate aggregate : rules.aggregates()) {
-            addExpression(aggregate.where());
-            addExpression(aggregate.expression());
+            addExpression(aggregate.where(), OperandTypes.NONE);
+            addExpression(aggregate.expression(), OperandTypes.NONE);
             if (field.equals(aggregate.field())) {
                 uses.addAll(
                         aggregate.function().readsNumber() || aggregate.scale() != null
@@ -94,22 +102,21 @@ final class ColumnUses {
         }
     }
 
-    private void addExpression(@Nullable Expression node) {
+    private void addExpression(@Nullable Expression node, OperandTypes types) {
         for (int index = 0; node != null && index < node.operands().size(); index++) {
             Expression operand = node.operands().get(index);
             if (operand.kind() != Kind.FIELD) {
-                addExpression(operand);
+                addExpression(operand, types);
             } else if (operand.text().equals(field)) {
                 uses.add(Use.VALUE);
                 if (node.kind() == Kind.EQUAL || node.kind() == Kind.LESS) {
                     addComparison(
                             node.kind() == Kind.EQUAL ? 0 : 2 * index - 1,
-                            node.operands().get(1 - index));
-                } else if (node.kind() == Kind.SUBSTRING) {
-                    uses.add(Use.DISTINCT);
-                } else if (node.kind() != Kind.IS_NULL
-                        && node.kind() != Kind.LIKE
-                        && !node.kind().readsTime()) {
+                            node.operands().get(1 - index),
+                            types);
+                } else if (node.kind() == Kind.SUBSTRING || node.kind() == Kind.LIKE) {
+                    uses.add(Use.SPELLING);
+                } else if (node.kind() != Kind.IS_NULL && !node.kind().readsTime()) {
                     uses.add(Use.NUMBER);
                 }
             }
@@ -117,7 +124,11 @@ final class ColumnUses {
     }
 
     /** The syntax tree has {@code TRUE} and {@code FALSE} as strings. */
-    private void addComparison(int expectedSign, Expression other) {
+    private void addComparison(int expectedSign, Expression other, OperandTypes types) {
+        if (other.kind() == Kind.FIELD && types.readsTextResult(other)) {
+            uses.add(expectedSign == 0 ? Use.SPELLING : Use.ORDERED_BY_TEXT_RESULT);
+            return;
+        }
         if (other.kind() == Kind.FIELD || other.kind() == Kind.STRING) {
             comparisons.add(new Comparison(other.text(), other.kind() == Kind.FIELD, expectedSign));
             if (expectedSign != 0) {
@@ -130,7 +141,11 @@ final class ColumnUses {
                 comparedStrings.add(other.text());
                 uses.add(other.text().equals("true") || other.text().equals("false") ? Use.BOOLEAN : Use.TEXT);
             }
-            case SUBSTRING -> uses.add(Use.TEXT);
+            case SUBSTRING ->
+                uses.addAll(
+                        expectedSign == 0
+                                ? Set.of(Use.TEXT, Use.SPELLING, Use.EQUATED_WITH_SUBSTRING)
+                                : Set.of(Use.TEXT));
             default -> uses.add(Use.NUMBER);
         }
     }

@@ -44,12 +44,14 @@ final class ComparedCells {
 
     private final List<CsvFormat.Column> columns;
     private final CellObjectWriter object;
+    private final ColumnNotations notations;
     private final Map<String, Integer> indexesByField = new HashMap<>();
 
     /** Null for a cell that is absent, or that no rule reads. */
     private final @Nullable String[] cells;
 
-    ComparedCells(List<CsvFormat.Column> columns, CellObjectWriter object) {
+    ComparedCells(List<CsvFormat.Column> columns, CellObjectWriter object, ColumnNotations notations) {
+        this.notations = notations;
         this.columns = columns;
         this.object = object;
         cells = new String[columns.size()];
@@ -66,7 +68,7 @@ final class ComparedCells {
     void convertCells(long line) {
         for (int index = 0; index < cells.length; index++) {
             String cell = cells[index];
-            String problem = cell == null || columns.get(index).isTime() ? null : convertCell(index, cell);
+            String problem = cell == null || columns.get(index).isTime() ? null : convertCell(line, index, cell);
             if (problem != null) {
                 throw InputFileException.createForLine(
                         line, "field " + columns.get(index).field() + ": a condition " + problem);
@@ -80,7 +82,7 @@ final class ComparedCells {
     }
 
     /** Returns what a condition would misread, or null. */
-    private @Nullable String convertCell(int index, String cell) {
+    private @Nullable String convertCell(long line, int index, String cell) {
         ColumnUses uses = columns.get(index).uses();
         if (columns.get(index).isAvroString()) {
             return isUnreadableNumber(uses, cell) ? NUMBER_PROBLEM : null;
@@ -102,6 +104,12 @@ final class ComparedCells {
         } else if (isNumeric && isComparedWithText(uses)) {
             object.setLiteral(index, '"' + cell + '"');
         }
+        if (uses.hasUse(Use.ORDERED_BY_TEXT_RESULT)
+                && cell.contains(".")
+                && JSON_NUMBER.matcher(cell).matches()) {
+            return "orders it against a previous value that is text; set the aggregate's scale to compare numbers,"
+                    + " or use JSON Lines or an Avro schema to compare text";
+        }
         boolean isMisread = isUnreadableNumber(uses, cell);
         for (Comparison comparison : uses.getComparisons()) {
             String operand = findOperand(comparison);
@@ -111,7 +119,16 @@ final class ComparedCells {
             boolean areNumeric = isNumeric && Expression.isNumber(operand);
             if (comparison.isOrdered()) {
                 boolean comparesNumbers = areNumeric && (isNumber || hasNumberType(findColumnIndex(comparison)));
-                isMisread |= !comparesNumbers && !uses.isEquatedWith(cell) && isMisordered(cell, operand, comparison);
+                boolean comparesText = !comparesNumbers && !uses.isEquatedWith(cell);
+                // As text, a word such as n/a is above every number.
+                boolean ordersWord = comparesText
+                        && Expression.isNumber(operand)
+                        && cell.chars().noneMatch(Character::isDigit);
+                if (ordersWord && !comparison.isField()) {
+                    notations.addOrderedWord(line, index);
+                }
+                isMisread |= (ordersWord && comparison.isField())
+                        || (comparesText && isMisordered(cell, operand, comparison));
             } else if (areNumeric
                     && (comparison.isField() || !isNamed)
                     && compareNumbers(cell, operand) == 0
@@ -150,7 +167,7 @@ final class ComparedCells {
                 return true;
             }
         }
-        return false;
+        return uses.hasUse(Use.EQUATED_WITH_SUBSTRING);
     }
 
     private @Nullable String findOperand(Comparison comparison) {
@@ -170,9 +187,7 @@ final class ComparedCells {
     private static boolean isMisordered(String cell, String operand, Comparison comparison) {
         String amount = removeUnit(cell);
         if (!Expression.isNumber(amount)) {
-            // As text, a word such as n/a is above every number.
-            return FORMATTED_NUMBER.matcher(amount).matches()
-                    || (Expression.isNumber(operand) && cell.chars().noneMatch(Character::isDigit));
+            return FORMATTED_NUMBER.matcher(amount).matches();
         }
         String otherAmount = removeUnit(operand);
         return Expression.isNumber(otherAmount)

@@ -9,7 +9,8 @@ import org.apache.avro.Schema;
 /** The rows after a CSV header, and what the job expects of each column. */
 final class CsvFormat implements InputFormat {
     /**
-     * @param isExact whether it is a key, a distinct value or the event time
+     * @param isIdentifier whether it is a key, a distinct value or the event time
+     * @param isExact whether it is one of those, or a condition reads its every character
      * @param keepsEmptyCell whether it is an Avro string that cannot be absent
      * @param hasSpellings whether it is a key whose text is compared, so that 1001 and 1001.0 would differ
      * @param isNumber whether the schema or a rule reads it as a number
@@ -17,6 +18,7 @@ final class CsvFormat implements InputFormat {
      */
     record Column(
             String field,
+            boolean isIdentifier,
             boolean isExact,
             boolean isTime,
             boolean keepsEmptyCell,
@@ -54,11 +56,13 @@ final class CsvFormat implements InputFormat {
         Schema.Field field = schema == null ? null : schema.getField(name);
         ColumnUses uses = new ColumnUses(job, name);
         boolean isIdentifier = isKey || uses.hasUse(ColumnUses.Use.DISTINCT);
+        boolean isText = isIdentifier || uses.hasUse(ColumnUses.Use.SPELLING);
         Schema type = schema == null ? null : AvroSchemas.findFieldType(schema, name);
         boolean isNumericType = type != null && AvroSchemas.isNumeric(type);
         return new Column(
                 name,
                 isIdentifier || isTime,
+                isText || isTime,
                 isTime,
                 field != null
                         && field.schema().getType() == Schema.Type.STRING
@@ -66,7 +70,7 @@ final class CsvFormat implements InputFormat {
                         && !isKey
                         && !isTime,
                 // The conversion to a number gives every spelling the same value.
-                isIdentifier && !isNumericType,
+                isText && !isNumericType,
                 !isTime
                         && (isNumericType
                                 || uses.hasUse(ColumnUses.Use.NUMBER)
@@ -102,6 +106,7 @@ final class CsvFormat implements InputFormat {
             ColumnNotations notations = new ColumnNotations(columns);
             parserNotations.forEach(notations::addNotations);
             notations.requireUnambiguousPoints(header.delimiter());
+            notations.requireUnambiguousWords();
         }
     }
 

@@ -51,7 +51,7 @@ final class CsvRowParser implements InputFormat.Parser {
         this.columns = columns.toArray(CsvFormat.Column[]::new);
         tokenizer = new CsvTokenizer(header.delimiter());
         this.object = object;
-        comparedCells = new ComparedCells(columns, object);
+        comparedCells = new ComparedCells(columns, object, notations);
         this.spellings = spellings;
         this.notations = notations;
         this.source = source;
@@ -138,7 +138,8 @@ final class CsvRowParser implements InputFormat.Parser {
             return false;
         }
         String cell = Utf8Text.decodeText(text, start, end);
-        return ABSENT_KEYS.contains(cell) && (column.isExact() || !column.uses().isComparedWith(cell));
+        return ABSENT_KEYS.contains(cell)
+                && (column.isIdentifier() || !column.uses().isComparedWith(cell));
     }
 
     /** A time whose every digit is written is exact. A key in that form has been through a double. */

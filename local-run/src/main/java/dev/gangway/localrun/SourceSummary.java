@@ -1,10 +1,10 @@
 package dev.gangway.localrun;
 
 import dev.gangway.operators.format.bytes.ByteWriter;
+import dev.gangway.operators.format.value.EpochTimes;
 import dev.gangway.protocol.job.JobSpec;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** What the source has observed in consecutive rows, for warnings and errors about the file as a whole. */
@@ -12,17 +12,6 @@ final class SourceSummary {
     /** As seconds, these times span the years 2001 to 2286; as milliseconds, they lie in early 1970. */
     private static final long MIN_SECONDS = 1_000_000_000L;
 
-    private static final long MAX_SECONDS = 9_999_999_999L;
-
-    /** yyyyMMdd, yyyyMMddHHmm or yyyyMMddHHmmss. */
-    private static final Pattern COMPACT_DATE =
-            Pattern.compile("(19|20)\\d\\d(0[1-9]|1[0-2])(0[1-9]|[12]\\d|3[01])(([01]\\d|2[0-3])([0-5]\\d){1,2})?");
-
-    /** As milliseconds, the last of those formats lies after the year 2500. The others may be real times before 1977. */
-    private static final long MIN_COMPACT_SECONDS = 19_000_000_000_000L;
-
-    private static final long MAX_COMPACT_MINUTES = 209_912_312_359L;
-    private static final long MIN_COMPACT_DATE = 19_000_101L;
     private static final long NO_LINE = Long.MAX_VALUE;
 
     private long eventCount;
@@ -38,15 +27,12 @@ final class SourceSummary {
 
     void observeEvent(long line, long timeMs) {
         eventCount++;
-        if (timeMs < MIN_COMPACT_DATE || (timeMs > MAX_COMPACT_MINUTES && timeMs < MIN_COMPACT_SECONDS)) {
-            return;
-        }
-        if (COMPACT_DATE.matcher(Long.toString(timeMs)).matches()) {
+        if (EpochTimes.isCompactDate(timeMs)) {
             compactDateCount++;
             firstCompactDateLine = Math.min(firstCompactDateLine, line);
-            hasCompactSeconds |= timeMs >= MIN_COMPACT_SECONDS;
+            hasCompactSeconds |= timeMs >= EpochTimes.MIN_COMPACT_SECONDS;
         }
-        if (timeMs >= MIN_SECONDS && timeMs <= MAX_SECONDS) {
+        if (timeMs >= MIN_SECONDS && timeMs <= EpochTimes.MAX_SECONDS) {
             firstSecondsLine = Math.min(firstSecondsLine, line);
         }
     }

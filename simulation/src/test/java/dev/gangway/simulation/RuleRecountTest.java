@@ -3,48 +3,26 @@ package dev.gangway.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.operators.BatchSink;
-import dev.gangway.operators.format.encoder.RecordBatchWriter;
-import dev.gangway.operators.plan.JobPlan;
-import dev.gangway.operators.plan.LocalExecutor;
-import dev.gangway.operators.source.PartitionReader;
-import dev.gangway.operators.source.SourceOperator;
-import dev.gangway.operators.stage.KeyGroupState;
-import dev.gangway.operators.stage.Stage;
-import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.job.JobFileParser;
 import dev.gangway.protocol.job.JobSpec;
-import dev.gangway.protocol.job.Watermarks;
-import dev.gangway.protocol.log.RecordBatches;
 import dev.gangway.verifier.job.Job;
 import dev.gangway.verifier.job.JobReader;
 import dev.gangway.verifier.recount.LogRecord;
 import dev.gangway.verifier.recount.Recount;
 import dev.gangway.verifier.recount.RecountResult;
-import io.netty.buffer.Unpooled;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericData;
-import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.generic.GenericRecord;
-import org.apache.avro.io.EncoderFactory;
-import org.apache.kafka.common.record.MemoryRecords;
-import org.apache.kafka.common.record.Record;
-import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -150,7 +128,6 @@ class RuleRecountTest {
 
     private final Random random = new Random(1);
     private final List<LogRecord> log = new ArrayList<>();
-    private final Map<String, Long> nextOffsets = new HashMap<>();
 
     @TempDir
     Path directory;
@@ -224,59 +201,8 @@ class RuleRecountTest {
     }
 
     private void runJob(JobSpec spec, Supplier<byte[]> values) {
-        MemoryAccount memory = MemoryAccount.createUnlimited();
-        LocalExecutor.Storage storage = new LocalExecutor.Storage() {
-            @Override
-            public KeyGroupState openState(Stage stage, int keyGroup) {
-                return stage.createState(keyGroup, Watermarks.MIN, memory);
-            }
-
-            @Override
-            public BatchSink getChangelog(Stage stage) {
-                return (partition, batch, offset, length) -> {};
-            }
-
-            @Override
-            public BatchSink getRows(Stage stage) {
-                return createSink(
-                        switch (stage.getStageId()) {
-                            case JobSpec.DEDUPLICATE_STAGE_ID -> "unique";
-                            case JobSpec.EXCEPTIONS_STAGE_ID -> spec.exceptionsTopic();
-                            default ->
-                                spec.windows().get(stage.getStageId() - 1).outputTopic();
-                        });
-            }
-        };
-        LocalExecutor executor = new LocalExecutor(JobPlan.compileJob(spec), storage, true, memory);
-        int recordCount = 3000;
-        long appendTimeMs = START_MS + 10_000;
-        List<byte[]> batches = new ArrayList<>();
-        RecordBatchWriter writer = new RecordBatchWriter();
-        writer.start(BatchSink.collectInto(batches), 0, appendTimeMs);
-        Stream.generate(values).limit(recordCount).forEach(value -> writer.appendRow(null, value, 0, value.length));
-        writer.finishBatch();
-        PartitionReader reader = new SourceOperator(spec, executor.getSourceEdges()).startReader(0, 0, recordCount);
-        for (byte[] batch : batches) {
-            ByteBuffer.wrap(batch).putLong(RecordBatches.BASE_OFFSET_OFFSET, log.size());
-            createSink("input").writeBatch(0, batch, 0, batch.length);
-            reader.readBatches(Unpooled.wrappedBuffer(batch), List.of(), appendTimeMs);
-        }
-        executor.advanceWatermark(Watermarks.MAX);
-    }
-
-    private BatchSink createSink(String topic) {
-        return (partition, batch, offset, length) -> {
-            ByteBuffer bytes = ByteBuffer.wrap(batch, offset, length).slice();
-            for (Record record : MemoryRecords.readableRecords(bytes).records()) {
-                log.add(new LogRecord(
-                        topic,
-                        partition,
-                        nextOffsets.merge(topic + partition, 1L, Long::sum) - 1,
-                        record.timestamp(),
-                        Utils.toNullableArray(record.key()),
-                        Utils.toArray(record.value())));
-            }
-        };
+        log.addAll(BackfillLog.runJob(
+                spec, List.of(Stream.generate(values).limit(3000).toList()), START_MS + 10_000));
     }
 
     private byte[] generateJson() {
@@ -345,13 +271,7 @@ class RuleRecountTest {
         event.put("rate", chooseValue(0.5f, 1.1f, 0.25f, Float.POSITIVE_INFINITY));
         event.put("points", chooseValue("5", "11", "", "x", "-3"));
         event.put("declined", random.nextBoolean());
-        ByteArrayOutputStream output = new ByteArrayOutputStream();
-        try {
-            new GenericDatumWriter<>(SCHEMA).write(event, EncoderFactory.get().directBinaryEncoder(output, null));
-        } catch (IOException error) {
-            throw new UncheckedIOException(error);
-        }
-        return output.toByteArray();
+        return BackfillLog.encodeAvro(event);
     }
 
     /** Its length is around the limits of a composite key and of a single one. */

@@ -200,6 +200,14 @@ final class AvroJsonConverter {
                 error.addSuppressed(branchError);
             }
         }
+        if (json.size() == 1
+                && branches.stream().anyMatch(branch -> json.has(branch.getFullName()) || json.has(branch.getName()))) {
+            throw new IllegalArgumentException(
+                    "field " + field
+                            + " is wrapped in the name of its type, as in Avro's JSON encoding; expected the bare"
+                            + " value, such as \"a\" for {\"string\": \"a\"}",
+                    error);
+        }
         throw error;
     }
 

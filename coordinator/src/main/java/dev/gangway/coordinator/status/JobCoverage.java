@@ -152,7 +152,8 @@ final class JobCoverage {
                 decoding.readsOutput(),
                 rowsAfterMs,
                 job.spec().source().schema(),
-                describeFormerWindows(job.spec()));
+                describeFormerWindows(job.spec()),
+                decoding.rules().version8FromMs());
     }
 
     /** Omits a definition that an update has replaced before its first window end. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.gangway.operators.expression.ValueExpression.Operand;
 import dev.gangway.operators.format.value.FieldValue;
 import dev.gangway.protocol.job.Expression;
+import dev.gangway.protocol.job.OperandTypes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * An {@link Expression} with a truth value, compiled for one thread.
  *
  * <p>Two strings compare as text. If either operand is a number, both are read as numbers. A comparison is unknown if
- * that fails or an operand is null, and an unknown condition is not satisfied.
+ * that fails or an operand is null, and an unknown condition is not satisfied. The {@link OperandTypes} add two rules: beside a
+ * {@code uuid}, the spelling of neither operand matters; and a field can always be compared with a previous value that is text.
  */
 public final class Condition {
     /** With this order, AND is the minimum, OR the maximum, and NOT the negation. */
@@ -29,11 +31,13 @@ public final class Condition {
     }
 
     private final List<String> fieldNames;
+    private final OperandTypes types;
     private final UnusableValues unusableValues = new UnusableValues();
     private final @Nullable Predicate root;
 
     /** Every input satisfies a null {@code expression}. {@code fieldNames} names the arguments of {@link #isSatisfied}. */
-    public Condition(@Nullable Expression expression, List<String> fieldNames) {
+    public Condition(@Nullable Expression expression, List<String> fieldNames, OperandTypes types) {
+        this.types = types;
         this.fieldNames = fieldNames;
         root = expression == null ? null : compilePredicate(expression);
     }
@@ -91,8 +95,10 @@ public final class Condition {
     }
 
     private Predicate compileComparison(Expression node) {
-        Operand left = compileOperand(node.operands().get(0));
-        Operand right = compileOperand(node.operands().get(1));
+        Operand left = compileComparedOperand(node, 0);
+        Operand right = compileComparedOperand(node, 1);
+        TextResultOrder leftOrder = compileTextResultOrder(node, 0);
+        TextResultOrder rightOrder = compileTextResultOrder(node, 1);
         int expectedOrder = node.kind() == Expression.Kind.EQUAL ? 0 : -1;
         boolean testsBoolean = expectedOrder == 0 && node.operands().stream().anyMatch(Condition::isBooleanLiteral);
         return fields -> {
@@ -104,6 +110,10 @@ public final class Condition {
                 if (testsBoolean && !(isBoolean(first) && isBoolean(second))) {
                     addUnusableValues(node, first, second);
                 }
+            } else if (leftOrder != null && leftOrder.appliesTo(first, second)) {
+                order = leftOrder.compareValues(first, second);
+            } else if (rightOrder != null && rightOrder.appliesTo(second, first)) {
+                order = -rightOrder.compareValues(second, first);
             } else if (first.parseNumber() && second.parseNumber()) {
                 order = first.getNumber().compareWith(second.getNumber());
             } else {
@@ -112,6 +122,26 @@ public final class Condition {
             }
             return Integer.signum(order) == expectedOrder ? TRUE : FALSE;
         };
+    }
+
+    private Operand compileComparedOperand(Expression comparison, int index) {
+        Operand operand = compileOperand(comparison.operands().get(index));
+        List<Expression> uuids =
+                comparison.operands().stream().filter(types::readsUuid).toList();
+        if (uuids.stream().anyMatch(Expression::yieldsText)) {
+            return ValueExpression.compileLowerCase(operand);
+        }
+        return uuids.isEmpty() || types.readsUuid(comparison.operands().get(index))
+                ? operand
+                : ValueExpression.compileUuid(operand);
+    }
+
+    /** Returns null unless the operand at {@code index} is a field, and the other one reads a previous value as text. */
+    private @Nullable TextResultOrder compileTextResultOrder(Expression comparison, int index) {
+        Expression other = comparison.operands().get(1 - index);
+        return comparison.operands().get(index).kind() == Expression.Kind.FIELD && types.readsTextResult(other)
+                ? new TextResultOrder(comparison.kind() == Expression.Kind.EQUAL && !other.yieldsText())
+                : null;
     }
 
     /** The syntax tree has {@code TRUE} and {@code FALSE} as strings. */
@@ -147,9 +177,11 @@ public final class Condition {
     }
 
     private Predicate compileLike(List<Expression> operands) {
-        Operand operand = ValueExpression.compileText(operands.get(0), compileOperand(operands.get(0)), unusableValues);
+        Operand value = ValueExpression.compileText(operands.get(0), compileOperand(operands.get(0)), unusableValues);
+        boolean ignoresCase = types.readsUuid(operands.get(0));
+        Operand operand = ignoresCase ? ValueExpression.compileLowerCase(value) : value;
         LikePattern pattern = new LikePattern(
-                operands.get(1).text(), operands.size() > 2 ? operands.get(2).text() : "");
+                operands.get(1).text(), operands.size() > 2 ? operands.get(2).text() : "", ignoresCase);
         return fields -> {
             FieldValue text = operand.evaluateValue(fields);
             if (text.getType() == FieldValue.Type.NULL) {
@@ -160,6 +192,6 @@ public final class Condition {
     }
 
     private Operand compileOperand(Expression node) {
-        return new ValueExpression(node, fieldNames, unusableValues).getOperand();
+        return new ValueExpression(node, fieldNames, types, unusableValues).getOperand();
     }
 }

@@ -15,8 +15,8 @@ final class LikePattern {
     /** Signed bytes and wildcards. */
     private final int[] elements;
 
-    /** {@code escape} is one character, or empty. */
-    LikePattern(String pattern, String escape) {
+    /** {@code escape} is one character, or empty. With {@code isLowerCase}, the pattern's ASCII letters are converted to that. */
+    LikePattern(String pattern, String escape, boolean isLowerCase) {
         IntStream.Builder builder = IntStream.builder();
         boolean isEscaped = false;
         for (String character :
@@ -28,7 +28,7 @@ final class LikePattern {
             } else {
                 isEscaped = false;
                 for (byte next : character.getBytes(UTF_8)) {
-                    builder.add(next);
+                    builder.add(isLowerCase ? TextConversions.convertToLowerCase(next) : next);
                 }
             }
         }

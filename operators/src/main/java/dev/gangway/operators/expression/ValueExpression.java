@@ -2,13 +2,13 @@ package dev.gangway.operators.expression;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.format.bytes.MalformedDataException;
+import dev.gangway.operators.format.value.EpochTimes;
 import dev.gangway.operators.format.value.FieldValue;
 import dev.gangway.operators.format.value.Fraction;
 import dev.gangway.operators.format.value.TimeParser;
 import dev.gangway.protocol.job.Expression;
-import java.math.BigInteger;
+import dev.gangway.protocol.job.OperandTypes;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.function.LongToIntFunction;
@@ -20,6 +20,8 @@ import java.util.function.LongToIntFunction;
 public final class ValueExpression {
     private static final int HOUR_MS = 3_600_000;
     private static final int DAY_HOURS = 24;
+    private static final String OTHER_UNIT_CAUSE =
+            "expected epoch milliseconds, but the number looks like seconds, microseconds or a date such as yyyyMMddHHmmss";
 
     interface Operand {
         /** The next call overwrites the result. */
@@ -32,15 +34,17 @@ public final class ValueExpression {
     }
 
     private final List<String> fieldNames;
+    private final OperandTypes types;
     private final UnusableValues unusableValues;
     private final Operand root;
 
     /** {@code fieldNames} names the arguments of {@link #evaluateValue}. */
-    public ValueExpression(Expression expression, List<String> fieldNames) {
-        this(expression, fieldNames, new UnusableValues());
+    public ValueExpression(Expression expression, List<String> fieldNames, OperandTypes types) {
+        this(expression, fieldNames, types, new UnusableValues());
     }
 
-    ValueExpression(Expression expression, List<String> fieldNames, UnusableValues unusableValues) {
+    ValueExpression(Expression expression, List<String> fieldNames, OperandTypes types, UnusableValues unusableValues) {
+        this.types = types;
         this.fieldNames = fieldNames;
         this.unusableValues = unusableValues;
         root = compileOperand(expression);
@@ -66,7 +70,8 @@ public final class ValueExpression {
         return switch (node.kind()) {
             case FIELD -> {
                 int index = fieldNames.indexOf(node.text());
-                yield fields -> fields[index];
+                Operand field = fields -> fields[index];
+                yield types.readsUuid(node) ? compileUuid(field) : field;
             }
             case NUMBER -> compileLiteral(new FieldValue().setNumberText(text, 0, text.length));
             case STRING -> compileLiteral(new FieldValue().setString(text, 0, text.length));
@@ -90,6 +95,16 @@ public final class ValueExpression {
             case SUBSTRING -> compileSubstring(node);
             default -> throw new IllegalArgumentException("kind=" + node.kind() + " is not a value");
         };
+    }
+
+    static Operand compileUuid(Operand operand) {
+        TextConversions conversions = new TextConversions();
+        return fields -> conversions.normalizeUuid(operand.evaluateValue(fields));
+    }
+
+    static Operand compileLowerCase(Operand operand) {
+        TextConversions conversions = new TextConversions();
+        return fields -> conversions.convertToLowerCase(operand.evaluateValue(fields));
     }
 
     private static Operand compileLiteral(FieldValue value) {
@@ -160,6 +175,7 @@ public final class ValueExpression {
     /** {@code extractor} gets the hours since the epoch. */
     private Operand compileTime(Expression node, LongToIntFunction extractor) {
         Operand operand = compileOperand(node);
+        boolean lacksUnit = types.lacksTimeUnit(node);
         TimeParser parser = new TimeParser();
         FieldValue result = new FieldValue();
         return fields -> {
@@ -168,6 +184,10 @@ public final class ValueExpression {
             if (time.parseNumber()) {
                 result.prepareNumber().setFloor(time.getNumber());
                 timeMs = result.toUnscaled(0);
+                if (lacksUnit && timeMs != FieldValue.NO_NUMBER && EpochTimes.hasOtherUnit(timeMs)) {
+                    unusableValues.addValue(node, OTHER_UNIT_CAUSE);
+                    return result.setType(FieldValue.Type.NULL);
+                }
             } else if (time.getType() == FieldValue.Type.STRING) {
                 timeMs = parseTime(parser, time);
             }
@@ -207,25 +227,19 @@ public final class ValueExpression {
 
     /** Converts the value of {@code operand} to a string or null. An integer is its decimal digits, as in a key. */
     static Operand compileText(Expression node, Operand operand, UnusableValues unusableValues) {
-        FieldValue result = new FieldValue();
-        ByteWriter digits = new ByteWriter(0);
+        FieldValue nullValue = new FieldValue();
+        TextConversions conversions = new TextConversions();
         return fields -> {
             FieldValue value = operand.evaluateValue(fields);
             if (value.getType() == FieldValue.Type.STRING || value.getType() == FieldValue.Type.NULL) {
                 return value;
             }
-            digits.clear();
-            if (value.parseNumber() && value.toUnscaled(0) != FieldValue.NO_NUMBER) {
-                digits.writeDecimal(value.toUnscaled(0));
-            } else {
-                BigInteger integer = value.parseNumber() ? value.getNumber().findUnscaled(0) : null;
-                if (integer == null) {
-                    unusableValues.addValue(node, "expected a string or an integer");
-                    return result.setType(FieldValue.Type.NULL);
-                }
-                digits.writeBytes(integer.toString().getBytes(UTF_8));
+            FieldValue digits = conversions.formatInteger(value);
+            if (digits == null) {
+                unusableValues.addValue(node, "expected a string or an integer");
+                return nullValue;
             }
-            return result.setString(digits.getArray(), 0, digits.getLength());
+            return digits;
         };
     }
 }

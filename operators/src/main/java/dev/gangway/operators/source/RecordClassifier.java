@@ -99,6 +99,7 @@ final class RecordClassifier {
                 counts.countRecord(StepCounts.Kind.LATE, effectiveTime);
             }
             event.setWatermark(watermark);
+            event.setAppendTimeMs(appendTimeMs);
             event.setValue(array, start, length);
             sink.onEvent(event, effectiveTime, late, state.partition, offset);
         }

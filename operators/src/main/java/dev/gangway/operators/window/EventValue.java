@@ -10,6 +10,7 @@ import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.format.value.MissingKeyCause;
 import dev.gangway.operators.format.value.RuleFields;
 import dev.gangway.protocol.job.Expression;
+import dev.gangway.protocol.job.OperandTypes;
 
 /** A field or an expression that a stage reads as a part of its key, or for an aggregate. It reports what it cannot use. */
 final class EventValue {
@@ -26,13 +27,13 @@ final class EventValue {
     private final Key computedKey = new Key();
 
     /** {@code subject} names the value's use in an exception, as in "key bin". */
-    EventValue(Expression value, String subject, RuleFields fields) {
+    EventValue(Expression value, String subject, RuleFields fields, OperandTypes types) {
         boolean isField = value.kind() == Expression.Kind.FIELD;
         this.subject = subject;
         fieldNames = UnusableValues.describeFields(value);
         causePrefix = isField ? "" : subject + ": ";
         keyIndex = isField ? fields.keyPaths().indexOf(value.text()) : -1;
-        expression = new ValueExpression(value, fields.valuePaths());
+        expression = new ValueExpression(value, fields.valuePaths(), types);
     }
 
     /** Returns {@link #NO_KEY} for a value that is null or no key. A null is a problem only for {@link Reason#MISSING_KEY}. */

@@ -8,6 +8,7 @@ import dev.gangway.operators.format.value.FieldValue;
 import dev.gangway.protocol.job.Expression;
 import dev.gangway.protocol.job.FormerWindow;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.OperandTypes;
 import dev.gangway.protocol.job.RowLayout;
 import dev.gangway.protocol.job.WindowRules;
 import java.util.IdentityHashMap;
@@ -30,7 +31,7 @@ final class HavingCheck {
     private final FieldValue[] arguments;
 
     /** {@code includedIndexes} has the index of each included field among an event's values. */
-    HavingCheck(JobSpec job, JobSpec.Window window, RowLayout layout, int[] includedIndexes) {
+    HavingCheck(JobSpec job, JobSpec.Window window, RowLayout layout, OperandTypes types, int[] includedIndexes) {
         this.window = window;
         this.includedIndexes = includedIndexes;
         formerWindows = job.listFormerWindows(window.stageId());
@@ -41,7 +42,7 @@ final class HavingCheck {
                 .forEach(rules -> testsByRules.put(
                         rules,
                         streamTests(rules.having())
-                                .map(test -> new Condition(test, names))
+                                .map(test -> new Condition(test, names, types))
                                 .toList()));
         arguments = names.stream().map(name -> new FieldValue().setNumber(1, 0)).toArray(FieldValue[]::new);
         for (int index = 0; index < layout.results().size(); index++) {

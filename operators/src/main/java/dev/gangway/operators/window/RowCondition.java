@@ -6,6 +6,7 @@ import dev.gangway.operators.format.encoder.RowEncoder;
 import dev.gangway.operators.format.encoder.RowResults;
 import dev.gangway.operators.format.value.FieldValue;
 import dev.gangway.protocol.job.Expression;
+import dev.gangway.protocol.job.OperandTypes;
 import dev.gangway.protocol.job.RowLayout;
 import dev.gangway.protocol.job.WindowRules;
 import java.util.List;
@@ -13,7 +14,11 @@ import java.util.stream.Stream;
 
 /** A stage's {@code having}, on the results and the included fields of a row. */
 final class RowCondition {
+    /** For a row without an event of its own, or whose tuple lacks the {@link TupleLayout#VERSION_MARK}. */
+    private final Condition untypedCondition;
+
     private final Condition condition;
+    private final int numberBytes;
     private final FieldValue[] arguments;
     /** The results that it reads. */
     private final int[] resultIndexes;
@@ -23,7 +28,9 @@ final class RowCondition {
 
     RowCondition(WindowRules rules, RowLayout layout) {
         List<String> names = listArgumentNames(rules, layout);
-        condition = new Condition(rules.having(), names);
+        untypedCondition = new Condition(rules.having(), names, OperandTypes.NONE);
+        condition = new Condition(rules.having(), names, layout.havingTypes());
+        numberBytes = new TupleLayout(rules).getNumberBytes();
         arguments = names.stream().map(name -> new FieldValue()).toArray(FieldValue[]::new);
         resultIndexes = Expression.streamFields(rules.having())
                 .distinct()
@@ -44,10 +51,11 @@ final class RowCondition {
         for (int index : resultIndexes) {
             results.copyResult(index, arguments[index]);
         }
-        if (readsIncludedFields) {
-            includedFields.wrapArray(included.getArray(), included.getPosition(), included.getRemaining());
-            encoder.readIncludedFields(includedFields, arguments, results.lowWords.length);
+        if (!readsIncludedFields) {
+            return untypedCondition.isSatisfied(arguments);
         }
-        return condition.isSatisfied(arguments);
+        includedFields.wrapArray(included.getArray(), included.getPosition(), included.getRemaining());
+        encoder.readIncludedFields(includedFields, arguments, results.lowWords.length);
+        return (includedFields.getRemaining() > numberBytes ? condition : untypedCondition).isSatisfied(arguments);
     }
 }

@@ -12,9 +12,12 @@ import dev.gangway.operators.format.value.FieldValue;
 import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.format.value.MissingKeyCause;
 import dev.gangway.operators.format.value.RuleFields;
+import dev.gangway.protocol.job.DecodingRules;
 import dev.gangway.protocol.job.Expression;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.OperandTypes;
 import dev.gangway.protocol.job.RowLayout;
+import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.job.WindowRules;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,29 +39,47 @@ final class RuleProjection implements EventProjection {
     private final AggregateInput[] numberInputs;
     private final HavingCheck havingCheck;
     private final boolean writesTuples;
+    private final boolean writesVersionMark;
     private final ByteWriter compositeContent = new ByteWriter(32);
     private final Key compositeKey = new Key();
     private final Key numberKey = new Key();
 
-    RuleProjection(JobSpec job, JobSpec.Window window) {
+    /** Applies to each event the rules of its append time. */
+    static EventProjection createProjection(JobSpec job, JobSpec.Window window) {
+        DecodingRules rules = job.source().decoding().rules();
+        RuleProjection current = new RuleProjection(job, window, true);
+        if (rules.hasVersion8Rules(Watermarks.MIN)) {
+            return current;
+        }
+        RuleProjection former = new RuleProjection(job, window, false);
+        return (event, record, problems) -> (rules.hasVersion8Rules(event.getAppendTimeMs()) ? current : former)
+                .projectEvent(event, record, problems);
+    }
+
+    private RuleProjection(JobSpec job, JobSpec.Window window, boolean hasVersion8Rules) {
         fields = RuleFields.collectFields(job);
+        OperandTypes types =
+                hasVersion8Rules ? OperandTypes.describeFields(job, fields.valuePaths()) : OperandTypes.NONE;
         WindowRules rules = window.rules();
-        filter = new Condition(rules.where(), fields.valuePaths());
+        filter = new Condition(rules.where(), fields.valuePaths(), types);
         keyNames = window.describeKey();
         keyParts = window.listKeyFields().stream()
                 .map(name -> new EventValue(
                         Objects.requireNonNullElse(
                                 rules.findKeyExpression(name), Expression.createLeaf(Expression.Kind.FIELD, name)),
                         "key " + name,
-                        fields))
+                        fields,
+                        types))
                 .toArray(EventValue[]::new);
         includedIndexes = rules.includedFields().stream()
                 .mapToInt(fields.valuePaths()::indexOf)
                 .toArray();
         writesTuples = new TupleLayout(rules).hasTuples();
+        writesVersionMark = hasVersion8Rules && includedIndexes.length > 0;
 
         RowLayout layout = RowLayout.createLayout(job, window);
-        havingCheck = new HavingCheck(job, window, layout, includedIndexes);
+        havingCheck = new HavingCheck(
+                job, window, layout, hasVersion8Rules ? layout.havingTypes() : OperandTypes.NONE, includedIndexes);
         List<AggregateInput> keys = new ArrayList<>();
         List<AggregateInput> numbers = new ArrayList<>();
         for (int index = 0; index < rules.aggregates().size(); index++) {
@@ -68,8 +89,10 @@ final class RuleProjection implements EventProjection {
             (TupleLayout.hasKeyValue(aggregate.function()) ? keys : numbers)
                     .add(new AggregateInput(
                             layout.getResult(window, index),
-                            value == null ? null : new EventValue(value, "aggregate " + aggregate.name(), fields),
-                            new Condition(aggregate.where(), fields.valuePaths())));
+                            value == null
+                                    ? null
+                                    : new EventValue(value, "aggregate " + aggregate.name(), fields, types),
+                            new Condition(aggregate.where(), fields.valuePaths(), types)));
         }
         keyInputs = keys.toArray(AggregateInput[]::new);
         numberInputs = numbers.toArray(AggregateInput[]::new);
@@ -97,6 +120,9 @@ final class RuleProjection implements EventProjection {
                         "expected a scalar of at most " + Key.MAX_CONTENT_BYTES + " bytes");
             }
             values[index].writeEncoding(record);
+        }
+        if (writesVersionMark) {
+            record.writeByte(TupleLayout.VERSION_MARK);
         }
         havingCheck.reportProblems(event, problems);
         for (AggregateInput input : numberInputs) {

@@ -5,6 +5,7 @@ import dev.gangway.operators.format.bytes.Bytes;
 import dev.gangway.operators.format.value.FieldValue;
 import dev.gangway.operators.format.value.Key;
 import dev.gangway.protocol.job.WindowRules;
+import dev.gangway.protocol.wire.VersionRange;
 import java.util.List;
 
 /**
@@ -12,11 +13,14 @@ import java.util.List;
  * fields.
  *
  * <p>Layout: the header of {@link Key#TUPLE_TAG}; the key; for each aggregate that {@link #hasKeyValue} its value, as a key that is missing
- * if there is none; the included fields; and one long for each other aggregate. Tuples that are equal up to those longs
+ * if there is none; the included fields; after any, {@link #VERSION_MARK}; and one long for each other aggregate. Tuples that are equal up to those longs
  * can be merged. The long of a count or a sum is an addend. That of a maximum is the value, and that of a minimum the
  * negated value; both use {@link FieldValue#NO_NUMBER}, the lowest long, for none.
  */
 public final class TupleLayout {
+    /** Only an event with the rules of cluster version 8 has this byte. It tells {@code having} which rules apply to the event's row. */
+    static final int VERSION_MARK = VersionRange.VERSION_8;
+
     /** For each long, whether it is an addend. */
     private final boolean[] isAddend;
 

@@ -77,7 +77,7 @@ public final class WindowEdges implements EventEdge {
     private static EventProjection createProjection(JobSpec job, int windowIndex) {
         JobSpec.Window window = job.windows().get(windowIndex);
         if (window.hasRules()) {
-            return new RuleProjection(job, window);
+            return RuleProjection.createProjection(job, window);
         }
         return (event, record, problems) -> {
             Key key = event.getWindowKey(windowIndex);

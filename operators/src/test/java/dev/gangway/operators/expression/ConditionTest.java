@@ -10,6 +10,7 @@ import dev.gangway.operators.pipeline.Jobs;
 import dev.gangway.protocol.job.Expression;
 import dev.gangway.protocol.job.ExpressionParser;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.OperandTypes;
 import dev.gangway.protocol.job.WindowRules;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -91,7 +92,7 @@ class ConditionTest {
     void patternWithManyWildcardsEndsOnALongText() {
         byte[] text = "a".repeat(100_000).getBytes(UTF_8);
 
-        assertThat(new LikePattern("%a".repeat(100) + "%b", "").matchesText(text, 0, text.length))
+        assertThat(new LikePattern("%a".repeat(100) + "%b", "", false).matchesText(text, 0, text.length))
                 .isFalse();
     }
 
@@ -107,7 +108,7 @@ class ConditionTest {
         DecodedEvent event = EventDecoder.createDecoder(job).decodeValue(value, 0, value.length);
 
         Condition condition =
-                new Condition(expression, RuleFields.collectFields(job).valuePaths());
+                new Condition(expression, RuleFields.collectFields(job).valuePaths(), OperandTypes.NONE);
 
         return new Result(
                 condition.isSatisfied(event.getValues()),

@@ -4,6 +4,8 @@ import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.job.Corrections;
 import dev.gangway.protocol.job.UpdatedDuration.FormerValue;
 import dev.gangway.protocol.log.WatermarkHold;
+import dev.gangway.protocol.wire.Since;
+import dev.gangway.protocol.wire.VersionRange;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +91,7 @@ public record JobStatus(
      * @param rowsAfterMs by output topic: its current definition applies to the rows after this {@code window_end}
      * @param schema the Avro schema that the job reads, which may be its topic's; null for JSON
      * @param formerWindows the definitions of the window stages before their updates, oldest first
+     * @param version8FromMs the first append time with the rules of cluster version 8; null if no input has them
      */
     public record History(
             List<FormerValue> maxOutOfOrderness,
@@ -97,7 +100,8 @@ public record JobStatus(
             boolean readsOutput,
             Map<String, Long> rowsAfterMs,
             @Nullable String schema,
-            List<FormerWindow> formerWindows) {}
+            List<FormerWindow> formerWindows,
+            @Since(VersionRange.VERSION_8) @Nullable Long version8FromMs) {}
 
     /** A definition of the rows with a {@code window_end} after {@code afterMs} and up to {@code throughMs}, and of their corrections. */
     public record FormerWindow(long afterMs, long throughMs, WindowEntry window) {}

@@ -170,6 +170,10 @@ public final class AvroSchemas {
         return Schema.createRecord(record.getName(), record.getDoc(), record.getNamespace(), false, fields);
     }
 
+    public static boolean isUuidText(Schema type) {
+        return type.getType() == Schema.Type.STRING && "uuid".equals(type.getProp("logicalType"));
+    }
+
     public static boolean isNumeric(Schema type) {
         return switch (type.getType()) {
             case INT, LONG, FLOAT, DOUBLE -> true;

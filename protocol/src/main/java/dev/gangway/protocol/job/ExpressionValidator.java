@@ -21,6 +21,8 @@ final class ExpressionValidator {
     static final Schema TEXT_RESULT_TYPE = Schema.createEnum("Text", null, null, List.of());
 
     private static final Schema STRING_TYPE = Schema.create(Schema.Type.STRING);
+    private static final Pattern OTHER_UUID_SPELLING =
+            Pattern.compile("(?=.*[A-F{:])(urn:uuid:)?[-%_{}\\p{XDigit}]+|\\p{XDigit}{32}");
     private static final int MAX_DEPTH = 32;
     private static final int MAX_PATTERN_LENGTH = 256;
     private static final int MAX_POSITION = 1 << 20;
@@ -71,6 +73,23 @@ final class ExpressionValidator {
                     path,
                     "the divisor may be 0; write NULLIF(" + divisor.formatSql().replace("`", "")
                             + ", 0), with which such a row does not satisfy the comparison");
+        }
+    }
+
+    /** A previous {@code uuid} has its canonical spelling, and only a row with an event of its own converts a literal to that. */
+    void checkUuidLiterals(@Nullable Expression node, OperandTypes types) {
+        if (node == null) {
+            return;
+        }
+        node.operands().forEach(operand -> checkUuidLiterals(operand, types));
+        if (node.operands().stream().anyMatch(types::readsUuid)) {
+            for (Expression operand : node.operands()) {
+                checkRule(
+                        operand.kind() != Kind.STRING
+                                || !OTHER_UUID_SPELLING.matcher(operand.text()).matches(),
+                        path,
+                        "write '" + operand.text() + "' in lower case with hyphens, as a previous uuid is");
+            }
         }
     }
 

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.gangway.protocol.avro.AvroNames;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
@@ -17,8 +19,10 @@ import org.jspecify.annotations.Nullable;
  * the one definition of their names and types.
  *
  * @param results the counts and then each aggregate, with one element for each window size
+ * @param havingTypes those of the results, and of the included fields by their paths
  */
-public record RowLayout(List<InputField> keyFields, List<Result> results, List<InputField> includedFields) {
+public record RowLayout(
+        List<InputField> keyFields, List<Result> results, List<InputField> includedFields, OperandTypes havingTypes) {
     public static final String WINDOW_END = "window_end";
 
     /** How many more decimal places than its values an average or a standard deviation has. */
@@ -28,6 +32,11 @@ public record RowLayout(List<InputField> keyFields, List<Result> results, List<I
     private static final int WIDE_PRECISION = 38;
 
     private static final int VALUE_PRECISION = 19;
+
+    /** For rows that no {@code having} selects. */
+    public RowLayout(List<InputField> keyFields, List<Result> results, List<InputField> includedFields) {
+        this(keyFields, results, includedFields, OperandTypes.NONE);
+    }
 
     /** A copy of an input field, or a computed key. {@code schema} has no null branch, and is null for a field of JSON. */
     public record InputField(String name, @Nullable Schema schema) {}
@@ -65,6 +74,9 @@ public record RowLayout(List<InputField> keyFields, List<Result> results, List<I
         Schema input = schemaText == null || job.source().format() == JobSpec.Format.JSON
                 ? null
                 : AvroSchemas.parseSchema(schemaText);
+        OperandTypes included =
+                OperandTypes.describeFields(job, input, window.rules().includedFields());
+        Set<String> uuidNames = new HashSet<>(included.uuidNames());
         List<Result> results = new ArrayList<>();
         window.countFields().forEach(name -> results.add(new Result(name, WindowRules.Function.COUNT, 0, false)));
         for (WindowRules.Aggregate aggregate : window.rules().aggregates()) {
@@ -74,7 +86,11 @@ public record RowLayout(List<InputField> keyFields, List<Result> results, List<I
                     && aggregate.scale() == null
                     && (type == null || !AvroSchemas.isNumeric(type));
             for (String countField : window.countFields()) {
-                results.add(new Result(buildResultName(aggregate, countField), aggregate.function(), scale, isText));
+                String name = buildResultName(aggregate, countField);
+                results.add(new Result(name, aggregate.function(), scale, isText));
+                if (isText && type != null && AvroSchemas.isUuidText(type)) {
+                    uuidNames.add(name);
+                }
             }
         }
         return new RowLayout(
@@ -84,7 +100,14 @@ public record RowLayout(List<InputField> keyFields, List<Result> results, List<I
                 results,
                 window.rules().includedFields().stream()
                         .map(path -> copyField(input, path))
-                        .toList());
+                        .toList(),
+                new OperandTypes(
+                        uuidNames,
+                        results.stream()
+                                .filter(Result::isText)
+                                .map(Result::name)
+                                .collect(Collectors.toSet()),
+                        included.unitlessNames()));
     }
 
     /** The field of {@code aggregate} for the size of {@code countField}. */

@@ -87,6 +87,9 @@ final class WindowRulesValidator {
             return type != null && AvroUnits.findTimeResolution(type) != null ? type : ExpressionValidator.NUMBER_TYPE;
         });
         havingValidator.checkCondition(rules.having());
+        if (!rules.selectsEvents()) {
+            havingValidator.checkUuidLiterals(rules.having(), layout.havingTypes());
+        }
         havingValidator.checkDivisors(
                 rules.having(), window.countFields().get(window.sizesMs().indexOf(window.findLargestSizeMs())));
     }

@@ -50,7 +50,15 @@ public record JobRun(
         return new JobRun(
                 spec,
                 spec,
-                new JobStatus.History(List.of(), List.of(), null, false, Map.of(), null, List.of()),
+                new JobStatus.History(
+                        List.of(),
+                        List.of(),
+                        null,
+                        false,
+                        Map.of(),
+                        null,
+                        List.of(),
+                        spec.source().decoding().rules().version8FromMs()),
                 null,
                 false,
                 spec.corrections(),
@@ -155,7 +163,8 @@ public record JobRun(
                 convertValues(updates.maxOutOfOrderness()),
                 convertValues(updates.retention()),
                 Objects.requireNonNullElse(updates.liveFromMs(), Long.MIN_VALUE),
-                updates.readsOutput());
+                updates.readsOutput(),
+                Objects.requireNonNullElse(updates.version8FromMs(), Long.MAX_VALUE));
     }
 
     private static List<DurationHistory.FormerValue> convertValues(List<UpdatedDuration.FormerValue> values) {

@@ -1,5 +1,6 @@
 package dev.gangway.verifier.format;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
@@ -7,9 +8,6 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.apache.avro.JsonProperties;
 import org.apache.avro.LogicalType;
 import org.apache.avro.LogicalTypes;
@@ -24,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads raw Avro binary datums with Avro's own decoder. */
 final class AvroDecoder extends RecordDecoder {
-    private static final Pattern UUID_TEXT = Pattern.compile(
-            "(?:urn:uuid:|\\{)?(\\p{XDigit}{8})" + "-?(\\p{XDigit}{4})".repeat(3) + "-?(\\p{XDigit}{12})}?");
-
     /** {@code children} has the fields of a record if any of them is extracted, and {@code valueReader} is null unless the field has a value index. */
     private record Field(
             Schema schema,
@@ -208,10 +203,9 @@ final class AvroDecoder extends RecordDecoder {
         if (type instanceof LogicalTypes.Decimal && length > 0) {
             canonical = new BigInteger(canonical).toByteArray();
         } else if (type.getName().equals("uuid")) {
-            Matcher uuid = UUID_TEXT.matcher(new String(canonical, UTF_8).toLowerCase(Locale.ROOT));
-            if (uuid.matches()) {
-                canonical = uuid.replaceFirst("$1-$2-$3-$4-$5").getBytes(UTF_8);
-            }
+            // ISO 8859-1 keeps the bytes of any other text.
+            canonical = String.valueOf(Scalars.normalizeUuid(new String(canonical, ISO_8859_1)))
+                    .getBytes(ISO_8859_1);
         }
         System.arraycopy(canonical, 0, buffer, 0, canonical.length);
         return canonical.length;

@@ -7,7 +7,9 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
+import java.util.Locale;
 import java.util.Objects;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 /** The values of fields: null, a {@link BigDecimal}, a {@link String} (also for enums and booleans), or {@link Opaque}. */
 public final class Scalars {
     private static final Pattern NUMBER_TEXT = Pattern.compile("(?=.{1,100}$)-?\\d+(\\.\\d+)?([eE][-+]?\\d{1,3})?");
+    private static final Pattern UUID_TEXT = Pattern.compile(
+            "(?:urn:uuid:|\\{)?(\\p{XDigit}{8})" + "-?(\\p{XDigit}{4})".repeat(3) + "-?(\\p{XDigit}{12})}?");
     private static final int MAX_DECIMAL_BYTES = 64;
 
     /** A value that compares with nothing. {@code text} identifies it, and is null if no row can include it. */
@@ -30,6 +34,12 @@ public final class Scalars {
             return NUMBER_TEXT.matcher(text).matches() ? new BigDecimal(text) : null;
         }
         return value instanceof BigDecimal number ? number : null;
+    }
+
+    /** Returns the canonical spelling of a string that is a UUID, and any other value as it is. */
+    public static @Nullable Object normalizeUuid(@Nullable Object value) {
+        Matcher uuid = UUID_TEXT.matcher(value instanceof String text ? text.toLowerCase(Locale.ROOT) : "");
+        return uuid.matches() ? uuid.replaceFirst("$1-$2-$3-$4-$5") : value;
     }
 
     public static boolean canInclude(@Nullable Object value) {

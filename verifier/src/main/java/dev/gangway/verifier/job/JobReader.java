@@ -120,7 +120,8 @@ public final class JobReader {
                         readFormerValues(history.path("max_out_of_orderness")),
                         readFormerValues(history.path("retention")),
                         history.path("live_from_ms").asLong(Long.MIN_VALUE),
-                        history.path("reads_output").asBoolean()));
+                        history.path("reads_output").asBoolean(),
+                        history.path("version8_from_ms").asLong(Long.MAX_VALUE)));
     }
 
     /** The former definitions of the topics of {@code job}, from the {@code history} of its status. */

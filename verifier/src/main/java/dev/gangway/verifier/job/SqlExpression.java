@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import net.sf.jsqlparser.expression.BinaryExpression;
@@ -35,9 +36,26 @@ import org.jspecify.annotations.Nullable;
 public final class SqlExpression {
     public static final SqlExpression ALWAYS = new SqlExpression("TRUE", new Literal("true"), List.of());
 
+    private static final List<String> EQUALITY_OPERATORS = List.of("=", "<>", "!=");
+
+    /** An operand that is less than every string. */
+    private static final Object LEAST_TEXT = new Object();
+
+    private record Fields(Function<String, @Nullable Object> values, FieldTypes types) {}
+
     /** A truth value is the string {@code true} or {@code false}, like a boolean field. */
     private interface Term {
-        Result evaluateTerm(Function<String, @Nullable Object> fields);
+        Result evaluateTerm(Fields fields);
+
+        /** Whether it is one of {@code names}, or a part of its text. */
+        default boolean isTextOf(Set<String> names) {
+            return false;
+        }
+
+        /** The fields of a value. */
+        default Stream<String> streamNames() {
+            return Stream.of();
+        }
     }
 
     /**
@@ -57,21 +75,32 @@ public final class SqlExpression {
 
     private record Literal(Object value) implements Term {
         @Override
-        public Result evaluateTerm(Function<String, @Nullable Object> fields) {
+        public Result evaluateTerm(Fields fields) {
             return new Result(value, false);
         }
     }
 
     private record Field(String name) implements Term {
         @Override
-        public Result evaluateTerm(Function<String, @Nullable Object> fields) {
-            return new Result(fields.apply(name), false);
+        public Result evaluateTerm(Fields fields) {
+            Object value = fields.values.apply(name);
+            return new Result(isTextOf(fields.types.uuidNames()) ? Scalars.normalizeUuid(value) : value, false);
+        }
+
+        @Override
+        public boolean isTextOf(Set<String> names) {
+            return names.contains(name);
+        }
+
+        @Override
+        public Stream<String> streamNames() {
+            return Stream.of(name);
         }
     }
 
     private record Call(String name, List<Term> arguments) implements Term {
         @Override
-        public Result evaluateTerm(Function<String, @Nullable Object> fields) {
+        public Result evaluateTerm(Fields fields) {
             List<Result> results = arguments.stream()
                     .map(argument -> argument.evaluateTerm(fields))
                     .toList();
@@ -87,8 +116,23 @@ public final class SqlExpression {
             } else if (values.size() < results.size()) {
                 return new Result(null, hasUnusableValue);
             }
-            Object value = SqlFunctions.applyFunction(name, values);
+            Object value = SqlFunctions.applyFunction(
+                    name,
+                    values,
+                    arguments.get(0).isTextOf(fields.types.uuidNames()),
+                    () -> streamNames().findAny().isPresent()
+                            && streamNames().allMatch(fields.types.unitlessNames()::contains));
             return new Result(value, hasUnusableValue || value == null);
+        }
+
+        @Override
+        public boolean isTextOf(Set<String> names) {
+            return name.startsWith("SUBSTR") && arguments.get(0).isTextOf(names);
+        }
+
+        @Override
+        public Stream<String> streamNames() {
+            return arguments.stream().flatMap(Term::streamNames);
         }
     }
 
@@ -138,12 +182,8 @@ public final class SqlExpression {
         return fieldNames;
     }
 
-    public boolean isSatisfied(Function<String, @Nullable Object> fields) {
-        return evaluateExpression(fields).isSatisfied();
-    }
-
-    public Result evaluateExpression(Function<String, @Nullable Object> fields) {
-        return root.evaluateTerm(fields);
+    public Result evaluateExpression(Function<String, @Nullable Object> fields, FieldTypes types) {
+        return root.evaluateTerm(new Fields(fields, types));
     }
 
     @Override
@@ -239,7 +279,7 @@ public final class SqlExpression {
     private static Term applyOperator(String operator, Term left, Term right) {
         boolean isLogical = operator.equals("AND") || operator.equals("OR");
         String decisive = String.valueOf(operator.equals("OR"));
-        boolean testsBoolean = List.of("=", "<>", "!=").contains(operator)
+        boolean testsBoolean = EQUALITY_OPERATORS.contains(operator)
                 && Stream.of(left, right).anyMatch(term -> term instanceof Literal literal && isBoolean(literal.value));
         return fields -> {
             Result first = left.evaluateTerm(fields);
@@ -250,7 +290,10 @@ public final class SqlExpression {
                             .anyMatch(result -> decisive.equals(result.value) && !result.hasUnusableValue)) {
                 return new Result(decisive, false, readsUnusableValue);
             }
-            Object value = computeResult(operator, first.value, second.value);
+            Object value = computeResult(
+                    operator,
+                    convertOperand(operator, left, first.value, right, second.value, fields.types),
+                    convertOperand(operator, right, second.value, left, first.value, fields.types));
             boolean isUnusable = first.value != null
                     && second.value != null
                     && (value == null || (testsBoolean && !(isBoolean(first.value) && isBoolean(second.value))));
@@ -259,6 +302,34 @@ public final class SqlExpression {
                     isUnusable || first.hasUnusableValue || second.hasUnusableValue,
                     isUnusable || readsUnusableValue);
         };
+    }
+
+    /** Returns what stands for the {@code value} of {@code term} in a comparison with {@code other}. */
+    private static @Nullable Object convertOperand(
+            String operator,
+            Term term,
+            @Nullable Object value,
+            Term other,
+            @Nullable Object otherValue,
+            FieldTypes types) {
+        Object converted = value;
+        if (term instanceof Field
+                && value instanceof BigDecimal number
+                && other.isTextOf(types.textResultNames())
+                && otherValue instanceof String text) {
+            String digits = SqlFunctions.readText(number);
+            boolean isKey = digits != null && other instanceof Field && EQUALITY_OPERATORS.contains(operator);
+            if (digits == null && Scalars.readNumber(text) == null) {
+                return LEAST_TEXT;
+            }
+            converted = isKey || Scalars.readNumber(text) == null ? digits : number;
+        }
+        boolean isUuid = term.isTextOf(types.uuidNames());
+        boolean isBesideUuid = other.isTextOf(types.uuidNames());
+        if ((isUuid && term instanceof Call) || (isBesideUuid && other instanceof Call)) {
+            return converted instanceof String text ? SqlFunctions.convertToLowerCase(text) : converted;
+        }
+        return isBesideUuid ? Scalars.normalizeUuid(converted) : converted;
     }
 
     private static boolean isBoolean(Object value) {
@@ -272,6 +343,9 @@ public final class SqlExpression {
                 return decisive;
             }
             return left == null ? null : right;
+        }
+        if (LEAST_TEXT.equals(left) || LEAST_TEXT.equals(right)) {
+            return testOrder(operator, LEAST_TEXT.equals(left) ? -1 : 1);
         }
         if (left instanceof String first && right instanceof String second) {
             return testOrder(operator, Arrays.compareUnsigned(first.getBytes(UTF_8), second.getBytes(UTF_8)));

@@ -10,8 +10,11 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The arithmetic operators and the functions of a job file. Their arguments are not null, and null means that one is unusable. */
@@ -19,12 +22,18 @@ final class SqlFunctions {
     private static final Map<String, ChronoField> TIME_FIELDS = Map.of(
             "HOUR", ChronoField.HOUR_OF_DAY, "DAY", ChronoField.DAY_OF_MONTH, "MONTH", ChronoField.MONTH_OF_YEAR);
 
+    private static final Pattern UPPER_CASE = Pattern.compile("[A-Z]+");
+    private static final Pattern DATE_WITH_MINUTES =
+            Pattern.compile("(19|20)..(0[1-9]|1[012])(0[1-9]|[12].|3[01])([01].|2[0-3])[0-5].");
+
     private SqlFunctions() {}
 
-    static @Nullable Object applyFunction(String name, List<Object> arguments) {
+    /** {@code isUuid} and {@code lacksUnit} describe the first argument. */
+    static @Nullable Object applyFunction(
+            String name, List<Object> arguments, boolean isUuid, BooleanSupplier lacksUnit) {
         Object first = arguments.get(0);
         if (TIME_FIELDS.containsKey(name)) {
-            return extractField(TIME_FIELDS.get(name), first);
+            return extractField(TIME_FIELDS.get(name), first, lacksUnit.getAsBoolean());
         } else if (name.equals("LIKE") || name.startsWith("SUBSTR")) {
             String text = readText(first);
             if (text == null) {
@@ -32,7 +41,10 @@ final class SqlFunctions {
             }
             return name.equals("LIKE")
                     ? String.valueOf(matchesPattern(
-                            text, (String) arguments.get(1), arguments.size() > 2 ? (String) arguments.get(2) : ""))
+                            text,
+                            (String) arguments.get(1),
+                            arguments.size() > 2 ? (String) arguments.get(2) : "",
+                            isUuid))
                     : text.codePoints()
                             .skip(readInteger(arguments, 1, 1) - 1)
                             .limit(readInteger(arguments, 2, Integer.MAX_VALUE))
@@ -63,20 +75,25 @@ final class SqlFunctions {
         return index < arguments.size() ? ((BigDecimal) arguments.get(index)).intValueExact() : defaultValue;
     }
 
-    private static @Nullable String readText(Object value) {
+    /** Converts only ASCII letters. */
+    static String convertToLowerCase(String text) {
+        return UPPER_CASE.matcher(text).replaceAll(letters -> letters.group().toLowerCase(Locale.ROOT));
+    }
+
+    static @Nullable String readText(Object value) {
         Ratio number = Ratio.readRatio(value);
         return value instanceof String text
                 ? text
                 : number == null ? null : Objects.toString(number.findDecimal(0), null);
     }
 
-    private static @Nullable BigDecimal extractField(ChronoField field, Object time) {
+    private static @Nullable BigDecimal extractField(ChronoField field, Object time, boolean lacksUnit) {
         Ratio number = Ratio.readRatio(time);
         try {
             long timeMs = number != null
                     ? number.roundTo(0, RoundingMode.FLOOR).longValueExact()
                     : Timestamps.parseMs(time.toString());
-            return timeMs == Long.MIN_VALUE
+            return timeMs == Long.MIN_VALUE || (lacksUnit && number != null && hasOtherUnit(timeMs))
                     ? null
                     : BigDecimal.valueOf(Instant.ofEpochMilli(timeMs)
                             .atOffset(ZoneOffset.UTC)
@@ -86,13 +103,24 @@ final class SqlFunctions {
         }
     }
 
+    /** As milliseconds, such a number has at most 10 digits, is over 600 years from 1970, or reads as yyyyMMddHHmm. */
+    private static boolean hasOtherUnit(long number) {
+        return Long.toString(Math.abs(number)).length() <= 10
+                || Math.abs(number) / 1_000_000_000_000L >= 19
+                || DATE_WITH_MINUTES.matcher(Long.toString(number)).matches();
+    }
+
     /** After each element of the pattern, {@code ends} has the lengths of the text's prefixes that match so far. */
-    private static boolean matchesPattern(String text, String pattern, String escape) {
-        int[] characters = text.codePoints().toArray();
-        int[] elements = pattern.codePoints().toArray();
+    private static boolean matchesPattern(String text, String pattern, String escape, boolean ignoresCase) {
+        int[] characters =
+                (ignoresCase ? convertToLowerCase(text) : text).codePoints().toArray();
+        int[] elements = (ignoresCase ? convertToLowerCase(pattern) : pattern)
+                .codePoints()
+                .toArray();
+        int[] writtenElements = pattern.codePoints().toArray();
         BitSet ends = BitSet.valueOf(new long[] {1});
         for (int index = 0; index < elements.length && !ends.isEmpty(); index++) {
-            boolean isEscaped = Character.toString(elements[index]).equals(escape);
+            boolean isEscaped = Character.toString(writtenElements[index]).equals(escape);
             int element = elements[isEscaped ? ++index : index];
             BitSet nextEnds = new BitSet();
             if (element == '%' && !isEscaped) {

@@ -185,7 +185,7 @@ final class InputClassifier {
             entry[Candidates.EVENT_TIME] = eventTimeMs;
             entry[Candidates.LATEST_TIME] =
                     exception == null ? Math.min(maxWatermarkMs, eventTimeMs + maxRetentionMs) : effectiveTimeMs;
-            sendCandidate(entry);
+            sendCandidate(entry, record.timestampMs());
         }
     }
 
@@ -257,9 +257,10 @@ final class InputClassifier {
         return stageInputs.length > 0 || eventId == null || share.containsKey(eventId.getHigh());
     }
 
-    private void sendCandidate(long[] entry) {
+    private void sendCandidate(long[] entry, long appendTimeMs) {
         for (int stage = 0; stage < stageInputs.length; stage++) {
-            entry[Candidates.WINDOW_KEYS + stage] = stageInputs[stage].encodeEvent(entry, stageStarts[stage]);
+            entry[Candidates.WINDOW_KEYS + stage] =
+                    stageInputs[stage].encodeEvent(entry, stageStarts[stage], appendTimeMs);
         }
         if (eventId == null) {
             outbox.sendEntry(entry[Candidates.VALUE_HASH]);

@@ -5,8 +5,8 @@ import dev.gangway.verifier.format.KeyHash;
 import dev.gangway.verifier.format.Ratio;
 import dev.gangway.verifier.format.RecordDecoder;
 import dev.gangway.verifier.format.Scalars;
+import dev.gangway.verifier.job.FieldTypes;
 import dev.gangway.verifier.job.Job;
-import dev.gangway.verifier.job.RowFormat;
 import dev.gangway.verifier.job.Rules;
 import dev.gangway.verifier.job.SqlExpression;
 import java.math.BigDecimal;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Derives what one window stage receives from a decoded event.
  *
  * <p>A stage with rules adds longs to a candidate: a bit mask of the fields that it cannot use, the hash of the included
- * fields and of those that {@code having} reads, the first window end after the event time, and a value for each aggregate. A value is 1
+ * fields and of those that {@code having} reads with whether their types apply, the first window end after the event time, and a value for each aggregate. A value is 1
  * without a field, a hash for a key, and otherwise the unscaled number.
  */
 final class RuleInput {
@@ -41,22 +41,21 @@ final class RuleInput {
     private final KeyHash[] keyParts;
     private final ValueTable valueTable;
     private final List<String> havingFields;
-    private final List<String> textResultNames;
+    private final long version8FromMs;
+    private final FieldTypes inputTypes;
+    private final FieldTypes rowTypes;
     private final boolean hasRules;
     private final long conditionBit;
+
+    /** Those that apply to the current event. */
+    private FieldTypes eventTypes = FieldTypes.NONE;
 
     RuleInput(Job job, Job.Window window, RecordDecoder decoder, ValueTable valueTable) {
         this.valueTable = valueTable;
         havingFields = window.rules().listHavingFields();
-        List<String> resultNames =
-                RowFormat.createFormat(job.source().schema(), window).aggregateNames();
-        textResultNames = IntStream.range(0, resultNames.size())
-                .filter(index -> window.rules()
-                        .aggregates()
-                        .get(index / window.sizesMs().size())
-                        .isText())
-                .mapToObj(resultNames::get)
-                .toList();
+        version8FromMs = job.history().version8FromMs();
+        inputTypes = FieldTypes.describeInput(job.source(), window);
+        rowTypes = FieldTypes.describeRow(job.source(), window);
         window.rules().aggregates().stream()
                 .filter(Rules.Aggregate::isText)
                 .flatMap(aggregate -> Stream.ofNullable(aggregate.findField()))
@@ -133,11 +132,13 @@ final class RuleInput {
     }
 
     /** Fills the stage's longs from {@code start}. Returns the key's hash, or {@link Candidates#MISSING_KEY} if the stage skips the event. */
-    long encodeEvent(long[] entry, int start) {
+    long encodeEvent(long[] entry, int start, long appendTimeMs) {
         if (!hasRules) {
             return keyParts[0].isPresent() ? keyParts[0].getHigh() : Candidates.MISSING_KEY;
         }
         Rules rules = window.rules();
+        boolean hasTypes = appendTimeMs >= version8FromMs;
+        eventTypes = hasTypes ? inputTypes : FieldTypes.NONE;
         entry[start + PROBLEMS] = 0;
         boolean isSelected = applyCondition(rules.where(), entry, start);
         if (!isSelected || !readKey(entry, start)) {
@@ -152,7 +153,7 @@ final class RuleInput {
             SqlExpression expression = aggregate.value();
             long value = isRead ? 1 : NO_VALUE;
             if (isRead && expression != null) {
-                SqlExpression.Result result = expression.evaluateExpression(decoder::getValue);
+                SqlExpression.Result result = expression.evaluateExpression(decoder::getValue, eventTypes);
                 value = encodeValue(aggregate, result.value(), timeMs);
                 entry[start + PROBLEMS] |=
                         result.hasUnusableValue() || (value == NO_VALUE && result.value() != null) ? bit : 0;
@@ -165,19 +166,22 @@ final class RuleInput {
         }
         entry[start + INCLUDED_HASH] = hashValues(readIncludedFields(decoder, rules.includedFields()));
         if (!havingFields.isEmpty()) {
-            List<@Nullable Object> values = readIncludedFields(decoder, havingFields);
+            List<@Nullable Object> values = new ArrayList<>(readIncludedFields(decoder, havingFields));
+            values.add(hasTypes);
             entry[start + HAVING_HASH] = valueTable.addValues(values, timeMs);
             SqlExpression.Result result = rules.having()
-                    .evaluateExpression(name -> havingFields.contains(name)
-                            ? values.get(havingFields.indexOf(name))
-                            : textResultNames.contains(name) ? "1" : BigDecimal.ONE);
+                    .evaluateExpression(
+                            name -> havingFields.contains(name)
+                                    ? values.get(havingFields.indexOf(name))
+                                    : rowTypes.textResultNames().contains(name) ? "1" : BigDecimal.ONE,
+                            hasTypes ? rowTypes : FieldTypes.NONE);
             entry[start + PROBLEMS] |= result.readsUnusableValue() ? conditionBit : 0;
         }
         return hashKey(keyParts);
     }
 
     private boolean applyCondition(SqlExpression condition, long[] entry, int start) {
-        SqlExpression.Result result = condition.evaluateExpression(decoder::getValue);
+        SqlExpression.Result result = condition.evaluateExpression(decoder::getValue, eventTypes);
         entry[start + PROBLEMS] |= result.hasUnusableValue() ? conditionBit : 0;
         return result.isSatisfied();
     }
@@ -189,7 +193,7 @@ final class RuleInput {
         for (int index = 0; index < keyParts.length; index++) {
             SqlExpression expression = window.rules().computedKeys().get(keyNames.get(index));
             if (expression != null) {
-                SqlExpression.Result result = expression.evaluateExpression(decoder::getValue);
+                SqlExpression.Result result = expression.evaluateExpression(decoder::getValue, eventTypes);
                 keyParts[index].setFromResult(result.value());
                 entry[start + PROBLEMS] |= result.hasUnusableValue() ? 1L << index : 0;
             }

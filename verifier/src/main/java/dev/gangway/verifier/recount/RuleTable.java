@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.gangway.verifier.format.Ratio;
 import dev.gangway.verifier.format.Scalars;
+import dev.gangway.verifier.job.FieldTypes;
 import dev.gangway.verifier.job.Job;
 import dev.gangway.verifier.job.RowFormat;
 import dev.gangway.verifier.job.Rules;
@@ -50,6 +51,7 @@ final class RuleTable {
     private final RowFormat format;
     private final ValueTable valueTable;
     private final List<String> havingFields;
+    private final FieldTypes rowTypes;
     private final int sizeCount;
 
     RuleTable(Job job, Job.Window window, ValueTable valueTable) {
@@ -57,6 +59,7 @@ final class RuleTable {
         rules = window.rules();
         havingFields = rules.listHavingFields();
         format = RowFormat.createFormat(job.source().schema(), window);
+        rowTypes = FieldTypes.describeRow(job.source(), window);
         sizeCount = window.sizesMs().size();
     }
 
@@ -158,10 +161,14 @@ final class RuleTable {
 
     /** {@code havingHash} is the {@link RuleInput#HAVING_HASH} of the row's event, if {@code having} reads its fields. */
     boolean satisfiesHaving(Map<String, @Nullable Object> results, long havingHash) {
+        List<@Nullable Object> values = havingFields.isEmpty() ? List.of(false) : valueTable.getValues(havingHash);
         return rules.having()
-                .isSatisfied(name -> havingFields.contains(name)
-                        ? valueTable.getValues(havingHash).get(havingFields.indexOf(name))
-                        : results.get(name));
+                .evaluateExpression(
+                        name -> havingFields.contains(name)
+                                ? values.get(havingFields.indexOf(name))
+                                : results.get(name),
+                        Boolean.TRUE.equals(values.get(havingFields.size())) ? rowTypes : FieldTypes.NONE)
+                .isSatisfied();
     }
 
     private @Nullable Object computeResult(Rules.Aggregate aggregate, @Nullable Multiset window, long windowEnd) {

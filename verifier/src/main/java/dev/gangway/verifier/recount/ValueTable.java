@@ -1,5 +1,6 @@
 package dev.gangway.verifier.recount;
 
+import dev.gangway.verifier.format.Hashes;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,7 +15,10 @@ final class ValueTable {
 
     /** Keeps {@code values} for a copy with an effective time up to {@code timeMs}, and returns their hash. */
     long addValues(List<@Nullable Object> values, long timeMs) {
-        long hash = RuleInput.hashValues(values);
+        // Bytes have the hash of their text, but compare differently.
+        long hash = values.stream()
+                .mapToLong(value -> value instanceof String ? 1 : 0)
+                .reduce(RuleInput.hashValues(values), Hashes::hashPair);
         entriesByHash.merge(hash, new Entry(values, timeMs), (old, added) -> old.lastTimeMs < timeMs ? added : old);
         return hash;
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.format.value.KeyText;
+import dev.gangway.protocol.job.AvroSchemas;
 import org.apache.avro.Schema;
 
 /** Decides which contents of an Avro {@code string}, {@code bytes} or {@code fixed} are one {@link Key}, for events and lookups. */
@@ -14,10 +15,9 @@ public final class AvroKeyReader {
 
     /** {@code schema} has no null branch. The content of any type but {@code bytes} and {@code fixed} is UTF-8. */
     public AvroKeyReader(Schema schema) {
-        String logicalType = schema.getProp("logicalType");
         isText = schema.getType() != Schema.Type.BYTES && schema.getType() != Schema.Type.FIXED;
-        isUuidText = schema.getType() == Schema.Type.STRING && "uuid".equals(logicalType);
-        isVariableDecimal = schema.getType() == Schema.Type.BYTES && "decimal".equals(logicalType);
+        isUuidText = AvroSchemas.isUuidText(schema);
+        isVariableDecimal = schema.getType() == Schema.Type.BYTES && "decimal".equals(schema.getProp("logicalType"));
     }
 
     public boolean isText() {

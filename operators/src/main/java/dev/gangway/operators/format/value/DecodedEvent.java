@@ -12,6 +12,7 @@ public final class DecodedEvent {
     private final FieldValue[] values;
     private long eventTimeMs;
     private long watermark;
+    private long appendTimeMs;
     private byte[] valueArray = new byte[0];
     private int valueOffset;
     private int valueLength;
@@ -67,6 +68,14 @@ public final class DecodedEvent {
 
     public void setWatermark(long watermark) {
         this.watermark = watermark;
+    }
+
+    public long getAppendTimeMs() {
+        return appendTimeMs;
+    }
+
+    public void setAppendTimeMs(long appendTimeMs) {
+        this.appendTimeMs = appendTimeMs;
     }
 
     /** Where a decoder has last read an id of 16 bytes. It is only a hint, since that may have been another array or value. */

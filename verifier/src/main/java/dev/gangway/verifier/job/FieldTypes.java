@@ -1,0 +1,65 @@
+package dev.gangway.verifier.job;
+
+import dev.gangway.verifier.format.Decoders;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an expression knows about its names besides their values.
+ *
+ * @param uuidNames the Avro strings of the logical type {@code uuid}, and their previous values
+ * @param textResultNames the previous values that have no scale
+ * @param unitlessNames the input fields whose numbers may be times in any unit
+ */
+public record FieldTypes(Set<String> uuidNames, Set<String> textResultNames, Set<String> unitlessNames) {
+    /** For records that were appended before {@link JobHistory#version8FromMs}. */
+    public static final FieldTypes NONE = new FieldTypes(Set.of(), Set.of(), Set.of());
+
+    /** The types for every expression of {@code window} but its {@code having}. */
+    public static FieldTypes describeInput(Job.Source source, Job.Window window) {
+        return describeFields(source, window.rules().listValueFields());
+    }
+
+    public static FieldTypes describeRow(Job.Source source, Job.Window window) {
+        FieldTypes types = describeFields(source, window.rules().includedFields());
+        List<String> names = RowFormat.createFormat(source.schema(), window).aggregateNames();
+        for (int index = 0; index < names.size(); index++) {
+            Rules.Aggregate aggregate =
+                    window.rules().aggregates().get(index / window.sizesMs().size());
+            if (aggregate.isText()) {
+                types.textResultNames.add(names.get(index));
+                if (findType(source.schema(), aggregate.findField()).equals("string:uuid")) {
+                    types.uuidNames.add(names.get(index));
+                }
+            }
+        }
+        return types;
+    }
+
+    private static FieldTypes describeFields(Job.Source source, List<String> fields) {
+        FieldTypes types = new FieldTypes(new HashSet<>(), new HashSet<>(), new HashSet<>());
+        for (String field : fields) {
+            String type = findType(source.schema(), field);
+            if (type.equals("string:uuid")) {
+                types.uuidNames.add(field);
+            }
+            if (!field.equals(source.eventTimeField())
+                    && !type.matches(".*:(date|(time|timestamp|local-timestamp)-(milli|micro|nano)s)")) {
+                types.unitlessNames.add(field);
+            }
+        }
+        return types;
+    }
+
+    /** The Avro type and the logical type with a colon between them; empty without a schema or a field. */
+    private static String findType(@Nullable Schema schema, @Nullable String field) {
+        if (schema == null || field == null) {
+            return "";
+        }
+        Schema type = Decoders.findFieldType(schema, field);
+        return type.getType().getName() + ":" + type.getProp("logicalType");
+    }
+}
