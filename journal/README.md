@@ -118,6 +118,7 @@ The [manual](../README.md) describes the present.
 - [schema-registry](decisions/schema-registry.md): A job stores the registry's answers, so that a replay classifies records as before.
 - [missing-schema-ids](decisions/missing-schema-ids.md): One stored range covers all missing schema ids.
 - [missing-window-keys](decisions/missing-window-keys.md): A missing window key concerns only its stage.
+- [operand-types](decisions/operand-types.md): An expression knows which operands are uuids, previous keys or times.
 - [unusable-values](decisions/unusable-values.md): A value that a rule cannot read becomes an `invalid_value` row.
 - [updated-settings](decisions/updated-settings.md): A job keeps the former values of updated settings; continued backfills and chained jobs.
 
@@ -185,8 +186,10 @@ The [manual](../README.md) describes the present.
 | [kafka-clients](bugs/kafka-clients) | the Kafka protocol, producers and consumer groups |
 | [late-records](bugs/late-records) | watermark holds and producers |
 | [log](bugs/log) | storage, replication, retention and disk space |
+| [lookups](bugs/lookups) | routes and keys of lookups |
 | [schemas](bugs/schemas) | Avro, JSON, conditions and the schema registry |
 | [tests](bugs/tests) | races in tests, and simulation seeds |
 | [upgrades](bugs/upgrades) | data and jobs of earlier releases |
+| [values](bugs/values) | the meaning of a value in a rule |
 | [verifier](bugs/verifier) | `verify` and `load` |
 | [workers](bugs/workers) | memory, restarts, exclusions and placement |
