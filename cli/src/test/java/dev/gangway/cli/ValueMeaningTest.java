@@ -129,7 +129,9 @@ class ValueMeaningTest {
                 if (result.exitCode() == 0) {
                     assertThat(listRows(result)).as(rule).isEqualTo(expected);
                 } else {
-                    assertThat(result.stderr()).as(rule).containsPattern("field [ab]: .*(1001\\.0|another spelling|that is text)");
+                    assertThat(result.stderr())
+                            .as(rule)
+                            .containsPattern("field [ab]: .*(1001\\.0|another spelling|that is text)");
                 }
             }
         }
