@@ -27,6 +27,6 @@ Bootstraps, rebuilds and successors inherit the value. Log nodes and workers lea
 ## What the mechanism of 0.6.0 lacked
 
 - A log node wrote its excerpt of the metadata with a plain mapper. Any new field of the topology would have been written at once, and 0.6.0 could not have started on that directory again. It now uses `VersionedWriter`.
-- The digest of a request covered every field. A retry that reached a coordinator of the other release would have been refused as another command. It now omits fields with `@Since`.
+- The digest of a request covered every field. A retry that reached a coordinator of the other release would have been refused as another command. The JSON form of the API now omits the specification's fields with `@Since`.
 
 `UpgradeFinalizationTest` starts a cluster at version 7.

@@ -3,8 +3,6 @@ package dev.gangway.coordinator.admin;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
-import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
-import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.RequestRecord;
@@ -14,7 +12,6 @@ import dev.gangway.protocol.admin.AdminError.Kind;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.AdminJson;
 import dev.gangway.protocol.admin.AdminRequest;
-import dev.gangway.protocol.wire.Since;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.UUID;
@@ -22,18 +19,8 @@ import java.util.UUID;
 /** Distinguishes the retry of a request from another command with the same request id. */
 final class RequestDigests {
     private static final int MAX_REQUEST_ID_LENGTH = 64;
-
-    /** Omits the fields with {@link Since}, so that a coordinator of the previous release computes the same digest for a retry. */
-    private static final ObjectMapper MAPPER = AdminJson.createMapper()
-            .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
-            .setAnnotationIntrospector(new JacksonAnnotationIntrospector() {
-                private static final long serialVersionUID = 1L;
-
-                @Override
-                public boolean hasIgnoreMarker(AnnotatedMember member) {
-                    return member.hasAnnotation(Since.class) || super.hasIgnoreMarker(member);
-                }
-            });
+    private static final ObjectMapper MAPPER =
+            AdminJson.createMapper().enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS);
 
     private RequestDigests() {}
 
