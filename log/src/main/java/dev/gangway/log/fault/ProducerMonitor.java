@@ -6,12 +6,14 @@ import static dev.gangway.protocol.log.ProducerIntervals.REGULAR_GAP_MS;
 
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.log.RecordBatches;
+import io.netty.util.collection.LongObjectHashMap;
 import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * When each producer last appended to each partition of one input shard, and on which connection. Not replicated. It
@@ -29,7 +31,7 @@ public final class ProducerMonitor {
     private static final long NEW_PRODUCER_GRACE_MS = 1_000;
 
     /** The batches of a backlog reach the partitions unevenly, so a known producer has longer to cover them again. */
-    private static final long KNOWN_PRODUCER_GRACE_MS = 5_000;
+    static final long KNOWN_PRODUCER_GRACE_MS = 5_000;
 
     private static final long IDLE_GAP_MEMORY_MS = 1000 - 2 * REGULAR_GAP_MS;
 
@@ -37,10 +39,6 @@ public final class ProducerMonitor {
     public static final long MIN_IRREGULAR_MEMORY_MS = 10_000;
 
     private static final long MAX_IRREGULAR_MEMORY_MS = 60_000;
-    /** Twice the largest batch. */
-    private static final int MAX_STICKY_RUN_BYTES = 2 << 20;
-    /** Above the requests that are in flight while a sticky partitioner moves on. */
-    private static final int MAX_STICKY_RETURN_COUNT = 16;
 
     /** After this many appends without a pause, another one is expected. */
     private static final int FREQUENT_APPEND_COUNT = 8;
@@ -53,12 +51,16 @@ public final class ProducerMonitor {
 
     private static final long NEVER = Long.MAX_VALUE;
     private static final long IDLE_TIMEOUT_MS = 60_000;
-    private static final int MAX_PRODUCER_COUNT = 10_000;
+
+    /** The heap for a producer and its entries in the maps, without its slots. */
+    private static final int PRODUCER_BYTES = 340;
 
     private final int firstPartition;
     private final int partitionCount;
     /** In the order of the last append. */
     private final Map<Long, Producer> producers = new LinkedHashMap<>(16, 0.75f, true);
+    /** The first of each connection's producers, which form a doubly linked list. */
+    private final LongObjectHashMap<Producer> producersByConnectionId = new LongObjectHashMap<>(2);
     /** The producers with a {@link RecordBatches#CONTINUOUS_PRODUCER_FLAG} since their last pause. */
     private final List<Producer> continuousProducers = new ArrayList<>();
     /** Those that became so at the shard's current clock. */
@@ -68,6 +70,7 @@ public final class ProducerMonitor {
 
     private final ProducerSilences silences = new ProducerSilences();
 
+    private long sizeBytes;
     private long irregularForMs;
     private long firstAppendMs = NEVER;
     /** The first and the last start in the latest series of producers that started after the others. */
@@ -86,15 +89,11 @@ public final class ProducerMonitor {
 
     private static final class Producer {
         final long id;
-        final long[] appendTimesMs;
-        final int[] runBytes;
-        /** The appends of each run that followed one to another partition. */
-        final byte[] runReturnCounts;
-
+        final PartitionRuns runs;
         final RateLimiter pauseLimiter = new RateLimiter(1000, 5);
         /** A busy producer exceeds these 250 batches per second. */
         final RateLimiter batchLimiter = new RateLimiter(4, 250);
-        /** A lower bound of {@link #appendTimesMs}, so that most batches need no scan. */
+        /** A lower bound of the partitions' last appends, so that most batches need no scan. */
         long oldestAppendMs;
 
         long lastAppendMs;
@@ -110,41 +109,29 @@ public final class ProducerMonitor {
         long irregularAfterMs;
         long irregularSinceMs = NEVER;
         long connectionId;
-        int lastPartitionIndex;
+
+        @Nullable
+        Producer previousOnConnection;
+
+        @Nullable
+        Producer nextOnConnection;
+
         boolean continuous;
         /** The appends at distinct times since the last pause. */
         long appendCount;
 
         Producer(long id, int partitionCount, long irregularAfterMs) {
             this.id = id;
-            appendTimesMs = new long[partitionCount];
-            runBytes = new int[partitionCount];
-            runReturnCounts = new byte[partitionCount];
+            runs = new PartitionRuns(partitionCount);
             this.irregularAfterMs = irregularAfterMs;
         }
 
-        /** Precedes {@link #recordAppend}, and returns whether the producer is dedicated to the partition. */
-        boolean extendRun(int partitionIndex, int batchBytes, long timeMs) {
-            long gapMs = timeMs - appendTimesMs[partitionIndex];
-            // Bytes take long to accumulate, so a dedicated producer keeps them through a pause.
-            if (gapMs > (runBytes[partitionIndex] > MAX_STICKY_RUN_BYTES ? KNOWN_PRODUCER_GRACE_MS : LONG_GAP_MS)) {
-                runBytes[partitionIndex] = 0;
-                runReturnCounts[partitionIndex] = 0;
-            }
-            boolean dedicated = runBytes[partitionIndex] > MAX_STICKY_RUN_BYTES
-                    || runReturnCounts[partitionIndex] > MAX_STICKY_RETURN_COUNT;
-            if (runBytes[partitionIndex] <= MAX_STICKY_RUN_BYTES) {
-                runBytes[partitionIndex] += batchBytes;
-            }
-            if (!dedicated && partitionIndex != lastPartitionIndex) {
-                runReturnCounts[partitionIndex]++;
-            }
-            lastPartitionIndex = partitionIndex;
-            return dedicated;
+        long getSizeBytes() {
+            return PRODUCER_BYTES + runs.getSlotBytes();
         }
 
-        /** Returns whether the producer covers the shard. */
-        boolean recordAppend(int partitionIndex, long timeMs) {
+        /** Follows {@link PartitionRuns#extendRun}, and returns whether the producer covers the shard. */
+        boolean recordAppend(long previousPartitionAppendMs, long timeMs) {
             appendCount += timeMs > lastAppendMs ? 1 : 0;
             if (timeMs - lastAppendMs > PAUSE_MS) {
                 appendCount = 1;
@@ -153,12 +140,11 @@ public final class ProducerMonitor {
                 pauseLimiter.recordOccurrence(timeMs);
             }
             batchLimiter.recordOccurrence(timeMs);
-            long gapMs = timeMs - appendTimesMs[partitionIndex];
-            if (appendTimesMs[partitionIndex] >= resumeMs && gapMs > REGULAR_GAP_MS && gapMs <= LONG_GAP_MS) {
+            long gapMs = timeMs - previousPartitionAppendMs;
+            if (previousPartitionAppendMs >= resumeMs && gapMs > REGULAR_GAP_MS && gapMs <= LONG_GAP_MS) {
                 firstIdleGapMs = timeMs - lastIdleGapMs < IDLE_GAP_MEMORY_MS ? firstIdleGapMs : timeMs;
                 lastIdleGapMs = timeMs;
             }
-            appendTimesMs[partitionIndex] = timeMs;
             lastAppendMs = timeMs;
             boolean covering = checkAllPartitions(timeMs);
             coveringSinceMs = covering ? Math.min(coveringSinceMs, timeMs) : NEVER;
@@ -197,12 +183,9 @@ public final class ProducerMonitor {
 
         private boolean checkAllPartitions(long timeMs) {
             if (timeMs - oldestAppendMs > LONG_GAP_MS) {
-                long oldestMs = timeMs;
-                for (long appendTimeMs : appendTimesMs) {
-                    if (timeMs - appendTimeMs > LONG_GAP_MS) {
-                        return false;
-                    }
-                    oldestMs = Math.min(oldestMs, appendTimeMs);
+                long oldestMs = runs.findOldestAppendMs(timeMs - LONG_GAP_MS);
+                if (timeMs - oldestMs > LONG_GAP_MS) {
+                    return false;
                 }
                 oldestAppendMs = oldestMs;
             }
@@ -230,11 +213,18 @@ public final class ProducerMonitor {
             long graceMs = baseSequence > 0 ? KNOWN_PRODUCER_GRACE_MS : NEW_PRODUCER_GRACE_MS;
             producer = new Producer(producerId, partitionCount, timeMs + graceMs);
             producers.put(producerId, producer);
+            sizeBytes += producer.getSizeBytes();
+            linkConnection(producer, connectionId);
             recordStart(baseSequence, timeMs);
+        } else if (producer.connectionId != connectionId) {
+            unlinkConnection(producer);
+            linkConnection(producer, connectionId);
         }
-        boolean dedicated = producer.extendRun(partition - firstPartition, batchBytes, timeMs);
-        boolean covering = producer.recordAppend(partition - firstPartition, timeMs);
-        producer.connectionId = connectionId;
+        long previousPartitionAppendMs = producer.runs.getAppendTimeMs(partition - firstPartition);
+        sizeBytes -= producer.getSizeBytes();
+        boolean dedicated = producer.runs.extendRun(partition - firstPartition, batchBytes, timeMs);
+        sizeBytes += producer.getSizeBytes();
+        boolean covering = producer.recordAppend(previousPartitionAppendMs, timeMs);
         silences.recordAppend(
                 producerId, !covering && !dedicated && producer.appendCount >= FREQUENT_APPEND_COUNT, timeMs);
         if (!covering && timeMs > producer.irregularAfterMs) {
@@ -254,6 +244,47 @@ public final class ProducerMonitor {
                 | (covering || dedicated ? RecordBatches.ALL_PARTITIONS_FLAG : 0)
                 | (producer.isBusy(timeMs) ? RecordBatches.BUSY_PRODUCER_FLAG : 0)
                 | (continuous && producer.continuous ? RecordBatches.CONTINUOUS_PRODUCER_FLAG : 0);
+    }
+
+    /** Whether {@link #recordAppend} would take more memory. */
+    public boolean needsMemory(long producerId, int partition, long timeMs) {
+        Producer producer = producers.get(producerId);
+        return producer == null || producer.runs.needsGrowth(partition - firstPartition, timeMs);
+    }
+
+    public long getSizeBytes() {
+        return sizeBytes;
+    }
+
+    private void linkConnection(Producer producer, long connectionId) {
+        Producer next = producersByConnectionId.put(connectionId, producer);
+        producer.connectionId = connectionId;
+        producer.previousOnConnection = null;
+        producer.nextOnConnection = next;
+        if (next != null) {
+            next.previousOnConnection = producer;
+        }
+    }
+
+    /** Leaves the links of {@code producer} itself as they are. */
+    private void unlinkConnection(Producer producer) {
+        Producer next = producer.nextOnConnection;
+        if (next != null) {
+            next.previousOnConnection = producer.previousOnConnection;
+        }
+        if (producer.previousOnConnection != null) {
+            producer.previousOnConnection.nextOnConnection = next;
+        } else if (next != null) {
+            producersByConnectionId.put(producer.connectionId, next);
+        } else {
+            producersByConnectionId.remove(producer.connectionId);
+        }
+    }
+
+    private void removeProducer(Producer producer) {
+        producers.remove(producer.id);
+        unlinkConnection(producer);
+        sizeBytes -= producer.getSizeBytes();
     }
 
     /** The producers of the previous term return one by one. Later, one that continues its sequence has been idle. */
@@ -302,21 +333,27 @@ public final class ProducerMonitor {
 
     /** Removes and returns the producers that have ended with the close of {@code connectionId} at {@code timeMs}. */
     public List<Long> removeProducers(long connectionId, long timeMs) {
-        List<Long> producerIds = producers.entrySet().stream()
-                .filter(entry -> entry.getValue().connectionId == connectionId)
-                .filter(entry -> !entry.getValue().mayHaveTimedOut(timeMs))
-                .map(Map.Entry::getKey)
-                .toList();
-        producerIds.forEach(producers::remove);
+        List<Long> producerIds = new ArrayList<>();
+        for (Producer producer = producersByConnectionId.get(connectionId);
+                producer != null;
+                producer = producer.nextOnConnection) {
+            if (!producer.mayHaveTimedOut(timeMs)) {
+                removeProducer(producer);
+                producerIds.add(producer.id);
+            }
+        }
+        Collections.reverse(producerIds);
         return producerIds;
     }
 
+    /** An active producer is never removed, since the flags of its next batches would make its records late. */
     public void removeIdleProducers(long nowMs) {
-        Iterator<Producer> oldestFirst = producers.values().iterator();
-        while (oldestFirst.hasNext()
-                && (nowMs - oldestFirst.next().lastAppendMs > IDLE_TIMEOUT_MS
-                        || producers.size() > MAX_PRODUCER_COUNT)) {
-            oldestFirst.remove();
+        while (!producers.isEmpty()) {
+            Producer oldest = producers.values().iterator().next();
+            if (nowMs - oldest.lastAppendMs <= IDLE_TIMEOUT_MS) {
+                return;
+            }
+            removeProducer(oldest);
         }
     }
 }

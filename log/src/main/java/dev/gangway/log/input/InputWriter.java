@@ -5,6 +5,7 @@ import dev.gangway.log.fault.ClientQueueMonitor;
 import dev.gangway.log.fault.FaultReporter;
 import dev.gangway.log.fault.ProducerClient;
 import dev.gangway.log.fault.ProducerMonitor;
+import dev.gangway.log.memory.ReplicaMemory;
 import dev.gangway.log.node.NodeServices;
 import dev.gangway.log.node.PartitionService.ProduceResult;
 import dev.gangway.log.node.PartitionService.ProducedBatch;
@@ -39,6 +40,7 @@ public final class InputWriter {
     private final LocalNode node;
     private final Leader leader;
     private final ShardState state;
+    private final ReplicaMemory memory;
     private final int topicId;
     private final MissingSequences missingSequences;
     private final LogClock clock;
@@ -63,6 +65,7 @@ public final class InputWriter {
         this.leader = leader;
         repeater = new ReportRepeater(leader.getStore());
         state = leader.getStore().getState();
+        memory = leader.getStore().getMemory();
         topicId = topic.id();
         producers = new ProducerMonitor(topic, shardId);
         readClock = new ReadClock(node.getLoop(), leader, services.faults(), producers, topicId, readClockListener);
@@ -129,8 +132,7 @@ public final class InputWriter {
         long readClockMs = -1;
         for (ProducedBatch batch : batches) {
             int ordinal = state.getPartitions().findOrdinal(topicId, batch.partition());
-            ProducerTable.SequenceCheck check = state.getProducers()
-                    .checkSequence(ordinal, batch.data(), batch.data().readerIndex(), timeMs);
+            ProducerTable.SequenceCheck check = checkSequence(connectionId, batch, ordinal, timeMs);
             if (missingSequences.requiresRetry(connectionId, batch.partition(), batch.data(), check.verdict())) {
                 answers.add(requestRetry(batch, check.verdict(), Status.NOT_LEADER));
                 continue;
@@ -164,6 +166,7 @@ public final class InputWriter {
                 }
             }
         }
+        updateMemory();
         long flushDelayNs = cadence.recordEntry(
                 connectionId, client.requestLimit(), readTimer.findRemainingNs(), node.getNanoTime());
         // Even without a batch, the entry carries the time that advanceClock has accounted for.
@@ -171,6 +174,37 @@ public final class InputWriter {
         // A refusal waits too: a deposed leader lacks the batches that its successor has accepted.
         leader.awaitCommit(committed -> answers.forEach(
                 answer -> answer.callback.accept(committed ? answer.result : createRefusal(Status.NOT_LEADER))));
+    }
+
+    /** A batch that needs more memory for its producer than there is counts as {@code TABLE_FULL}. */
+    private ProducerTable.SequenceCheck checkSequence(
+            long connectionId, ProducedBatch batch, int ordinal, long timeMs) {
+        ByteBuf data = batch.data();
+        int index = data.readerIndex();
+        if (leader.getMemoryLimits().isProducerTableFull()
+                && state.getProducers().needsWindow(ordinal, data, index)) {
+            return ProducerTable.SequenceCheck.TABLE_FULL;
+        }
+        ProducerTable.SequenceCheck check = state.getProducers().checkSequence(ordinal, data, index, timeMs);
+        boolean mayBeAppended =
+                switch (check.verdict()) {
+                    case NEXT, EVICTED_PRODUCER, UNKNOWN_PRODUCER -> true;
+                    case DUPLICATE, OLD_DUPLICATE, OUT_OF_ORDER, STALE_EPOCH, TABLE_FULL -> false;
+                };
+        if (mayBeAppended && memory.producerMonitor().isFull()) {
+            long producerId = ProducerTable.hasSequence(data, index)
+                    ? data.getLong(index + RecordBatches.PRODUCER_ID_OFFSET)
+                    : createProducerId(connectionId);
+            if (producers.needsMemory(producerId, batch.partition(), timeMs)) {
+                return ProducerTable.SequenceCheck.TABLE_FULL;
+            }
+        }
+        return check;
+    }
+
+    private void updateMemory() {
+        memory.producerMonitor().setBytes(producers.getSizeBytes());
+        missingSequences.limitMemory(memory.sequenceGaps());
     }
 
     /** The watermark waits for the retry as after any {@code REFUSAL}, since the disks have space. */
@@ -271,7 +305,10 @@ public final class InputWriter {
                 && leader.isResponsive()) {
             advanceClock();
         }
-        producers.removeIdleProducers(state.getClockMs());
+        // The clock of a shard without batches and readers stands still.
+        producers.removeIdleProducers(
+                memory.producerMonitor().isScarce() && clock.isStorable() ? clock.getTimeMs() : state.getClockMs());
+        updateMemory();
     }
 
     /** Makes {@link #getReadClockMs} reach {@code minClockMs}. */

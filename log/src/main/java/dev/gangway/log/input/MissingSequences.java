@@ -1,5 +1,6 @@
 package dev.gangway.log.input;
 
+import dev.gangway.log.memory.MemoryPool;
 import dev.gangway.log.partition.ProducerTable.Verdict;
 import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.ByteBuf;
@@ -21,6 +22,9 @@ import java.util.function.LongSupplier;
  */
 public final class MissingSequences {
     private static final int MAX_ENTRY_COUNT = 50_000;
+
+    /** The heap for a key, its refusal and its entry in a map. */
+    private static final int ENTRY_BYTES = 112;
 
     /** The longest default delivery timeout of stock clients, and their default maximum age of metadata. */
     private static final long RETRY_PERIOD_NS = TimeUnit.MINUTES.toNanos(5);
@@ -64,12 +68,12 @@ public final class MissingSequences {
                 new Refusal(connectionId, batch.getInt(batch.readerIndex() + RecordBatches.BASE_SEQUENCE_OFFSET));
         if (lowestRefusedSequences.remove(key, refusal)) {
             finalGaps.add(key);
-            removeOldest(finalGaps);
+            limitCount(finalGaps);
             return false;
         }
         lowestRefusedSequences.merge(
                 key, refusal, (lowest, latest) -> lowest.sequence < latest.sequence ? lowest : latest);
-        removeOldest(lowestRefusedSequences.keySet());
+        limitCount(lowestRefusedSequences.keySet());
         return true;
     }
 
@@ -91,10 +95,30 @@ public final class MissingSequences {
                 partition);
     }
 
-    private static void removeOldest(Set<Key> keys) {
+    private void limitCount(Set<Key> keys) {
         if (keys.size() > MAX_ENTRY_COUNT) {
-            keys.remove(keys.iterator().next());
+            removeOldest(keys);
         }
+    }
+
+    /** A forgotten batch is refused again, even if its producer was evicted. */
+    private void removeOldest(Set<Key> keys) {
+        lastRefusalNs = nanoClock.getAsLong();
+        keys.remove(keys.iterator().next());
+    }
+
+    /** Records the size in {@code account}, and forgets the oldest entries while that is full. */
+    void limitMemory(MemoryPool.Account account) {
+        account.setBytes(getSizeBytes());
+        while (account.isFull()) {
+            removeOldest(
+                    finalGaps.size() >= lowestRefusedSequences.size() ? finalGaps : lowestRefusedSequences.keySet());
+            account.setBytes(getSizeBytes());
+        }
+    }
+
+    private long getSizeBytes() {
+        return (long) ENTRY_BYTES * (lowestRefusedSequences.size() + finalGaps.size());
     }
 
     /** Keeps the refusals of other connections, so that a stream of invalid batches blocks no other producer. */

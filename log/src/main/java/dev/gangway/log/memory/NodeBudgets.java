@@ -5,7 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * The memory that a log node uses for workers and other log nodes, in fractions of its heap size. Each kind of work has a
+ * The memory that a log node uses for its indexes, workers and other log nodes, in fractions of its heap size. Each kind of work has a
  * budget of its own, so a restore or a follower's backlog delays no input.
  */
 public final class NodeBudgets {
@@ -19,6 +19,7 @@ public final class NodeBudgets {
     private final ResponseBudget repairs;
     private final ByteBudget segmentCopies;
     private final ByteBudget requests;
+    private final IndexBudget indexes;
     private final Map<String, PeerBudgets> budgetsByPeerId = new LinkedHashMap<>();
 
     private int peerCount = 1;
@@ -41,6 +42,11 @@ public final class NodeBudgets {
         repairs = new ResponseBudget(loop, heapBytes / 32, 8, STALL_TIMEOUT_MS);
         segmentCopies = new ByteBudget(loop, heapBytes / 32, 1);
         requests = new ByteBudget(loop, heapBytes / 8, 1);
+        indexes = new IndexBudget(loop, heapBytes);
+    }
+
+    public IndexBudget getIndexes() {
+        return indexes;
     }
 
     /** For the workers' reads of input and output topics, and for relayed ones. */

@@ -17,4 +17,8 @@ record EntryEffect(
         LogStart logStart,
         List<StoredBatch> batches,
         List<LogEvent> events,
-        @Nullable SegmentIndex newSegment) {}
+        @Nullable SegmentIndex newSegment) {
+    int countItems() {
+        return batches.size() + events.size();
+    }
+}

@@ -15,7 +15,7 @@ import java.util.zip.CRC32C;
  * requests. The bytes depend only on the segment's entries, so a repair reproduces them.
  */
 final class IndexEncoder {
-    private static final int STEP_BYTES = 128 << 10;
+    static final int STEP_BYTES = 128 << 10;
 
     /** A task without a delay would run before the loop polls its sockets. */
     private static final long STEP_DELAY_NS = 100_000;
@@ -26,7 +26,7 @@ final class IndexEncoder {
     private final List<ByteBuf> parts = new ArrayList<>();
     private final CRC32C runCrc = new CRC32C();
     private int ordinal;
-    private int fieldIndex;
+    private int batchIndex;
 
     private IndexEncoder(Environment environment, SegmentIndex segment, Consumer<ByteBuf> callback) {
         this.environment = environment;
@@ -59,22 +59,24 @@ final class IndexEncoder {
         if (run.batchCount() == 0) {
             return true;
         }
-        int fieldCount =
-                Math.min(run.countFields() - fieldIndex, (output.writableBytes() - Integer.BYTES) / Long.BYTES);
-        if (fieldCount <= 0) {
+        int batchCount = Math.min(
+                run.batchCount() - batchIndex, (output.writableBytes() - Integer.BYTES) / BatchRun.STORED_BATCH_BYTES);
+        if (batchCount <= 0) {
             return false;
         }
-        ByteBuffer bytes = output.nioBuffer(output.writerIndex(), fieldCount * Long.BYTES);
-        bytes.asLongBuffer().put(run.fields(), fieldIndex, fieldCount);
-        runCrc.update(bytes);
-        output.writerIndex(output.writerIndex() + fieldCount * Long.BYTES);
-        fieldIndex += fieldCount;
-        if (fieldIndex < run.countFields()) {
+        int byteCount = batchCount * BatchRun.STORED_BATCH_BYTES;
+        ByteBuffer bytes = output.nioBuffer(output.writerIndex(), byteCount).slice();
+        for (int count = 0; count < batchCount; count++) {
+            run.writeBatch(batchIndex++, bytes);
+        }
+        runCrc.update(bytes.flip());
+        output.writerIndex(output.writerIndex() + byteCount);
+        if (batchIndex < run.batchCount()) {
             return false;
         }
         output.writeInt((int) runCrc.getValue());
         runCrc.reset();
-        fieldIndex = 0;
+        batchIndex = 0;
         return true;
     }
 }

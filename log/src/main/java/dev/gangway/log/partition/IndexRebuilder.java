@@ -21,6 +21,12 @@ public final class IndexRebuilder {
             }
             Objects.requireNonNull(segment).addEffect(effect);
         }
+        state.discardProducers();
+    }
+
+    /** The heap of what the entries have added. */
+    public long getSizeBytes() {
+        return state.getPartitionBytes() + (segment == null ? 0 : segment.getDetailBytes());
     }
 
     SegmentStart getStart() {

@@ -5,19 +5,29 @@ import dev.gangway.protocol.log.LostOffsets;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The end offset and the largest timestamp of each partition, by ordinal, at one position of the log. */
 public final class PartitionBounds {
+    private static final int END_OFFSET = 0;
+    private static final int MAX_TIMESTAMP = 1;
+    private static final long[] NO_VALUES = new long[0];
+
     private long[] endOffsets;
     private long[] maxTimestamps;
+    private int ordinalCount;
+
+    /** Replaces both arrays in the bounds of a sealed segment. */
+    private @Nullable PackedRows packed;
 
     PartitionBounds() {
-        this(new long[0], new long[0]);
+        this(NO_VALUES, NO_VALUES);
     }
 
     private PartitionBounds(long[] endOffsets, long[] maxTimestamps) {
         this.endOffsets = endOffsets;
         this.maxTimestamps = maxTimestamps;
+        ordinalCount = endOffsets.length;
     }
 
     static PartitionBounds readFrom(ByteBuf input) {
@@ -25,12 +35,29 @@ public final class PartitionBounds {
     }
 
     void writeTo(ByteBuf output) {
-        Buffers.writeLongs(output, endOffsets);
-        Buffers.writeLongs(output, maxTimestamps);
+        Buffers.writeLongs(output, ordinalCount, this::getEndOffset);
+        Buffers.writeLongs(output, ordinalCount, this::getMaxTimestampMs);
     }
 
+    /** The copy is mutable. */
     public PartitionBounds copyBounds() {
-        return new PartitionBounds(endOffsets.clone(), maxTimestamps.clone());
+        PartitionBounds copy = new PartitionBounds(new long[ordinalCount], new long[ordinalCount]);
+        Arrays.setAll(copy.endOffsets, this::getEndOffset);
+        Arrays.setAll(copy.maxTimestamps, this::getMaxTimestampMs);
+        return copy;
+    }
+
+    /** Makes the bounds immutable and small. They share memory with {@code neighbor} where both are equal. */
+    void packBounds(@Nullable PartitionBounds neighbor) {
+        packed = PackedRows.packColumns(
+                ordinalCount, neighbor == null ? null : neighbor.packed, this::getEndOffset, this::getMaxTimestampMs);
+        endOffsets = NO_VALUES;
+        maxTimestamps = NO_VALUES;
+    }
+
+    /** 0 until {@link #packBounds}. */
+    long getPackedBytes() {
+        return packed == null ? 0 : packed.getSizeBytes();
     }
 
     void addBatch(StoredBatch batch) {
@@ -51,12 +78,16 @@ public final class PartitionBounds {
         if (endOffset <= getEndOffset(ordinal)) {
             return false;
         }
+        if (packed != null) {
+            throw new IllegalStateException("cannot raise ordinal=" + ordinal + " in the bounds of a sealed segment");
+        }
         int oldLength = endOffsets.length;
         if (ordinal >= oldLength) {
-            endOffsets = Arrays.copyOf(endOffsets, ordinal + 1);
-            maxTimestamps = Arrays.copyOf(maxTimestamps, ordinal + 1);
-            Arrays.fill(maxTimestamps, oldLength, ordinal + 1, Long.MIN_VALUE);
+            endOffsets = Arrays.copyOf(endOffsets, Capacities.growCapacity(oldLength, ordinal));
+            maxTimestamps = Arrays.copyOf(maxTimestamps, endOffsets.length);
+            Arrays.fill(maxTimestamps, oldLength, maxTimestamps.length, Long.MIN_VALUE);
         }
+        ordinalCount = Math.max(ordinalCount, ordinal + 1);
         endOffsets[ordinal] = endOffset;
         maxTimestamps[ordinal] = timestampMs;
         return true;
@@ -68,24 +99,32 @@ public final class PartitionBounds {
     }
 
     public boolean hasSameOffsets(PartitionBounds other) {
-        return Arrays.equals(endOffsets, other.endOffsets);
+        return ordinalCount == other.ordinalCount
+                && IntStream.range(0, ordinalCount)
+                        .allMatch(ordinal -> getEndOffset(ordinal) == other.getEndOffset(ordinal));
     }
 
     public int getOrdinalCount() {
-        return endOffsets.length;
+        return ordinalCount;
     }
 
     public long getEndOffset(int ordinal) {
-        return ordinal < endOffsets.length ? endOffsets[ordinal] : 0;
+        return ordinal < ordinalCount ? getValue(ordinal, endOffsets, END_OFFSET) : 0;
     }
 
     /** Of all partitions; {@link Long#MIN_VALUE} without a batch. */
     public long findMaxTimestampMs() {
-        return Arrays.stream(maxTimestamps).reduce(Long.MIN_VALUE, Math::max);
+        return IntStream.range(0, ordinalCount)
+                .mapToLong(this::getMaxTimestampMs)
+                .reduce(Long.MIN_VALUE, Math::max);
     }
 
     /** {@link Long#MIN_VALUE} if the partition has no batch. */
     public long getMaxTimestampMs(int ordinal) {
-        return ordinal < maxTimestamps.length ? maxTimestamps[ordinal] : Long.MIN_VALUE;
+        return ordinal < ordinalCount ? getValue(ordinal, maxTimestamps, MAX_TIMESTAMP) : Long.MIN_VALUE;
+    }
+
+    private long getValue(int ordinal, long[] values, int column) {
+        return packed == null ? values[ordinal] : packed.getValue(ordinal, column);
     }
 }

@@ -4,9 +4,9 @@ import dev.gangway.log.storage.Buffers;
 import dev.gangway.protocol.log.LostOffsets;
 import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.ByteBuf;
+import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.LongObjectHashMap;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /**
  * The partitions of a shard at the end of its log. Each gets an ordinal, a dense number, with its first batch. A batch is
@@ -24,24 +24,38 @@ public final class PartitionTable {
     private static final long INVERSE_KEY_MULTIPLIER = 0xF1DE83E19937733DL;
 
     private final LongObjectHashMap<Integer> ordinalByKey = new LongObjectHashMap<>();
+    private final IntObjectHashMap<TopicOrdinals> ordinalsByTopicId = new IntObjectHashMap<>(2);
+    private int ordinalCount;
     private long[] keys = new long[0];
     private long[] nextOffsets = new long[0];
     private PartitionBounds decidedBounds = new PartitionBounds();
+
+    private static final class TopicOrdinals {
+        int[] ordinals = new int[0];
+        int count;
+
+        void addOrdinal(int ordinal) {
+            if (count == ordinals.length) {
+                ordinals = Arrays.copyOf(ordinals, Capacities.growCapacity(count, count));
+            }
+            ordinals[count++] = ordinal;
+        }
+    }
 
     static PartitionTable readFrom(ByteBuf input) {
         PartitionTable table = new PartitionTable();
         table.keys = Buffers.readLongs(input);
         table.nextOffsets = Buffers.readLongs(input);
         table.decidedBounds = PartitionBounds.readFrom(input);
-        for (int ordinal = 0; ordinal < table.keys.length; ordinal++) {
-            table.ordinalByKey.put(table.keys[ordinal], Integer.valueOf(ordinal));
+        for (long key : table.keys) {
+            table.addPartition(key);
         }
         return table;
     }
 
     void writeTo(ByteBuf output) {
-        Buffers.writeLongs(output, keys);
-        Buffers.writeLongs(output, nextOffsets);
+        Buffers.writeLongs(output, ordinalCount, ordinal -> keys[ordinal]);
+        Buffers.writeLongs(output, ordinalCount, this::getNextOffset);
         decidedBounds.writeTo(output);
     }
 
@@ -50,13 +64,28 @@ public final class PartitionTable {
         return ((long) topicId << Integer.SIZE | partition) * KEY_MULTIPLIER;
     }
 
-    /** The topic's partitions that have had a batch, in ascending order. */
-    public IntStream listPartitions(int topicId) {
-        return Arrays.stream(keys)
-                .map(key -> key * INVERSE_KEY_MULTIPLIER)
-                .filter(pair -> (int) (pair >> Integer.SIZE) == topicId)
-                .mapToInt(pair -> (int) pair)
-                .sorted();
+    /** The ordinals of the topic's partitions that have had a batch, in ascending order. */
+    public int[] listOrdinals(int topicId) {
+        TopicOrdinals topic = ordinalsByTopicId.get(topicId);
+        return topic == null ? new int[0] : Arrays.copyOf(topic.ordinals, topic.count);
+    }
+
+    public int getPartition(int ordinal) {
+        return (int) (keys[ordinal] * INVERSE_KEY_MULTIPLIER);
+    }
+
+    /** Returns the new ordinal. */
+    private int addPartition(long key) {
+        int ordinal = ordinalCount++;
+        if (ordinal == keys.length) {
+            keys = Arrays.copyOf(keys, Capacities.growCapacity(ordinal, ordinal));
+            nextOffsets = Arrays.copyOf(nextOffsets, keys.length);
+        }
+        keys[ordinal] = key;
+        ordinalByKey.put(key, Integer.valueOf(ordinal));
+        int topicId = (int) ((key * INVERSE_KEY_MULTIPLIER) >> Integer.SIZE);
+        ordinalsByTopicId.computeIfAbsent(topicId, id -> new TopicOrdinals()).addOrdinal(ordinal);
+        return ordinal;
     }
 
     public int findOrdinal(int topicId, int partition) {
@@ -65,7 +94,7 @@ public final class PartitionTable {
     }
 
     public int getOrdinalCount() {
-        return keys.length;
+        return ordinalCount;
     }
 
     /** The offset that the partition's next batch gets, unless the shard's offset floor is above it. */
@@ -79,11 +108,7 @@ public final class PartitionTable {
         int partition = body.readInt();
         int ordinal = findOrdinal(topicId, partition);
         if (ordinal == NO_ORDINAL) {
-            ordinal = keys.length;
-            keys = Arrays.copyOf(keys, ordinal + 1);
-            nextOffsets = Arrays.copyOf(nextOffsets, ordinal + 1);
-            keys[ordinal] = toKey(topicId, partition);
-            ordinalByKey.put(keys[ordinal], Integer.valueOf(ordinal));
+            ordinal = addPartition(toKey(topicId, partition));
         }
         int index = body.readerIndex();
         int size = RecordBatches.getSize(body, index);

@@ -2,7 +2,6 @@ package dev.gangway.log.partition;
 
 import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.ByteBuf;
-import io.netty.util.collection.IntObjectHashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -11,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The last batches of each idempotent producer in each partition. Producers are in the order of their last append. */
 public final class ProducerTable {
-    /** Further windows keep no offsets, which makes them a ninth of the size. */
+    /** Further windows keep no offsets, which makes them a quarter of the size. */
     private static final int MAX_OFFSET_WINDOW_COUNT = 50_000;
 
     /** In windows. A full table refuses new ones, since it must not forget a producer that may still retry. */
@@ -24,12 +23,17 @@ public final class ProducerTable {
     private static final int MAX_IDLE_WINDOW_COUNT = 1_024;
 
     /** Twice the longest default delivery timeout, which is librdkafka's. No such client retries a batch after that. */
-    private static final long IDLE_TIMEOUT_MS = TimeUnit.MINUTES.toMillis(10);
+    public static final long IDLE_TIMEOUT_MS = TimeUnit.MINUTES.toMillis(10);
 
     /** A longer time without any batch may be an outage, after which producers retry. It counts as this long. */
     private static final long MAX_IDLE_STEP_MS = TimeUnit.SECONDS.toMillis(10);
 
     private static final long EXPIRY_MS = TimeUnit.DAYS.toMillis(7);
+
+    // The heap for a producer, for a window with its slots, and for a window's offsets.
+    private static final int PRODUCER_BYTES = 160;
+    private static final int WINDOW_BYTES = 42;
+    private static final int OFFSET_BYTES = 136;
 
     private final Map<Long, Producer> producers = new LinkedHashMap<>();
     private EvictedProducers evictedProducers = new EvictedProducers();
@@ -56,7 +60,7 @@ public final class ProducerTable {
         /** As {@code UNKNOWN_PRODUCER}, but the table may have evicted the producer. */
         EVICTED_PRODUCER,
         STALE_EPOCH,
-        /** The batch needs a new window, and every producer in the full table may still retry. */
+        /** The batch needs a new window, and every producer in the full table may still retry, or a replica lacks the memory. */
         TABLE_FULL
     }
 
@@ -68,12 +72,12 @@ public final class ProducerTable {
         static final SequenceCheck UNKNOWN_PRODUCER = new SequenceCheck(Verdict.UNKNOWN_PRODUCER, -1, -1);
         static final SequenceCheck EVICTED_PRODUCER = new SequenceCheck(Verdict.EVICTED_PRODUCER, -1, -1);
         static final SequenceCheck STALE_EPOCH = new SequenceCheck(Verdict.STALE_EPOCH, -1, -1);
-        static final SequenceCheck TABLE_FULL = new SequenceCheck(Verdict.TABLE_FULL, -1, -1);
+        public static final SequenceCheck TABLE_FULL = new SequenceCheck(Verdict.TABLE_FULL, -1, -1);
     }
 
     private static final class Producer {
         final long id;
-        final IntObjectHashMap<SequenceWindow> windowsByOrdinal = new IntObjectHashMap<>(2);
+        final ProducerWindows windows = new ProducerWindows();
         long lastAppendTimeMs = Long.MIN_VALUE;
         long lastActiveTimeMs;
         int offsetWindowCount;
@@ -95,9 +99,7 @@ public final class ProducerTable {
             return SequenceCheck.NEXT;
         }
         long producerId = buffer.getLong(index + RecordBatches.PRODUCER_ID_OFFSET);
-        Producer producer =
-                newestProducer != null && newestProducer.id == producerId ? newestProducer : producers.get(producerId);
-        SequenceWindow window = producer == null ? null : producer.windowsByOrdinal.get(ordinal);
+        SequenceWindow window = findWindow(producerId, ordinal);
         int baseSequence = buffer.getInt(index + RecordBatches.BASE_SEQUENCE_OFFSET);
         if (window == null
                 && isAtCapacity()
@@ -116,6 +118,18 @@ public final class ProducerTable {
                 getNextSequence(buffer, index));
     }
 
+    /** Whether the batch at {@code index} would add a window. */
+    public boolean needsWindow(int ordinal, ByteBuf buffer, int index) {
+        return hasSequence(buffer, index)
+                && findWindow(buffer.getLong(index + RecordBatches.PRODUCER_ID_OFFSET), ordinal) == null;
+    }
+
+    private @Nullable SequenceWindow findWindow(long producerId, int ordinal) {
+        Producer producer =
+                newestProducer != null && newestProducer.id == producerId ? newestProducer : producers.get(producerId);
+        return producer == null ? null : producer.windows.findWindow(ordinal);
+    }
+
     /** Sequence numbers wrap from {@link Integer#MAX_VALUE} to 0. */
     private static int getNextSequence(ByteBuf buffer, int index) {
         int baseSequence = buffer.getInt(index + RecordBatches.BASE_SEQUENCE_OFFSET);
@@ -127,11 +141,11 @@ public final class ProducerTable {
             return;
         }
         Producer producer = markNewest(buffer.getLong(index + RecordBatches.PRODUCER_ID_OFFSET));
-        SequenceWindow window = producer.windowsByOrdinal.get(batch.ordinal());
+        SequenceWindow window = producer.windows.findWindow(batch.ordinal());
         boolean changed = window == null || batch.timestampMs() > producer.lastAppendTimeMs;
         if (window == null) {
-            window = new SequenceWindow(offsetWindowCount < MAX_OFFSET_WINDOW_COUNT);
-            addWindow(producer, batch.ordinal(), window);
+            window = new SequenceWindow(batch.ordinal(), offsetWindowCount < MAX_OFFSET_WINDOW_COUNT);
+            addWindow(producer, window);
         }
         window.addBatch(
                 buffer.getShort(index + RecordBatches.PRODUCER_EPOCH_OFFSET),
@@ -169,11 +183,51 @@ public final class ProducerTable {
                     && !(isAtCapacity() && hasTimedOut(oldest, timeMs))) {
                 return;
             }
-            evictedProducers.addProducer(oldest.id);
-            windowCount -= oldest.windowsByOrdinal.size();
-            offsetWindowCount -= oldest.offsetWindowCount;
             oldestFirst.remove();
+            recordEviction(oldest);
         }
+    }
+
+    /** Evicts the producers whose last append is before {@code timedOutBeforeMs}. */
+    void evictTimedOutProducers(long timedOutBeforeMs) {
+        for (Iterator<Producer> oldestFirst = producers.values().iterator(); oldestFirst.hasNext(); ) {
+            Producer oldest = oldestFirst.next();
+            if (oldest.lastAppendTimeMs >= timedOutBeforeMs) {
+                return;
+            }
+            oldestFirst.remove();
+            recordEviction(oldest);
+        }
+        newestProducer = null;
+    }
+
+    private void recordEviction(Producer producer) {
+        evictedProducers.addProducer(producer.id);
+        windowCount -= producer.windows.getWindowCount();
+        offsetWindowCount -= producer.offsetWindowCount;
+    }
+
+    /** Every retry of the present windows is then an {@code OLD_DUPLICATE}. */
+    void releaseOffsets() {
+        for (Iterator<Producer> iterator = producers.values().iterator(); offsetWindowCount > 0; ) {
+            Producer producer = iterator.next();
+            if (producer.offsetWindowCount > 0) {
+                producer.windows.forEachWindow(SequenceWindow::releaseOffsets);
+                offsetWindowCount -= producer.offsetWindowCount;
+                producer.offsetWindowCount = 0;
+            }
+        }
+    }
+
+    /** The heap of the producers that are not evicted. */
+    long getSizeBytes() {
+        return (long) PRODUCER_BYTES * producers.size()
+                + (long) WINDOW_BYTES * windowCount
+                + (long) OFFSET_BYTES * offsetWindowCount;
+    }
+
+    long getFilterBytes() {
+        return evictedProducers.getSizeBytes();
     }
 
     private boolean isAtCapacity() {
@@ -184,8 +238,8 @@ public final class ProducerTable {
         return producer.lastAppendTimeMs < timeMs - IDLE_TIMEOUT_MS;
     }
 
-    private void addWindow(Producer producer, int ordinal, SequenceWindow window) {
-        producer.windowsByOrdinal.put(ordinal, window);
+    private void addWindow(Producer producer, SequenceWindow window) {
+        producer.windows.addWindow(window);
         windowCount++;
         if (window.keepsOffsets()) {
             producer.offsetWindowCount++;
@@ -203,12 +257,11 @@ public final class ProducerTable {
             if (formatVersion >= 5) {
                 producer.lastAppendTimeMs = input.readLong();
                 for (int remaining = input.readInt(); remaining > 0; remaining--) {
-                    table.addWindow(producer, input.readInt(), SequenceWindow.readFrom(input, formatVersion));
+                    table.addWindow(producer, SequenceWindow.readFrom(input, formatVersion));
                 }
             } else {
-                int ordinal = input.readInt();
                 SequenceWindow window = SequenceWindow.readFrom(input, formatVersion);
-                table.addWindow(producer, ordinal, window);
+                table.addWindow(producer, window);
                 producer.lastAppendTimeMs = Math.max(producer.lastAppendTimeMs, window.getLastAppendTimeMs());
             }
         }
@@ -221,10 +274,8 @@ public final class ProducerTable {
         for (Producer producer : producers.values()) {
             output.writeLong(producer.id)
                     .writeLong(producer.lastAppendTimeMs)
-                    .writeInt(producer.windowsByOrdinal.size());
-            for (var window : producer.windowsByOrdinal.entries()) {
-                window.value().writeTo(output.writeInt(window.key()));
-            }
+                    .writeInt(producer.windows.getWindowCount());
+            producer.windows.forEachWindow(window -> window.writeTo(output));
         }
     }
 }

@@ -3,7 +3,6 @@ package dev.gangway.log.partition;
 import static java.util.Objects.requireNonNull;
 
 import dev.gangway.log.storage.ResultCollector;
-import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -20,18 +19,16 @@ public final class RetentionSearch {
     private final ShardStore store;
 
     /** By the base of a segment: the bytes of each ordinal in the segments before it, from an arbitrary origin. */
-    private final NavigableMap<Long, long[]> earlierBytesByBase = new TreeMap<>();
+    private final NavigableMap<Long, PackedRows> earlierBytesByBase = new TreeMap<>();
 
     public RetentionSearch(ShardStore store) {
         this.store = store;
     }
 
-    /** By segment, the bytes of the batches of {@code ordinals} in it and all later ones, expired ones included. */
-    public long[] countLaterBytes(int[] ordinals) {
+    /** The bytes of the batches of {@code ordinals} in a segment and all later ones, expired ones included. */
+    public long countLaterBytes(int segmentIndex, int[] ordinals) {
         updateByteTotals();
-        return IntStream.range(0, store.getIndex().getSegments().size())
-                .mapToLong(index -> countBytesFrom(index, ordinals))
-                .toArray();
+        return countBytesFrom(segmentIndex, ordinals);
     }
 
     /** Yields the largest position from which the batches of {@code ordinals} amount to {@code limitBytes}; 0 if none. */
@@ -73,10 +70,7 @@ public final class RetentionSearch {
         ResultCollector<BatchRun> collector = new ResultCollector<>(ordinals.length, run -> {}, callback);
         for (int index = 0; index < ordinals.length; index++) {
             int resultIndex = index;
-            readRun(
-                    segment,
-                    ordinals[index],
-                    run -> collector.setResult(resultIndex, run == null ? null : run.copyRun()));
+            readRun(segment, ordinals[index], run -> collector.setResult(resultIndex, run));
         }
     }
 
@@ -158,11 +152,7 @@ public final class RetentionSearch {
     }
 
     private void readRun(SegmentIndex segment, int ordinal, Consumer<@Nullable BatchRun> callback) {
-        if (segment.getBatchCount(ordinal) == 0) {
-            callback.accept(new BatchRun(ordinal, new long[0], 0));
-            return;
-        }
-        segment.readRun(store.getFiles(), ordinal, run -> {
+        segment.readRun(store.getIndexFiles(), ordinal, run -> {
             if (run == null) {
                 store.getLog().reportDamage(segment.getBasePosition());
             }
@@ -172,18 +162,20 @@ public final class RetentionSearch {
 
     private long countBytesFrom(int segmentIndex, int[] ordinals) {
         SegmentIndex openSegment = store.getIndex().getOpenSegment();
-        long[] before = getEarlierBytes(store.getIndex().getSegments().get(segmentIndex));
-        long[] sealed = getEarlierBytes(openSegment);
+        PackedRows before = getEarlierBytes(store.getIndex().getSegments().get(segmentIndex));
+        PackedRows sealed = getEarlierBytes(openSegment);
         long byteCount = 0;
         for (int ordinal : ordinals) {
-            byteCount += openSegment.getByteCount(ordinal)
-                    + (ordinal < sealed.length ? sealed[ordinal] : 0)
-                    - (ordinal < before.length ? before[ordinal] : 0);
+            byteCount += openSegment.getByteCount(ordinal) + getTotal(sealed, ordinal) - getTotal(before, ordinal);
         }
         return byteCount;
     }
 
-    private long[] getEarlierBytes(SegmentIndex segment) {
+    private static long getTotal(PackedRows totals, int ordinal) {
+        return ordinal < totals.getRowCount() ? totals.getValue(ordinal, 0) : 0;
+    }
+
+    private PackedRows getEarlierBytes(SegmentIndex segment) {
         return requireNonNull(earlierBytesByBase.get(segment.getBasePosition()));
     }
 
@@ -195,13 +187,15 @@ public final class RetentionSearch {
                 || knownCount > segments.size()
                 || segments.get(knownCount - 1).getBasePosition() != earlierBytesByBase.lastKey()) {
             earlierBytesByBase.clear();
-            earlierBytesByBase.put(segments.get(0).getBasePosition(), new long[0]);
+            earlierBytesByBase.put(segments.get(0).getBasePosition(), PackedRows.packColumns(0, null, ordinal -> 0));
         }
         for (int index = earlierBytesByBase.size(); index < segments.size(); index++) {
             SegmentIndex previous = segments.get(index - 1);
-            long[] totals = Arrays.copyOf(
-                    getEarlierBytes(previous), previous.getEndBounds().getOrdinalCount());
-            Arrays.setAll(totals, ordinal -> totals[ordinal] + previous.getByteCount(ordinal));
+            PackedRows earlierTotals = getEarlierBytes(previous);
+            PackedRows totals = PackedRows.packColumns(
+                    previous.getEndBounds().getOrdinalCount(),
+                    earlierTotals,
+                    ordinal -> getTotal(earlierTotals, ordinal) + previous.getByteCount(ordinal));
             earlierBytesByBase.put(segments.get(index).getBasePosition(), totals);
         }
     }

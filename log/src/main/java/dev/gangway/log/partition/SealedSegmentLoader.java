@@ -17,6 +17,7 @@ final class SealedSegmentLoader {
     private static final int PARALLEL_READ_COUNT = 8;
 
     private final ShardFiles files;
+    private final IndexFileReader reader;
     private final Runnable callback;
     private final NavigableMap<Long, SegmentIndex> segmentsByBase = new TreeMap<>();
 
@@ -26,8 +27,9 @@ final class SealedSegmentLoader {
     private long committedPosition;
     private int readerCount = PARALLEL_READ_COUNT;
 
-    SealedSegmentLoader(ShardFiles files, Runnable callback) {
-        this.files = files;
+    SealedSegmentLoader(IndexFileReader reader, Runnable callback) {
+        this.reader = reader;
+        files = reader.files();
         this.callback = callback;
     }
 
@@ -48,7 +50,7 @@ final class SealedSegmentLoader {
             return;
         }
         long base = bases.next();
-        SegmentIndex.readSummary(files, base, segment -> {
+        SegmentIndex.readSummary(reader, base, segment -> {
             Long nextBase = files.getSegmentSizes().higherKey(base);
             if (segment != null
                     && segment.getBasePosition() == base
@@ -57,7 +59,9 @@ final class SealedSegmentLoader {
                 committedPosition = Math.max(committedPosition, segment.getEndPosition());
                 if (base + files.getSegmentSizes().getOrDefault(base, 0L) >= segment.getEndPosition()
                         && !files.hasUnfinishedRepair(base)) {
-                    segment.releaseEvents();
+                    Map.Entry<Long, SegmentIndex> previous = segmentsByBase.lowerEntry(base);
+                    segment.packSummary(previous == null ? null : previous.getValue());
+                    segment.releaseDetails();
                     segmentsByBase.put(base, segment);
                 }
             }

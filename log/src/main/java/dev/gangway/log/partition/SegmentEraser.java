@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,7 +45,8 @@ public final class SegmentEraser {
                 0, segments.size(), index -> segments.get(index).getBasePosition() >= nextPosition);
         for (int index = firstIndex; index < firstIndex + SEGMENTS_PER_CHECK; index++) {
             if (index == segments.size()
-                    || !store.isIndexWritten(segments.get(index).getBasePosition())) {
+                    || !store.isIndexWritten(segments.get(index).getBasePosition())
+                    || !startsBelow(index, offsets)) {
                 nextPosition = 0;
                 break;
             }
@@ -57,6 +59,13 @@ public final class SegmentEraser {
             }
         }
         callback.run();
+    }
+
+    /** If not, neither the segment nor a later one has a batch below {@code offsets}. */
+    private boolean startsBelow(int segmentIndex, long[] offsets) {
+        PartitionBounds startBounds = store.getIndex().getStartBounds(segmentIndex);
+        return IntStream.range(0, offsets.length)
+                .anyMatch(ordinal -> startBounds.getEndOffset(ordinal) < offsets[ordinal]);
     }
 
     /** 0 if the segment has no batch below {@code offsets}. It never decreases as they grow. */

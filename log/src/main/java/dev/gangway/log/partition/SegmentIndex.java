@@ -1,7 +1,6 @@
 package dev.gangway.log.partition;
 
 import dev.gangway.log.storage.Envelope;
-import dev.gangway.log.storage.ShardFiles;
 import dev.gangway.protocol.log.LogEvent;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -15,14 +14,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * The batches and events that the entries of one segment decide.
  *
- * <p>The summary, 24 bytes for each partition, stays in memory. The runs, one for each partition with 32 bytes for each
- * batch, and the events are read from the index file once the segment is sealed and no longer recent.
+ * <p>The summary, four values for each partition, stays in memory, and is packed once the segment is sealed. The runs, one
+ * for each partition, and the events are read from the index file once the segment is sealed and no longer recent.
  *
  * <p>File layout: the summary in an {@link Envelope}, then each non-empty run followed by its CRC-32C.
  */
 public final class SegmentIndex {
-    private static final long[] NO_RUN = new long[0];
+    private static final @Nullable PackedRows[] NO_RUNS = new PackedRows[0];
     private static final int MAX_SUMMARY_BYTES = 1 << 28;
+
+    /** The heap for one event and its reference. */
+    private static final int EVENT_BYTES = 48;
+
+    /** The heap for this object and the other records of a segment, without its packed tables. */
+    private static final int SEGMENT_BYTES = 480;
+
+    /** The stored size of a partition's summary, and more than that of an event. */
+    private static final int STORED_ITEM_BYTES = 32;
 
     /** In the order of their stored codes. */
     private static final List<LogEvent.Kind> EVENT_KINDS = List.of(
@@ -35,7 +43,7 @@ public final class SegmentIndex {
     private final long basePosition;
     private final long dataPosition;
     private final PartitionBounds endBounds;
-    /** Null after {@link #releaseEvents}. */
+    /** Null after {@link #releaseDetails}. */
     private @Nullable List<LogEvent> events = new ArrayList<>();
 
     /** The callbacks of the running read of the events, which the partitions of one fetch share. */
@@ -44,9 +52,10 @@ public final class SegmentIndex {
     private @Nullable LogEvent lastFaultEvent;
     private long lastEventTimeMs;
     private int eventCount;
-    private int[] batchCounts = new int[0];
-    private int[] byteCounts = new int[0];
-    private long[][] runs = new long[0][];
+    private final RunSizes runSizes = new RunSizes();
+    private @Nullable PackedRows[] runs = NO_RUNS;
+    private long runBytes;
+    private boolean summaryPacked;
     private boolean runsInMemory = true;
     private long endPosition;
     private long endClockMs;
@@ -102,83 +111,95 @@ public final class SegmentIndex {
     void addBatch(StoredBatch batch) {
         int ordinal = batch.ordinal();
         if (ordinal >= runs.length) {
-            growOrdinals(Math.max(ordinal + 1, endBounds.getOrdinalCount()));
+            int lastOrdinal = Math.max(ordinal, endBounds.getOrdinalCount() - 1);
+            runs = Arrays.copyOf(runs, Capacities.growCapacity(runs.length, lastOrdinal));
         }
-        runs[ordinal] = BatchRun.appendBatch(runs[ordinal], batchCounts[ordinal]++, batch);
-        byteCounts[ordinal] = (int) Math.min(Integer.MAX_VALUE, (long) byteCounts[ordinal] + batch.size());
+        PackedRows rows = runs[ordinal];
+        if (rows == null) {
+            rows = BatchRun.createRows();
+            runs[ordinal] = rows;
+        } else {
+            runBytes -= rows.getSizeBytes();
+        }
+        BatchRun.appendBatch(rows, batch);
+        runBytes += rows.getSizeBytes();
+        runSizes.addBatches(ordinal, 1, batch.size());
         endBounds.addBatch(batch);
     }
 
-    private void growOrdinals(int ordinalCount) {
-        int oldCount = runs.length;
-        batchCounts = Arrays.copyOf(batchCounts, ordinalCount);
-        byteCounts = Arrays.copyOf(byteCounts, ordinalCount);
-        runs = Arrays.copyOf(runs, ordinalCount);
-        Arrays.fill(runs, oldCount, ordinalCount, NO_RUN);
-    }
-
-    /** Drops the runs of a segment whose index file is durable, and returns their arrays for {@link #reuseArrays}. */
-    long[][] releaseRuns() {
-        long[][] arrays = runs;
-        for (int ordinal = 0; ordinal < arrays.length; ordinal++) {
-            if (new BatchRun(ordinal, arrays[ordinal], batchCounts[ordinal]).isMostlyUnused()) {
-                arrays[ordinal] = NO_RUN;
+    /** Shrinks the runs as far as possible. The next batch of a partition undoes that for its newest ones. */
+    void packRuns() {
+        runBytes = 0;
+        for (PackedRows rows : runs) {
+            if (rows != null) {
+                rows.packAllRows();
+                runBytes += rows.getSizeBytes();
             }
         }
-        runs = new long[0][];
+    }
+
+    /** Idempotent. No effect may follow. The summary shares memory with that of {@code neighbor} where both are equal. */
+    void packSummary(@Nullable SegmentIndex neighbor) {
+        if (!summaryPacked) {
+            summaryPacked = true;
+            endBounds.packBounds(neighbor == null ? null : neighbor.endBounds);
+            runSizes.packSizes(neighbor == null ? null : neighbor.runSizes);
+        }
+    }
+
+    /** Drops the runs and the events of a segment whose summary is packed and whose index file is durable. */
+    void releaseDetails() {
+        runs = NO_RUNS;
+        runBytes = 0;
         runsInMemory = false;
-        return arrays;
+        events = null;
     }
 
-    /**
-     * Lets a new segment overwrite the arrays of an earlier one. They live for two segments, so young collections would
-     * copy every new one twice.
-     */
-    void reuseArrays(long[][] arrays) {
-        growOrdinals(arrays.length);
-        runs = arrays;
+    /** The heap that {@link #releaseDetails} frees. */
+    long getDetailBytes() {
+        return runBytes + (events == null ? 0 : (long) EVENT_BYTES * eventCount);
     }
 
-    boolean hasRunsInMemory() {
-        return runsInMemory;
+    /** The heap of the packed summary. The sizes count twice, for their totals in {@link RetentionSearch}. */
+    long getPackedSummaryBytes() {
+        return SEGMENT_BYTES + endBounds.getPackedBytes() + 2 * runSizes.getPackedBytes();
     }
 
-    /** The run of {@code ordinal}, which may be empty. It is valid until {@link #releaseRuns}. */
+    long estimateFileBytes() {
+        return runSizes.getStoredBytes() + (long) STORED_ITEM_BYTES * (endBounds.getOrdinalCount() + eventCount);
+    }
+
+    /** The run of {@code ordinal}, which may be empty. Not after {@link #releaseDetails}. */
     BatchRun getRun(int ordinal) {
-        return new BatchRun(ordinal, ordinal < runs.length ? runs[ordinal] : NO_RUN, getBatchCount(ordinal));
+        PackedRows rows = ordinal < runs.length ? runs[ordinal] : null;
+        return rows == null ? BatchRun.createEmpty(ordinal) : new BatchRun(ordinal, rows, rows.getRowCount());
     }
 
-    /** Yields the non-empty run of {@code ordinal}, possibly inside the call, or null if the index file is damaged. */
-    void readRun(ShardFiles files, int ordinal, Consumer<@Nullable BatchRun> callback) {
-        int batchCount = batchCounts[ordinal];
-        if (runsInMemory) {
+    /** Yields the run of {@code ordinal}, possibly inside the call, or null if the index file is damaged. */
+    void readRun(IndexFileReader reader, int ordinal, Consumer<@Nullable BatchRun> callback) {
+        int batchCount = getBatchCount(ordinal);
+        if (runsInMemory || batchCount == 0) {
             callback.accept(getRun(ordinal));
             return;
         }
-        long offset = summaryBytes;
-        for (int earlierOrdinal = 0; earlierOrdinal < ordinal; earlierOrdinal++) {
-            offset += BatchRun.getStoredBytes(batchCounts[earlierOrdinal]);
-        }
-        files.readIndex(basePosition, offset, BatchRun.getStoredBytes(batchCount), data -> {
-            BatchRun run = null;
-            if (data != null) {
-                run = BatchRun.readFrom(data, ordinal, batchCount);
-                data.release();
-            }
-            callback.accept(run);
-        });
+        reader.readRange(
+                basePosition,
+                (long) summaryBytes + runSizes.findRunOffset(ordinal),
+                BatchRun.getStoredBytes(batchCount),
+                data -> BatchRun.readFrom(data, ordinal, batchCount),
+                callback);
     }
 
-    /** Yields whether the stored runs from {@code firstOrdinal} on are intact. */
-    void verifyRuns(ShardFiles files, int firstOrdinal, Consumer<Boolean> callback) {
-        for (int ordinal = firstOrdinal; ordinal < batchCounts.length; ordinal++) {
-            if (batchCounts[ordinal] > 0) {
+    /** Yields whether the stored runs from {@code firstOrdinal} on are intact. Requires {@link #packSummary}. */
+    void verifyRuns(IndexFileReader reader, int firstOrdinal, Consumer<Boolean> callback) {
+        for (int ordinal = firstOrdinal; ordinal < endBounds.getOrdinalCount(); ordinal++) {
+            if (getBatchCount(ordinal) > 0) {
                 int nextOrdinal = ordinal + 1;
-                readRun(files, ordinal, run -> {
+                readRun(reader, ordinal, run -> {
                     if (run == null) {
                         callback.accept(false);
                     } else {
-                        verifyRuns(files, nextOrdinal, callback);
+                        verifyRuns(reader, nextOrdinal, callback);
                     }
                 });
                 return;
@@ -208,25 +229,18 @@ public final class SegmentIndex {
     }
 
     /** Reads the summary from a segment's index file; yields null if the file is missing or damaged. */
-    static void readSummary(ShardFiles files, long base, Consumer<@Nullable SegmentIndex> callback) {
-        files.readIndex(base, 0, Integer.BYTES, prefix -> {
-            int size = 0;
-            if (prefix != null) {
-                size = prefix.readInt();
-                prefix.release();
-            }
-            if (size < Envelope.HEADER_BYTES || size > MAX_SUMMARY_BYTES) {
+    static void readSummary(IndexFileReader reader, long base, Consumer<@Nullable SegmentIndex> callback) {
+        reader.<Integer>readRange(base, 0, Integer.BYTES, ByteBuf::readInt, size -> {
+            if (size == null || size < Envelope.HEADER_BYTES || size > MAX_SUMMARY_BYTES) {
                 callback.accept(null);
-                return;
+            } else {
+                reader.readRange(
+                        base,
+                        0,
+                        size,
+                        data -> Envelope.isIntact(data, data.readerIndex()) ? decodeSummary(data) : null,
+                        callback);
             }
-            files.readIndex(base, 0, size, data -> {
-                SegmentIndex segment = null;
-                if (data != null) {
-                    segment = Envelope.isIntact(data, data.readerIndex()) ? decodeSummary(data) : null;
-                    data.release();
-                }
-                callback.accept(segment);
-            });
         });
     }
 
@@ -237,34 +251,27 @@ public final class SegmentIndex {
         segment.summaryBytes = summaryBytes;
         segment.endPosition = input.readLong();
         segment.endClockMs = input.readLong();
-        segment.growOrdinals(segment.endBounds.getOrdinalCount());
-        for (int ordinal = 0; ordinal < segment.batchCounts.length; ordinal++) {
-            segment.batchCounts[ordinal] = input.readInt();
-            segment.byteCounts[ordinal] = input.readInt();
+        for (int ordinal = 0; ordinal < segment.endBounds.getOrdinalCount(); ordinal++) {
+            segment.runSizes.addBatches(ordinal, input.readInt(), input.readInt());
         }
         for (int eventCount = input.readInt(); eventCount > 0; eventCount--) {
             LogEvent.Kind kind = EVENT_KINDS.get(input.readByte());
             segment.addEvent(new LogEvent(kind, input.readLong(), input.readLong(), input.readLong()));
         }
-        segment.releaseRuns();
+        segment.runsInMemory = false;
         return segment;
     }
 
     int getBatchCount(int ordinal) {
-        return ordinal < batchCounts.length ? batchCounts[ordinal] : 0;
+        return runSizes.getBatchCount(ordinal);
     }
 
     int getByteCount(int ordinal) {
-        return ordinal < byteCounts.length ? byteCounts[ordinal] : 0;
-    }
-
-    /** Drops the events of a segment whose index file is durable. */
-    void releaseEvents() {
-        events = null;
+        return runSizes.getByteCount(ordinal);
     }
 
     /** Yields the events in the order of their times, possibly inside the call, or null if the index file is damaged. */
-    void readEvents(ShardFiles files, Consumer<@Nullable List<LogEvent>> callback) {
+    void readEvents(IndexFileReader reader, Consumer<@Nullable List<LogEvent>> callback) {
         if (events != null) {
             callback.accept(events);
         } else if (eventCallbacks != null) {
@@ -273,7 +280,7 @@ public final class SegmentIndex {
             List<Consumer<@Nullable List<LogEvent>>> callbacks = new ArrayList<>();
             callbacks.add(callback);
             eventCallbacks = callbacks;
-            readSummary(files, basePosition, stored -> {
+            readSummary(reader, basePosition, stored -> {
                 eventCallbacks = null;
                 callbacks.forEach(waiting -> waiting.accept(stored == null ? null : stored.events));
             });

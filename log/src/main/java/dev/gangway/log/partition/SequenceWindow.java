@@ -23,19 +23,33 @@ final class SequenceWindow {
     /** Half of the sequence space. The other half is ahead. */
     private static final int MAX_ACCEPTED_COUNT = 1 << 30;
 
-    private final long[] fields;
+    private final int ordinal;
+    private long[] fields;
     private short producerEpoch;
     private int expectedSequence;
 
     /** How many consecutive sequences of {@link #producerEpoch} before {@link #expectedSequence} were accepted. */
     private int acceptedCount;
 
-    /** The batches of {@link #producerEpoch} that have entered the ring, including those that it has dropped. */
-    private long batchCount;
+    /**
+     * The batches of {@link #producerEpoch} that have entered the ring, including those that it has dropped, less whole turns
+     * after the first.
+     */
+    private byte batchCount;
 
     /** Without {@code keepsOffsets}, every retry is an {@code OLD_DUPLICATE}. */
-    SequenceWindow(boolean keepsOffsets) {
+    SequenceWindow(int ordinal, boolean keepsOffsets) {
+        this.ordinal = ordinal;
         fields = keepsOffsets ? new long[MAX_BATCH_COUNT * FIELD_COUNT] : NO_FIELDS;
+    }
+
+    int getOrdinal() {
+        return ordinal;
+    }
+
+    void releaseOffsets() {
+        fields = NO_FIELDS;
+        batchCount = 0;
     }
 
     boolean keepsOffsets() {
@@ -52,7 +66,7 @@ final class SequenceWindow {
         if (baseSequence == expectedSequence) {
             return SequenceCheck.NEXT;
         }
-        for (long batchNumber = getFirstBatchNumber(); batchNumber < batchCount; batchNumber++) {
+        for (int batchNumber = getFirstBatchNumber(); batchNumber < batchCount; batchNumber++) {
             int index = getFieldIndex(batchNumber);
             if (fields[index] == packSequences(baseSequence, nextSequence)) {
                 return new SequenceCheck(Verdict.DUPLICATE, fields[index + 1], fields[index + 2]);
@@ -76,7 +90,8 @@ final class SequenceWindow {
                 (int) Math.min(MAX_ACCEPTED_COUNT, (long) acceptedCount + measureDistance(baseSequence, nextSequence));
         expectedSequence = nextSequence;
         if (keepsOffsets()) {
-            int index = getFieldIndex(batchCount++);
+            int index = getFieldIndex(batchCount);
+            batchCount = (byte) (batchCount + 1 == 2 * MAX_BATCH_COUNT ? MAX_BATCH_COUNT : batchCount + 1);
             fields[index] = packSequences(baseSequence, nextSequence);
             fields[index + 1] = baseOffset;
             fields[index + 2] = appendTimeMs;
@@ -89,10 +104,11 @@ final class SequenceWindow {
     }
 
     static SequenceWindow readFrom(ByteBuf input, int formatVersion) {
+        int ordinal = input.readInt();
         short producerEpoch = input.readShort();
         int countAndFlag = input.readByte();
         int count = countAndFlag & ~COMPLETE_FLAG;
-        SequenceWindow window = new SequenceWindow(count > 0);
+        SequenceWindow window = new SequenceWindow(ordinal, count > 0);
         window.producerEpoch = producerEpoch;
         for (; count > 0; count--) {
             window.addBatch(producerEpoch, input.readInt(), input.readInt(), input.readLong(), input.readLong());
@@ -107,20 +123,20 @@ final class SequenceWindow {
     }
 
     void writeTo(ByteBuf output) {
-        output.writeShort(producerEpoch).writeByte((int) (batchCount - getFirstBatchNumber()));
-        for (long batchNumber = getFirstBatchNumber(); batchNumber < batchCount; batchNumber++) {
+        output.writeInt(ordinal).writeShort(producerEpoch).writeByte(batchCount - getFirstBatchNumber());
+        for (int batchNumber = getFirstBatchNumber(); batchNumber < batchCount; batchNumber++) {
             int index = getFieldIndex(batchNumber);
             output.writeLong(fields[index]).writeLong(fields[index + 1]).writeLong(fields[index + 2]);
         }
         output.writeInt(expectedSequence).writeInt(acceptedCount);
     }
 
-    private long getFirstBatchNumber() {
+    private int getFirstBatchNumber() {
         return Math.max(0, batchCount - MAX_BATCH_COUNT);
     }
 
-    private static int getFieldIndex(long batchNumber) {
-        return (int) (batchNumber % MAX_BATCH_COUNT) * FIELD_COUNT;
+    private static int getFieldIndex(int batchNumber) {
+        return batchNumber % MAX_BATCH_COUNT * FIELD_COUNT;
     }
 
     /** Sequence numbers wrap from {@link Integer#MAX_VALUE} to 0. */

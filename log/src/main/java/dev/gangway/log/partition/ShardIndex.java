@@ -20,6 +20,10 @@ public final class ShardIndex {
     private final NavigableMap<Long, SegmentIndex> gapsByBase = new TreeMap<>();
     private LogStart logStart = LogStart.createInitial();
     private PartitionBounds removedBounds = new PartitionBounds();
+
+    /** The result of {@link #getPackedSummaryBytes}, or -1 after a change of the segments. */
+    private long packedSummaryBytes = -1;
+
     private long batchCount;
     private long clockMs;
     private long fence;
@@ -27,6 +31,9 @@ public final class ShardIndex {
     void applyEffect(EntryEffect effect) {
         SegmentIndex newSegment = effect.newSegment();
         if (newSegment != null) {
+            if (!segments.isEmpty()) {
+                packSummary(segments.size() - 1);
+            }
             if (newSegment.getBasePosition() > getEndPosition()) {
                 addGap(SegmentStart.fromEffect(effect));
             }
@@ -48,6 +55,21 @@ public final class ShardIndex {
         }
     }
 
+    private void packSummary(int segmentIndex) {
+        segments.get(segmentIndex).packSummary(segmentIndex == 0 ? null : segments.get(segmentIndex - 1));
+        packedSummaryBytes = -1;
+    }
+
+    /** The heap of the sealed segments' summaries. */
+    long getPackedSummaryBytes() {
+        if (packedSummaryBytes < 0) {
+            packedSummaryBytes = segments.stream()
+                    .mapToLong(SegmentIndex::getPackedSummaryBytes)
+                    .sum();
+        }
+        return packedSummaryBytes;
+    }
+
     /** Keeps every segment whose file stays, so that its expired records can be erased. */
     private void removeTrimmedSegments() {
         int trimCount = findSegmentIndex(logStart.indexPosition());
@@ -62,6 +84,7 @@ public final class ShardIndex {
                     .headMap(segments.get(trimCount - 1).getEndClockMs(), true)
                     .clear();
             segments.subList(0, trimCount).clear();
+            packedSummaryBytes = -1;
         }
         SegmentIndex first = segments.get(0);
         gapsByBase.headMap(first.getBasePosition(), true).clear();
@@ -108,6 +131,9 @@ public final class ShardIndex {
             segments.add(gapIndex, createGap(segment.getEndPosition(), segment.getDataPosition(), gap.getNextStart()));
         }
         segments.add(gapIndex, segment);
+        // Gaps are filled newest first.
+        segment.packSummary(gapIndex + 1 < segments.size() ? segments.get(gapIndex + 1) : null);
+        packedSummaryBytes = -1;
         if (gap.getBasePosition() < segment.getBasePosition()) {
             segments.add(gapIndex, createGap(gap.getBasePosition(), gap.getDataPosition(), start));
         }
@@ -119,6 +145,7 @@ public final class ShardIndex {
         List<SegmentIndex> removed = segments.subList(findSegmentIndex(base), segments.size());
         removed.forEach(this::removeEvents);
         removed.clear();
+        packedSummaryBytes = -1;
     }
 
     /**

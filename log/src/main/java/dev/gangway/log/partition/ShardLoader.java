@@ -1,5 +1,6 @@
 package dev.gangway.log.partition;
 
+import dev.gangway.log.memory.ReplicaMemory;
 import dev.gangway.log.storage.Entries;
 import dev.gangway.log.storage.EntryScanner;
 import dev.gangway.log.storage.EntryScanner.IntactEntry;
@@ -39,6 +40,7 @@ public final class ShardLoader {
 
     private final Environment environment;
     private final ShardFiles files;
+    private final ReplicaMemory memory;
     private final NavigableMap<Long, Long> sizes;
     private final ShardLog.Listener listener;
     private final PeerSource peers;
@@ -70,17 +72,22 @@ public final class ShardLoader {
     public ShardLoader(
             Environment environment,
             ShardFiles files,
+            ReplicaMemory memory,
             ShardLog.Listener listener,
             PeerSource peers,
             Consumer<ShardStore> callback) {
         this.environment = environment;
         this.files = files;
+        this.memory = memory;
         this.listener = listener;
         this.peers = peers;
-        this.callback = callback;
+        this.callback = loadedStore -> {
+            loadedStore.finishLoad();
+            callback.accept(loadedStore);
+        };
         sizes = files.getSegmentSizes();
-        store = new ShardStore(environment, files, listener);
-        sealedSegments = new SealedSegmentLoader(files, this::findTail);
+        store = new ShardStore(environment, files, memory, listener);
+        sealedSegments = new SealedSegmentLoader(store.getIndexFiles(), this::findTail);
     }
 
     /** Loads the entries before {@code limit} and removes the others. The files must be drained. */
@@ -90,7 +97,7 @@ public final class ShardLoader {
         } else if (sizes.lastKey() >= limit || sizes.lastEntry().getValue() == 0) {
             files.deleteSegment(sizes.lastKey(), () -> loadEntries(limit));
         } else {
-            sealedSegments = new SealedSegmentLoader(files, this::findTail);
+            sealedSegments = new SealedSegmentLoader(store.getIndexFiles(), this::findTail);
             files.truncateSegment(sizes.lastKey(), limit - sizes.lastKey(), sealedSegments::loadSegments);
         }
     }
@@ -208,7 +215,7 @@ public final class ShardLoader {
         } else if (store.findTailPosition() == base) {
             // The state before the tail is known only from the tail's first entry, or from replaying an earlier
             // segment.
-            store = new ShardStore(environment, files, listener);
+            store = new ShardStore(environment, files, memory, listener);
             Long earlierBase = sizes.lowerKey(base);
             if (earlierBase != null) {
                 nextIntactEntry = null;
@@ -225,7 +232,7 @@ public final class ShardLoader {
         if (position == base || sizes.lastKey() > base) {
             LOGGER.warn("Truncating {} at position={}: no later entry is intact", files, position);
             releaseChunks();
-            store = new ShardStore(environment, files, listener);
+            store = new ShardStore(environment, files, memory, listener);
             loadEntries(position);
         } else if (position < base + sizes.getOrDefault(base, 0L)) {
             LOGGER.info("Truncating {} at position={}: a torn write or unused bytes follow", files, position);

@@ -15,6 +15,9 @@ import java.util.List;
  * it to build the next entry. Readers use {@link ShardIndex} instead.
  */
 public final class ShardState {
+    /** The heap for one partition here, in the open segment's summary, and in the leader's samples. */
+    private static final int PARTITION_BYTES = 224;
+
     private TermHistory terms = TermHistory.EMPTY;
     private PartitionTable partitions = new PartitionTable();
     private ProducerTable producers = new ProducerTable();
@@ -22,6 +25,7 @@ public final class ShardState {
     private LogStart logStart = LogStart.createInitial();
     private long clockMs;
     private long endPosition = -1;
+    private int snapshotBytes;
 
     /** Applies the next entry, or any segment's first entry. */
     EntryEffect applyEntry(ByteBuf entry) {
@@ -34,6 +38,7 @@ public final class ShardState {
         EntryType type = Entries.getType(entry);
         switch (type) {
             case SEGMENT_START -> {
+                snapshotBytes = body.readableBytes();
                 if (position != endPosition) {
                     restoreSnapshot(body, Envelope.getVersion(entry));
                 }
@@ -106,6 +111,20 @@ public final class ShardState {
         producers = ProducerTable.readFrom(input, formatVersion);
         job = JobProgress.readFrom(input, formatVersion);
         logStart = LogStart.readFrom(input);
+    }
+
+    /** For a state that only derives an index. */
+    void discardProducers() {
+        producers = new ProducerTable();
+    }
+
+    long getPartitionBytes() {
+        return (long) PARTITION_BYTES * partitions.getOrdinalCount();
+    }
+
+    /** The size of the last segment's snapshot. */
+    public int getSnapshotBytes() {
+        return snapshotBytes;
     }
 
     public TermHistory getTerms() {

@@ -1,5 +1,8 @@
 package dev.gangway.log.partition;
 
+import dev.gangway.log.memory.ByteBudget;
+import dev.gangway.log.memory.MemoryPressure;
+import dev.gangway.log.memory.ReplicaMemory;
 import dev.gangway.log.storage.Entries;
 import dev.gangway.log.storage.EntryType;
 import dev.gangway.log.storage.ShardFiles;
@@ -8,7 +11,9 @@ import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.runtime.Environment;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -22,8 +27,14 @@ import org.jspecify.annotations.Nullable;
  * Nothing is served, deleted or sealed by that index before they are committed.
  */
 public final class ShardStore {
+    /** The heap for a batch or an event of an uncommitted entry. */
+    private static final int EFFECT_ITEM_BYTES = 56;
+
     private final Environment environment;
     private final ShardFiles files;
+    private final ReplicaMemory memory;
+    private final IndexFileReader indexFiles;
+    private final List<ByteBudget.Reservation> writeReservations = new ArrayList<>();
     private final ShardLog log;
     private final ShardState state = new ShardState();
     private final ShardIndex index = new ShardIndex();
@@ -35,7 +46,7 @@ public final class ShardStore {
 
     private @Nullable SegmentIndex openSegment;
     private @Nullable SegmentIndex lastWrittenSegment;
-    private long[][] spareRunArrays = new long[0][];
+    private long uncommittedItemCount;
     private long commitPosition;
     private long tailPosition;
     private long loadedEndPosition;
@@ -44,11 +55,13 @@ public final class ShardStore {
     private boolean writingIndex;
     private boolean closed;
 
-    ShardStore(Environment environment, ShardFiles files, ShardLog.Listener listener) {
+    ShardStore(Environment environment, ShardFiles files, ReplicaMemory memory, ShardLog.Listener listener) {
         this.environment = environment;
         this.files = files;
         log = new ShardLog(environment, files, listener);
-        reader = new StoredBatchReader(files, log, index);
+        this.memory = memory;
+        indexFiles = new IndexFileReader(files, memory.indexReads());
+        reader = new StoredBatchReader(indexFiles, log, index);
     }
 
     /**
@@ -64,9 +77,78 @@ public final class ShardStore {
             skipTo(Entries.getPosition(entries));
         }
         for (ByteBuf remaining = entries.slice(); remaining.isReadable(); ) {
-            uncommittedEffects.add(state.applyEntry(Entries.readEntry(remaining)));
+            EntryEffect effect = state.applyEntry(Entries.readEntry(remaining));
+            uncommittedEffects.add(effect);
+            uncommittedItemCount += effect.countItems();
         }
         log.appendEntries(entries);
+        updateMemory();
+    }
+
+    private void updateMemory() {
+        if (closed) {
+            return;
+        }
+        long batchIndexBytes = EFFECT_ITEM_BYTES * uncommittedItemCount
+                + getDetailBytes(openSegment)
+                + getDetailBytes(lastWrittenSegment);
+        for (SegmentIndex segment : unwrittenSegments) {
+            batchIndexBytes += segment.getDetailBytes();
+        }
+        memory.batchIndex().setBytes(batchIndexBytes);
+        // No eviction shrinks the filter, so it must not keep new producers out.
+        memory.summaries()
+                .setBytes(index.getPackedSummaryBytes()
+                        + state.getPartitionBytes()
+                        + state.getProducers().getFilterBytes());
+        memory.producerTable().setBytes(state.getProducers().getSizeBytes());
+    }
+
+    private static long getDetailBytes(@Nullable SegmentIndex segment) {
+        return segment == null ? 0 : segment.getDetailBytes();
+    }
+
+    /** The files may have been written with more memory, or by a release without a budget. */
+    void finishLoad() {
+        unwrittenSegments.forEach(SegmentIndex::packRuns);
+        if (openSegment != null) {
+            openSegment.packRuns();
+        }
+        releaseMemory(Long.MIN_VALUE);
+    }
+
+    /**
+     * If memory is scarce, frees what this replica can do without, and returns what only its leader can do.
+     *
+     * @param timedOutBeforeMs a producer whose last append is earlier cannot retry
+     */
+    public MemoryPressure releaseMemory(long timedOutBeforeMs) {
+        updateMemory();
+        if (memory.producerTable().isScarce()) {
+            state.getProducers().evictTimedOutProducers(timedOutBeforeMs);
+            updateMemory();
+        }
+        if (memory.producerTable().isScarce()) {
+            state.getProducers().releaseOffsets();
+        }
+        if (memory.batchIndex().isScarce()) {
+            releaseLastWrittenSegment();
+        }
+        updateMemory();
+        // Otherwise the account shrinks soon anyway, with a commit or an index file.
+        boolean needsSeal = memory.batchIndex().isScarce()
+                && 2 * getDetailBytes(openSegment) > memory.batchIndex().getBytes();
+        return new MemoryPressure(
+                needsSeal ? index.getOpenSegment().getBasePosition() : MemoryPressure.NO_SEGMENT,
+                memory.isIndexFull(),
+                memory.producerTable().isFull());
+    }
+
+    private void releaseLastWrittenSegment() {
+        if (lastWrittenSegment != null) {
+            lastWrittenSegment.releaseDetails();
+            lastWrittenSegment = null;
+        }
     }
 
     /** Keeps the segments that have an index file. The rest of the log before {@code position} becomes a gap. */
@@ -124,8 +206,7 @@ public final class ShardStore {
     /** Adds a segment of a gap, whose entries and index file are durable. */
     public void fillGap(IndexRebuilder rebuilder) {
         SegmentIndex segment = rebuilder.getSegment();
-        segment.releaseRuns();
-        segment.releaseEvents();
+        segment.releaseDetails();
         index.fillGap(rebuilder.getStart(), segment);
         log.restoreSegment(segment.getBasePosition(), segment.getEndPosition());
     }
@@ -135,6 +216,7 @@ public final class ShardStore {
         commitPosition = Math.max(commitPosition, Math.min(position, loadedEndPosition));
         while (!uncommittedEffects.isEmpty() && uncommittedEffects.getFirst().endPosition() <= position) {
             EntryEffect effect = uncommittedEffects.removeFirst();
+            uncommittedItemCount -= effect.countItems();
             commitPosition = effect.endPosition();
             indexEffect(effect);
         }
@@ -144,8 +226,6 @@ public final class ShardStore {
         if (effect.newSegment() != null) {
             sealOpenSegment();
             openSegment = effect.newSegment();
-            openSegment.reuseArrays(spareRunArrays);
-            spareRunArrays = new long[0][];
         }
         index.applyEffect(effect);
     }
@@ -192,10 +272,7 @@ public final class ShardStore {
             if (segment.getEndPosition() > files.getTailPosition()) {
                 files.writeTailPosition(segment.getEndPosition(), () -> {});
             }
-            if (lastWrittenSegment != null) {
-                spareRunArrays = lastWrittenSegment.releaseRuns();
-                lastWrittenSegment.releaseEvents();
-            }
+            releaseLastWrittenSegment();
             lastWrittenSegment = segment;
             writeNextIndex();
         });
@@ -208,6 +285,23 @@ public final class ShardStore {
 
     private void writeIndex(SegmentIndex segment, Runnable callback) {
         files.removeStaleBytes(segment.getBasePosition(), segment.getEndPosition());
+        int byteCount = (int) Math.min(Integer.MAX_VALUE, segment.estimateFileBytes() + IndexEncoder.STEP_BYTES);
+        memory.indexWrites().reserveBytes(byteCount, byteCount, reservation -> {
+            if (closed) {
+                reservation.release();
+                return;
+            }
+            // A failed write has no callback, but closes the store.
+            writeReservations.add(reservation);
+            encodeIndex(segment, () -> {
+                writeReservations.remove(reservation);
+                reservation.release();
+                callback.run();
+            });
+        });
+    }
+
+    private void encodeIndex(SegmentIndex segment, Runnable callback) {
         IndexEncoder.encodeFile(environment, segment, data -> {
             if (closed) {
                 data.release();
@@ -249,11 +343,12 @@ public final class ShardStore {
 
     /** Yields whether the index file of a sealed segment is intact. */
     public void verifyIndex(long base, Consumer<Boolean> callback) {
-        SegmentIndex.readSummary(files, base, segment -> {
+        SegmentIndex.readSummary(indexFiles, base, segment -> {
             if (segment == null || segment.getBasePosition() != base) {
                 callback.accept(false);
             } else {
-                segment.verifyRuns(files, 0, callback);
+                segment.packSummary(null);
+                segment.verifyRuns(indexFiles, 0, callback);
             }
         });
     }
@@ -261,6 +356,8 @@ public final class ShardStore {
     public void close() {
         closed = true;
         log.close();
+        memory.clearStoreAccounts();
+        writeReservations.forEach(ByteBudget.Reservation::release);
     }
 
     public long getCommitPosition() {
@@ -278,6 +375,14 @@ public final class ShardStore {
 
     public ShardFiles getFiles() {
         return files;
+    }
+
+    IndexFileReader getIndexFiles() {
+        return indexFiles;
+    }
+
+    public ReplicaMemory getMemory() {
+        return memory;
     }
 
     public ShardLog getLog() {

@@ -1,7 +1,6 @@
 package dev.gangway.log.partition;
 
 import dev.gangway.log.storage.ResultCollector;
-import dev.gangway.log.storage.ShardFiles;
 import dev.gangway.log.storage.ShardLog;
 import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.protocol.log.LostOffsets;
@@ -25,7 +24,7 @@ public final class StoredBatchReader {
 
     private static final Result NO_BATCHES = new Result(Unpooled.EMPTY_BUFFER, null);
 
-    private final ShardFiles files;
+    private final IndexFileReader files;
     private final ShardLog log;
     private final ShardIndex index;
 
@@ -42,7 +41,7 @@ public final class StoredBatchReader {
         }
     }
 
-    StoredBatchReader(ShardFiles files, ShardLog log, ShardIndex index) {
+    StoredBatchReader(IndexFileReader files, ShardLog log, ShardIndex index) {
         this.files = files;
         this.log = log;
         this.index = index;
@@ -160,7 +159,6 @@ public final class StoredBatchReader {
         }
         ResultCollector<BatchRun> collector = new ResultCollector<>(
                 segments.size(), run -> {}, runs -> callback.accept(runs == null ? null : selectBatches(query, runs)));
-        boolean waitsForDisk = !segments.stream().allMatch(SegmentIndex::hasRunsInMemory);
         for (int runIndex = 0; runIndex < segments.size(); runIndex++) {
             int resultIndex = runIndex;
             SegmentIndex segment = segments.get(runIndex);
@@ -168,9 +166,7 @@ public final class StoredBatchReader {
                 if (run == null) {
                     log.reportDamage(segment.getBasePosition());
                 }
-                // A later segment may reuse the array of a run while another run is being read.
-                collector.setResult(
-                        resultIndex, run != null && waitsForDisk && segment.hasRunsInMemory() ? run.copyRun() : run);
+                collector.setResult(resultIndex, run);
             });
         }
     }

@@ -133,6 +133,9 @@ final class FollowerLink {
         if (message instanceof PeerMessage.Promise received && promise == null) {
             promise = received;
             leader.handlePromise(this);
+        } else if (message instanceof PeerMessage.LowMemory low) {
+            leader.getMemoryLimits().recordFollowerPressure(low.pressure());
+            leader.sealSegment(low.pressure().sealBase());
         } else if (!(message instanceof PeerMessage.Ack ack)) {
             throw new MalformedFrameException("unexpected " + message.getClass().getSimpleName());
         } else if (stream != null) {

@@ -1,9 +1,11 @@
 package dev.gangway.log.replication;
 
+import dev.gangway.log.memory.MemoryPressure;
 import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.storage.Entries;
 import dev.gangway.log.storage.EntryType;
 import dev.gangway.log.storage.ShardLog;
+import dev.gangway.protocol.wire.VersionRange;
 import dev.gangway.runtime.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -69,6 +71,12 @@ final class FollowerSession {
     void acknowledgeSync(ShardStore store) {
         sendMessage(new PeerMessage.Ack(id, store.getLog().getSyncedPosition()));
         checkRecovery(store);
+    }
+
+    void reportPressure(MemoryPressure pressure) {
+        if (connected && node.getTopology().supportsVersion(VersionRange.VERSION_8)) {
+            sendMessage(new PeerMessage.LowMemory(id, pressure));
+        }
     }
 
     private void checkRecovery(ShardStore store) {

@@ -159,7 +159,11 @@ final class GapRepair implements SegmentRepair.Listener {
     /** Copies twice what is appended, beside the fixed rate, so that the repair outruns retention at any load. */
     private void addCredit() {
         long endPosition = store.getLog().getEndPosition();
-        rate.addCredit(node.getNanoTime(), 2 * (endPosition - creditedPosition));
+        if (repair != null && repair.isWaitingForMemory()) {
+            rate.release();
+        } else {
+            rate.addCredit(node.getNanoTime(), 2 * (endPosition - creditedPosition));
+        }
         creditedPosition = endPosition;
     }
 }

@@ -1,5 +1,6 @@
 package dev.gangway.log.replication;
 
+import dev.gangway.log.memory.MemoryLimits;
 import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.storage.Entries;
 import dev.gangway.log.storage.EntryType;
@@ -81,6 +82,7 @@ public final class Leader {
     private final ClientReads clientReads = new ClientReads();
     private final FlushScheduler flushes;
     private final LagTracker ownLag;
+    private final MemoryLimits memoryLimits;
     private Runnable flushListener = () -> {};
     private Phase phase = Phase.FENCING;
     private @Nullable LogAdoption adoption;
@@ -103,6 +105,7 @@ public final class Leader {
         createdNs = node.getNanoTime();
         flushes = new FlushScheduler(node.getLoop(), this::flushEntries);
         ownLag = new LagTracker(createdNs);
+        memoryLimits = new MemoryLimits(store.getMemory(), node::getNanoTime);
         node.getLeaders().add(this);
         applyReplicaSet();
     }
@@ -265,6 +268,14 @@ public final class Leader {
         rollPosition = appendEntry(entry) + replica.getSegmentBytes();
     }
 
+    /** Starts a new segment if the one at {@code base} is still the last, so that the replicas can free its batch index. */
+    void sealSegment(long base) {
+        ShardLog log = store.getLog();
+        if (isElected() && !replica.isHandingOver() && log.findSegmentBase(log.getEndPosition()) == base) {
+            rollSegment();
+        }
+    }
+
     /** Takes ownership of {@code entry}, flushes it within {@code maxFlushDelayNs}, and returns its end position. */
     public long appendEntry(ByteBuf entry, long clockMs, long maxFlushDelayNs) {
         if (phase != Phase.STARTING && phase != Phase.ELECTED) {
@@ -397,6 +408,7 @@ public final class Leader {
     void close() {
         phase = Phase.CLOSED;
         node.getLeaders().remove(this);
+        store.getMemory().clearTermAccounts();
         store.getLog().flushEntries();
         closeAdoption();
         links.forEach(FollowerLink::close);
@@ -477,6 +489,10 @@ public final class Leader {
         }
         return "no majority of healthy replicas; waiting for "
                 + String.join(", ", new TreeSet<>(Quorum.findMissingReplicas(getShard(), voters)));
+    }
+
+    public MemoryLimits getMemoryLimits() {
+        return memoryLimits;
     }
 
     public ClientReads getClientReads() {

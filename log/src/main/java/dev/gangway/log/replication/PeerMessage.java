@@ -1,6 +1,9 @@
 package dev.gangway.log.replication;
 
+import dev.gangway.log.memory.MemoryPressure;
 import dev.gangway.protocol.wire.MessageCodec;
+import dev.gangway.protocol.wire.Since;
+import dev.gangway.protocol.wire.VersionRange;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
@@ -26,7 +29,8 @@ public sealed interface PeerMessage {
                     ReadEntries.class,
                     EntryData.class,
                     ListSegments.class,
-                    SegmentList.class));
+                    SegmentList.class,
+                    LowMemory.class));
 
     /** Belongs to the session of one leader with one follower. The leader's node numbers those of a connection. */
     sealed interface SessionMessage extends PeerMessage {
@@ -56,6 +60,10 @@ public sealed interface PeerMessage {
 
     /** From either side. The end of the connection ends all its sessions. */
     record EndSession(long sessionId) implements SessionMessage {}
+
+    /** From a follower, with each tick while the pressure lasts. */
+    @Since(VersionRange.VERSION_8)
+    record LowMemory(long sessionId, MemoryPressure pressure) implements SessionMessage {}
 
     /** The follower's node returns it. It stands for all sessions of the connection. */
     record KeepAlive() implements PeerMessage {}

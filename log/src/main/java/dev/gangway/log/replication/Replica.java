@@ -1,5 +1,7 @@
 package dev.gangway.log.replication;
 
+import dev.gangway.log.memory.MemoryPressure;
+import dev.gangway.log.memory.ReplicaMemory;
 import dev.gangway.log.partition.PartitionBounds;
 import dev.gangway.log.partition.SegmentIndex;
 import dev.gangway.log.partition.ShardLoader;
@@ -36,6 +38,7 @@ public final class Replica implements ShardLog.Listener {
 
     private final LocalNode node;
     private final ShardFiles files;
+    private final ReplicaMemory memory;
     private final TailRepair tailRepair;
     private final Handover handover;
     private final Runnable changeListener;
@@ -75,6 +78,7 @@ public final class Replica implements ShardLog.Listener {
         this.node = node;
         this.shard = shard;
         this.files = files;
+        memory = node.getBudgets().getIndexes().createReplicaMemory();
         tailRepair = new TailRepair(node, this::getShard);
         handover = new Handover(node.getLoop(), this::setShard);
         recordedPosition = RecordedPosition.createInitial(shard.id());
@@ -221,6 +225,15 @@ public final class Replica implements ShardLog.Listener {
         }
     }
 
+    /** Passes {@code pressure} to the leader, which may be this replica. */
+    public void reportPressure(MemoryPressure pressure) {
+        if (leader != null) {
+            leader.sealSegment(pressure.sealBase());
+        } else if (session != null && !pressure.equals(MemoryPressure.NONE)) {
+            session.reportPressure(pressure);
+        }
+    }
+
     private void promiseTerm(long term) {
         if (term > promisedTerm) {
             promisedTerm = term;
@@ -293,7 +306,7 @@ public final class Replica implements ShardLog.Listener {
             permits.releasePermit(shard.id());
             tailRepair.fetchEntries(position, previousTerm, next, callback);
         };
-        ShardLoader newLoader = new ShardLoader(node.getEnvironment(), files, this, peers, loadedStore -> {
+        ShardLoader newLoader = new ShardLoader(node.getEnvironment(), files, memory, this, peers, loadedStore -> {
             permits.releasePermit(shard.id());
             loader = null;
             diskError = null;

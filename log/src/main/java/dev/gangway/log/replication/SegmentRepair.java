@@ -1,6 +1,7 @@
 package dev.gangway.log.replication;
 
 import dev.gangway.log.memory.ByteBudget;
+import dev.gangway.log.memory.RebuildMemory;
 import dev.gangway.log.partition.IndexRebuilder;
 import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.storage.Entries;
@@ -39,6 +40,7 @@ final class SegmentRepair {
     private final boolean inGap;
     private final boolean needsIndex;
     private final IndexRebuilder rebuilder = new IndexRebuilder();
+    private final RebuildMemory memory;
     private long end;
     private long syncedPosition;
     private boolean closed;
@@ -88,6 +90,7 @@ final class SegmentRepair {
         account = budget.openAccount();
         this.base = base;
         this.listener = listener;
+        memory = store.getMemory().rebuildFactory().get();
         end = limit;
         syncedPosition = base;
         inGap = !store.getLog().containsPosition(base);
@@ -195,7 +198,8 @@ final class SegmentRepair {
         account.setHeldBytes(Math.max(0, byteCount - READ_BYTES));
         Runnable next = () -> {
             releaseReservation();
-            listener.onProgress(byteCount, () -> onAdded.accept(nextPosition));
+            memory.awaitGrowth(
+                    rebuilder.getSizeBytes(), () -> listener.onProgress(byteCount, () -> onAdded.accept(nextPosition)));
         };
         if (!needsWrite) {
             next.run();
@@ -246,6 +250,11 @@ final class SegmentRepair {
     void close() {
         closed = true;
         releaseReservation();
+        memory.close();
+    }
+
+    boolean isWaitingForMemory() {
+        return memory.isWaiting();
     }
 
     long getBase() {

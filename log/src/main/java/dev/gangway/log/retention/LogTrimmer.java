@@ -72,8 +72,7 @@ final class LogTrimmer {
         SegmentIndex openSegment = store.getIndex().getOpenSegment();
         PassTrigger trigger = new PassTrigger(
                 openSegment.getBasePosition(), policy.topics(), policy.pins().size());
-        if (openSegmentErasable
-                || openSegment.getFirstBatchClockMs() <= services.clock().getTimeMs() - policy.getSegmentMs()) {
+        if (openSegmentErasable || isOpenSegmentOld(policy)) {
             leader.rollSegment();
         } else if (policy.shard().kind() == TopicKind.CHANGELOG) {
             trimChangelog(policy);
@@ -82,6 +81,19 @@ final class LogTrimmer {
             passStartNs = services.node().getNanoTime();
             findExpiredPositions(policy);
         }
+    }
+
+    /** Sealing by age saves the rewrite of a segment with expired records, but costs a summary. A changelog is never rewritten. */
+    private boolean isOpenSegmentOld(RetentionPolicy policy) {
+        if (policy.shard().kind() != TopicKind.CHANGELOG
+                && store.getMemory().summaries().isScarce()) {
+            return false;
+        }
+        long nowMs = services.clock().getTimeMs();
+        // The clock of a new shard is 0.
+        long oldestClockMs = store.getIndex().getSegments().get(0).getEndClockMs();
+        long retainedMs = oldestClockMs == 0 ? 0 : nowMs - oldestClockMs;
+        return store.getIndex().getOpenSegment().getFirstBatchClockMs() <= nowMs - policy.getSegmentMs(retainedMs);
     }
 
     Leader getLeader() {
@@ -118,7 +130,7 @@ final class LogTrimmer {
         List<SpaceReport.TopicSize> sizes = new ArrayList<>();
         pendingSearchCount++;
         for (TopicInfo topic : policy.topics()) {
-            int[] ordinals = RetentionPolicy.findOrdinals(topic, partitions);
+            int[] ordinals = partitions.listOrdinals(topic.id());
             Arrays.stream(ordinals).forEach(ordinal -> positions[ordinal] = 0);
             cursorsByTopicId
                     .computeIfAbsent(topic.id(), topicId -> new ClockCursor(store))

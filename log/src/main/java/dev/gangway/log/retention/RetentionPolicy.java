@@ -16,6 +16,8 @@ public record RetentionPolicy(ShardInfo shard, List<TopicInfo> topics, List<Rete
     private static final int MIN_SEGMENTS_PER_LIMIT = 8;
     private static final int MIN_SEGMENTS_PER_DISK = 64;
     private static final int MIN_SEGMENTS_PER_HISTORY = 64;
+    private static final int MAX_SEGMENTS_PER_RETAINED_LOG = 32;
+    private static final int MIN_SNAPSHOTS_PER_SEGMENT = 4;
     private static final long MIN_SEGMENT_BYTES = 64 << 10;
     private static final long MIN_SEGMENT_MS = 1_000;
     private static final long MAX_SEGMENT_MS = TimeUnit.HOURS.toMillis(1);
@@ -26,14 +28,6 @@ public record RetentionPolicy(ShardInfo shard, List<TopicInfo> topics, List<Rete
     public RetentionPolicy {
         Set<Integer> topicIds = topics.stream().map(TopicInfo::id).collect(Collectors.toSet());
         pins = pins.stream().filter(pin -> topicIds.contains(pin.topicId())).toList();
-    }
-
-    /** The ordinals of those partitions of {@code topic} that have had a batch. */
-    static int[] findOrdinals(TopicInfo topic, PartitionTable partitions) {
-        return partitions
-                .listPartitions(topic.id())
-                .map(partition -> partitions.findOrdinal(topic.id(), partition))
-                .toArray();
     }
 
     /** By ordinal, the first offset that a job needs, or {@link Long#MAX_VALUE}. */
@@ -64,16 +58,9 @@ public record RetentionPolicy(ShardInfo shard, List<TopicInfo> topics, List<Rete
     }
 
     private void forEachPinnedOrdinal(PartitionTable partitions, PinVisitor visitor) {
-        for (TopicInfo topic : topics) {
-            for (RetentionPin pin : pins) {
-                for (int partition = 0;
-                        pin.topicId() == topic.id() && partition < topic.partitionCount();
-                        partition++) {
-                    int ordinal = partitions.findOrdinal(topic.id(), partition);
-                    if (ordinal != PartitionTable.NO_ORDINAL) {
-                        visitor.visitOrdinal(pin, partition, ordinal);
-                    }
-                }
+        for (RetentionPin pin : pins) {
+            for (int ordinal : partitions.listOrdinals(pin.topicId())) {
+                visitor.visitOrdinal(pin, partitions.getPartition(ordinal), ordinal);
             }
         }
     }
@@ -88,22 +75,26 @@ public record RetentionPolicy(ShardInfo shard, List<TopicInfo> topics, List<Rete
         for (TopicInfo topic : topics) {
             long delayMs =
                     getSizeLimitBytes(topic) == Long.MAX_VALUE ? topic.retentionMs() / MIN_SEGMENTS_PER_LIMIT : 0;
-            for (int ordinal : findOrdinals(topic, partitions)) {
+            for (int ordinal : partitions.listOrdinals(topic.id())) {
                 delaysMs[ordinal] = Math.max(MIN_ERASE_DELAY_MS, Math.min(MAX_ERASE_DELAY_MS, delayMs));
             }
         }
         return delaysMs;
     }
 
-    /** The segment size at which one segment is a small part of the topics' size limits and of the disk. */
-    long limitSegmentBytes(long configuredBytes, long capacityBytes) {
+    /**
+     * The segment size at which one segment is a small part of the topics' size limits and of the disk. Each segment costs a
+     * summary and a snapshot, so it grows with the snapshot, and with a log that pins keep above the limits.
+     */
+    long limitSegmentBytes(long configuredBytes, long capacityBytes, long retainedBytes, long snapshotBytes) {
         long limitBytes = (long)
                 topics.stream().mapToDouble(RetentionPolicy::getSizeLimitBytes).sum();
+        long preferredBytes = Math.max(
+                limitBytes / MIN_SEGMENTS_PER_LIMIT,
+                Math.max(retainedBytes / MAX_SEGMENTS_PER_RETAINED_LOG, snapshotBytes * MIN_SNAPSHOTS_PER_SEGMENT));
         return Math.min(
                 configuredBytes,
-                Math.max(
-                        MIN_SEGMENT_BYTES,
-                        Math.min(limitBytes / MIN_SEGMENTS_PER_LIMIT, capacityBytes / MIN_SEGMENTS_PER_DISK)));
+                Math.max(MIN_SEGMENT_BYTES, Math.min(preferredBytes, capacityBytes / MIN_SEGMENTS_PER_DISK)));
     }
 
     /** About the most that {@code topic} retains in one shard. */
@@ -116,11 +107,17 @@ public record RetentionPolicy(ShardInfo shard, List<TopicInfo> topics, List<Rete
         return (long) (topicBytes / topic.shardIds().size());
     }
 
-    /** How long after its first batch a segment is sealed. */
-    long getSegmentMs() {
+    /**
+     * How long after its first batch a segment is sealed.
+     *
+     * @param retainedMs the age of the oldest segment's end, which pins may keep above the retention
+     */
+    long getSegmentMs(long retainedMs) {
+        long preferredMs =
+                Math.max(getLongestRetentionMs() / MIN_SEGMENTS_PER_LIMIT, retainedMs / MAX_SEGMENTS_PER_RETAINED_LOG);
         return shard.kind() == TopicKind.CHANGELOG
                 ? computeChangelogSegmentMs()
-                : Math.min(MAX_SEGMENT_MS, Math.max(MIN_SEGMENT_MS, getLongestRetentionMs() / MIN_SEGMENTS_PER_LIMIT));
+                : Math.min(MAX_SEGMENT_MS, Math.max(MIN_SEGMENT_MS, preferredMs));
     }
 
     /** Each segment's summary stays in memory, so a long history gets longer segments. */

@@ -1,19 +1,28 @@
 package dev.gangway.log.retention;
 
+import dev.gangway.log.memory.MemoryPressure;
+import dev.gangway.log.memory.ReplicaMemory;
 import dev.gangway.log.node.NodeServices;
+import dev.gangway.log.partition.ProducerTable;
 import dev.gangway.log.partition.RetentionSearch;
 import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.replication.Leader;
 import dev.gangway.log.replication.Replica;
 import dev.gangway.log.replication.SpaceReport;
 import dev.gangway.protocol.cluster.RetentionPin;
+import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Drives retention for one replica: a {@link LogTrimmer} while it leads, and an {@link ErasureSchedule} always. */
 public final class ShardRetention {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ShardRetention.class);
     private static final long INTERVAL_MS = 200;
+    private static final long WARNING_INTERVAL_NS = TimeUnit.MINUTES.toNanos(5);
 
     private final NodeServices services;
     private final Replica replica;
@@ -23,6 +32,7 @@ public final class ShardRetention {
     private @Nullable ErasureSchedule erasure;
     private long unprocessedBytes;
     private long lastRunNs;
+    private long nextWarningNs;
 
     public ShardRetention(NodeServices services, Replica replica, long configuredSegmentBytes) {
         this.services = services;
@@ -30,12 +40,41 @@ public final class ShardRetention {
         this.configuredSegmentBytes = configuredSegmentBytes;
         policy = new RetentionPolicy(replica.getShard(), List.of(), List.of());
         lastRunNs = services.node().getNanoTime();
+        nextWarningNs = lastRunNs;
     }
 
     public void setPolicy(RetentionPolicy newPolicy) {
         policy = newPolicy;
+        updateSegmentBytes();
+    }
+
+    private void updateSegmentBytes() {
+        ShardStore store = replica.getStore();
         replica.setSegmentBytes(policy.limitSegmentBytes(
-                configuredSegmentBytes, services.budget().getCapacityBytes()));
+                configuredSegmentBytes,
+                services.budget().getCapacityBytes(),
+                replica.getSizeBytes(),
+                store == null ? 0 : store.getState().getSnapshotBytes()));
+    }
+
+    private void releaseMemory(ShardStore store) {
+        MemoryPressure pressure =
+                store.releaseMemory(services.clock().subtractElapsedMs(ProducerTable.IDLE_TIMEOUT_MS));
+        replica.reportPressure(pressure);
+        ReplicaMemory memory = store.getMemory();
+        boolean full = pressure.indexFull()
+                || pressure.producerTableFull()
+                || memory.producerMonitor().isFull();
+        if (full && services.node().getNanoTime() - nextWarningNs >= 0) {
+            nextWarningNs = services.node().getNanoTime() + WARNING_INTERVAL_NS;
+            LOGGER.warn(
+                    "The heap is too small for shardId={} of topics={}, so it refuses batches: batchIndexBytes={} summaryBytes={} producerBytes={}",
+                    policy.shard().id(),
+                    policy.topics().stream().map(TopicInfo::name).toList(),
+                    memory.batchIndex().getBytes(),
+                    memory.summaries().getBytes(),
+                    memory.producerTable().getBytes() + memory.producerMonitor().getBytes());
+        }
     }
 
     /** {@code leader} is null unless this node serves the shard. */
@@ -45,6 +84,8 @@ public final class ShardRetention {
             return;
         }
         lastRunNs = services.node().getNanoTime();
+        updateSegmentBytes();
+        releaseMemory(store);
         if (erasure == null || erasure.getStore() != store) {
             erasure = new ErasureSchedule(services, store);
         }

@@ -44,14 +44,15 @@ final class TopicSizeLimit {
     TopicSize measureSize(TopicInfo topic, int shardId, int[] ordinals) {
         long stepBytes = 1 + topic.retentionBytes() / topic.shardIds().size() / STEPS_PER_EQUAL_PART;
         List<SegmentIndex> segments = store.getIndex().getSegments();
-        long[] laterBytes = search.countLaterBytes(ordinals);
+        long laterBytes = 0;
         List<TopicSize.Step> steps = new ArrayList<>();
         Map<Long, SegmentSamples> previousSamples = stepBytes == sampledStepBytes ? samplesByBase : Map.of();
         samplesByBase = new HashMap<>();
         sampledStepBytes = stepBytes;
         for (int index = segments.size() - 1; index >= 0 && getLastBytes(steps) < topic.retentionBytes(); index--) {
             SegmentIndex segment = segments.get(index);
-            long segmentBytes = laterBytes[index] - (index + 1 < laterBytes.length ? laterBytes[index + 1] : 0);
+            long segmentBytes = search.countLaterBytes(index, ordinals) - laterBytes;
+            laterBytes += segmentBytes;
             if (segmentBytes > 3 * stepBytes && topic.shardIds().size() > 1 && !segment.isGap()) {
                 long base = segment.getBasePosition();
                 SegmentSamples samples = previousSamples.get(base);
@@ -65,7 +66,7 @@ final class TopicSizeLimit {
                         sampleIndex >= 0 && getLastBytes(steps) < topic.retentionBytes();
                         sampleIndex--) {
                     SegmentSamples.Sample sample = oldestFirst.get(sampleIndex);
-                    addStep(steps, sample.clockMs(), laterBytes[index] - sample.earlierBytes(), stepBytes);
+                    addStep(steps, sample.clockMs(), laterBytes - sample.earlierBytes(), stepBytes);
                 }
             }
             long sinceMs = segment.getFirstBatchClockMs();
@@ -73,7 +74,7 @@ final class TopicSizeLimit {
                 // An index file does not store that clock.
                 sinceMs = index == 0 ? 0 : segments.get(index - 1).getEndClockMs();
             }
-            addStep(steps, sinceMs, laterBytes[index], segmentBytes >= stepBytes ? 1 : stepBytes);
+            addStep(steps, sinceMs, laterBytes, segmentBytes >= stepBytes ? 1 : stepBytes);
         }
         return new TopicSize(topic.id(), shardId, steps);
     }

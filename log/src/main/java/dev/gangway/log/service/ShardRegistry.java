@@ -257,12 +257,10 @@ final class ShardRegistry implements PeerHandler.Node {
             Shard shard, PartitionTable partitions, IntToLongFunction offsetOfOrdinal) {
         Map<Integer, Map<Integer, Long>> offsets = new TreeMap<>();
         for (TopicInfo topic : shard.getTopics()) {
-            partitions
-                    .listPartitions(topic.id())
-                    .forEach(partition -> offsets.computeIfAbsent(topic.id(), id -> new TreeMap<>())
-                            .put(
-                                    partition,
-                                    offsetOfOrdinal.applyAsLong(partitions.findOrdinal(topic.id(), partition))));
+            for (int ordinal : partitions.listOrdinals(topic.id())) {
+                offsets.computeIfAbsent(topic.id(), id -> new TreeMap<>())
+                        .put(partitions.getPartition(ordinal), offsetOfOrdinal.applyAsLong(ordinal));
+            }
         }
         return offsets;
     }

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.CompositeByteBuf;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 
 /** Operations on byte buffers that several formats share. */
 public final class Buffers {
@@ -31,9 +32,13 @@ public final class Buffers {
     }
 
     public static void writeLongs(ByteBuf output, long[] values) {
-        output.writeInt(values.length);
-        for (long value : values) {
-            output.writeLong(value);
+        writeLongs(output, values.length, index -> values[index]);
+    }
+
+    public static void writeLongs(ByteBuf output, int count, IntToLongFunction values) {
+        output.writeInt(count);
+        for (int index = 0; index < count; index++) {
+            output.writeLong(values.applyAsLong(index));
         }
     }
 

@@ -3,7 +3,11 @@ package dev.gangway.log.input;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.log.fixture.TestBatches;
+import dev.gangway.log.memory.IndexBudget;
+import dev.gangway.log.memory.MemoryPool;
 import dev.gangway.log.partition.ProducerTable.Verdict;
+import dev.gangway.runtime.EventLoop;
+import dev.gangway.simulatedruntime.Simulator;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -27,6 +31,24 @@ class MissingSequencesTest {
     void decidesOnlyOnRetryOfLowestSequence() {
         assertThat(checkBatches(Verdict.UNKNOWN_PRODUCER, 8, 7, 8, 9)).containsOnly(true);
         assertThat(checkBatches(Verdict.UNKNOWN_PRODUCER, 7)).containsExactly(false);
+    }
+
+    @Test
+    void entriesStayWithinThePoolAndAForgottenBatchIsRefusedAgain() {
+        EventLoop loop =
+                new Simulator(1).addHost("log").start().createEnvironment().loop();
+        MemoryPool.Account account =
+                new IndexBudget(loop, 100_000).createReplicaMemory().sequenceGaps();
+        assertThat(checkBatches(Verdict.EVICTED_PRODUCER, 4)).containsExactly(true);
+        elapsed = Duration.ofMinutes(6);
+
+        for (int partition = 1; partition < 1_000; partition++) {
+            gaps.requiresRetry(0, partition, TestBatches.createBatch(6, 0, 1, 1, 0, 0, 0), Verdict.UNKNOWN_PRODUCER);
+            gaps.limitMemory(account);
+        }
+
+        assertThat(account.getBytes()).isBetween(10_000L, 22_000L);
+        assertThat(checkBatches(Verdict.EVICTED_PRODUCER, 4)).containsExactly(true);
     }
 
     @ParameterizedTest

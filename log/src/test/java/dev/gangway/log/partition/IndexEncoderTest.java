@@ -29,9 +29,14 @@ class IndexEncoderTest {
         ByteBuf file = files.get(0).skipBytes(files.get(0).getInt(0));
         for (int ordinal = 0; ordinal < batchCounts.length; ordinal++) {
             if (batchCounts[ordinal] > 0) {
-                assertThat(BatchRun.readFrom(file, ordinal, batchCounts[ordinal])
-                                .fields())
-                        .isEqualTo(segment.getRun(ordinal).copyRun().fields());
+                ByteBuf stored = file.slice();
+                BatchRun run = BatchRun.readFrom(file, ordinal, batchCounts[ordinal]);
+                for (int offset = 0; offset < batchCounts[ordinal]; offset++) {
+                    assertThat(run.getBatch(offset))
+                            .isEqualTo(new StoredBatch(ordinal, 100L * offset, 100, offset, offset + 1, offset));
+                    assertThat(new long[] {stored.readLong(), stored.readLong(), stored.readLong(), stored.readLong()})
+                            .containsExactly(100L * offset, 100L << Integer.SIZE | 1, offset + 1, offset);
+                }
             }
         }
         assertThat(file.readableBytes()).isZero();

@@ -3,6 +3,8 @@ package dev.gangway.log.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.log.fixture.TestBatches;
+import dev.gangway.log.memory.IndexBudget;
+import dev.gangway.log.node.LogNodeConfig;
 import dev.gangway.log.storage.Buffers;
 import dev.gangway.log.storage.Entries;
 import dev.gangway.log.storage.EntryType;
@@ -197,6 +199,7 @@ class LargePositionTest implements ShardLog.Listener {
         new ShardLoader(
                         environment,
                         files,
+                        new IndexBudget(environment.loop(), LogNodeConfig.DEFAULT_HEAP_BYTES).createReplicaMemory(),
                         this,
                         (position, term, next, callback) -> callback.accept(Unpooled.EMPTY_BUFFER),
                         store::complete)

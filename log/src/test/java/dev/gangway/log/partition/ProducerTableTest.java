@@ -9,6 +9,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProducerTableTest {
     private static final int ORDINAL_COUNT = 8;
@@ -87,6 +89,50 @@ class ProducerTableTest {
                             .verdict())
                     .isEqualTo(Verdict.NEXT);
             addBatch(producerId++, 0, 0, laterMs);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 4_096, 6_000})
+    void remembersEveryEvictedProducer(int producerCount) {
+        for (int producerId = 1; producerId <= producerCount; producerId++) {
+            addBatch(producerId, 0, 0, producerId);
+        }
+
+        table.evictTimedOutProducers(producerCount + 1);
+
+        assertThat(table.getSizeBytes()).isZero();
+        assertThat(table.getFilterBytes()).isLessThanOrEqualTo(8L * producerCount);
+        for (int pass = 0; pass < 2; pass++) {
+            for (int producerId = 1; producerId <= producerCount; producerId++) {
+                assertThat(checkSequence(producerId, 1)).isEqualTo(Verdict.EVICTED_PRODUCER);
+            }
+            assertThat(checkSequence(producerCount + 1, 1)).isEqualTo(Verdict.UNKNOWN_PRODUCER);
+            reloadTable();
+        }
+    }
+
+    @Test
+    void recognizesRetriesAfterItHasReleasedTheOffsets() {
+        runProducer(1, 0);
+        long sizeBytes = table.getSizeBytes();
+
+        table.releaseOffsets();
+        reloadTable();
+
+        assertThat(table.getSizeBytes()).isLessThan(sizeBytes / 3);
+        assertThat(checkSequence(1, BATCH_COUNT - 1)).isEqualTo(Verdict.OLD_DUPLICATE);
+        assertThat(checkSequence(1, BATCH_COUNT)).isEqualTo(Verdict.NEXT);
+    }
+
+    @Test
+    void keepsTheOffsetsOfTheLastFiveBatchesHoweverManyPrecededThem() {
+        for (int sequence = 0; sequence < 300; sequence++) {
+            addBatch(1, 0, sequence, 0);
+            for (int retried = Math.max(0, sequence - 5); retried <= sequence; retried++) {
+                assertThat(table.checkSequence(0, createBatch(1, retried), 0, 0).baseOffset())
+                        .isEqualTo(retried > sequence - 5 ? retried : -1);
+            }
         }
     }
 

@@ -1,0 +1,207 @@
+package dev.gangway.log;
+
+import static dev.gangway.log.fixture.FakeCoordinator.INPUT_TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.log.fixture.LogCluster;
+import dev.gangway.log.fixture.TestBatches;
+import dev.gangway.log.node.LogNodeConfig;
+import dev.gangway.log.node.PartitionService.ProduceResult;
+import dev.gangway.log.node.PartitionService.ProducedBatch;
+import dev.gangway.log.node.PartitionService.Status;
+import dev.gangway.protocol.cluster.RetentionPin;
+import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.cluster.TopicKind;
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Log nodes whose heap is tiny. Shard 1 gets the load, and {@code log0} leads it. Shard 2 stands for an unrelated topic. */
+class IndexMemoryTest {
+    private static final long HEAP_BYTES = 1 << 20;
+    private static final long DAY_MS = Duration.ofDays(1).toMillis();
+    private static final int PARTITIONS_PER_SHARD = 40;
+    private static final int OTHER_PARTITION = PARTITIONS_PER_SHARD;
+
+    private final long[] endOffsets = new long[2 * PARTITIONS_PER_SHARD];
+    private LogCluster cluster;
+
+    /** Only the nodes whose ids match {@code smallNodes} have the tiny heap. */
+    private void startCluster(long seed, String smallNodes, long segmentBytes) {
+        cluster = new LogCluster(
+                seed,
+                3,
+                config -> config.withSegmentBytes(segmentBytes)
+                        .withHeapBytes(config.nodeId().matches(smallNodes) ? HEAP_BYTES : config.heapBytes()));
+        setRetention(DAY_MS, TopicInfo.UNLIMITED);
+        // A leader reads the number of partitions at its election.
+        cluster.getCoordinator().appointLeader(1, "log0");
+        cluster.getCoordinator().appointLeader(2, "log1");
+        cluster.awaitHealthy();
+    }
+
+    private void setRetention(long retentionMs, long retentionBytes) {
+        cluster.getCoordinator()
+                .putTopic(new TopicInfo(
+                        INPUT_TOPIC,
+                        "input",
+                        TopicKind.INPUT,
+                        endOffsets.length,
+                        List.of(1, 2),
+                        retentionMs,
+                        retentionBytes));
+        cluster.runForMs(100);
+    }
+
+    /** Appends one request to a shard. Each batch has one record, whose value is its offset. */
+    private List<Status> appendRequest(
+            long connectionId, long producerId, int sequence, int paddingBytes, int... partitions) {
+        List<Status> statuses = new ArrayList<>();
+        List<ProducedBatch> batches = new ArrayList<>();
+        for (int partition : partitions) {
+            ByteBuf batch = TestBatches.createBatch(producerId, 0, sequence, 1, 0, endOffsets[partition], paddingBytes);
+            batches.add(new ProducedBatch(partition, batch, (ProduceResult result) -> {
+                statuses.add(result.status());
+                endOffsets[partition] = Math.max(endOffsets[partition], result.baseOffset() + 1);
+            }));
+        }
+        cluster.callService(
+                cluster.getLeader(1 + partitions[0] / PARTITIONS_PER_SHARD),
+                service -> service.appendBatches(connectionId, INPUT_TOPIC, batches));
+        cluster.getSimulator().runUntil(() -> statuses.size() == partitions.length, LogCluster.TIMEOUT);
+        return statuses;
+    }
+
+    private List<Status> appendBatches(int paddingBytes, int... partitions) {
+        return appendRequest(1, -1, -1, paddingBytes, partitions);
+    }
+
+    private static int[] listPartitions(int count) {
+        return IntStream.range(0, count).toArray();
+    }
+
+    private void assertAllRecords(int partition) {
+        assertThat(cluster.readValues(INPUT_TOPIC, partition))
+                .isEqualTo(LongStream.range(0, endOffsets[partition]).boxed().toList());
+    }
+
+    private long countSegments() {
+        return cluster.readSegmentFiles("log1", 1).keySet().stream()
+                .filter(path -> path.endsWith("/log"))
+                .count();
+    }
+
+    private void restartNodes() {
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).cutPower());
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).restartProcess());
+        cluster.awaitHealthy();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, log.", "2, log.", "3, log0", "4, log1"})
+    void sealsSegmentsOfSmallBatchesBeforeTheirIndexFillsTheHeap(long seed, String smallNodes) {
+        startCluster(seed, smallNodes, LogNodeConfig.DEFAULT_SEGMENT_BYTES);
+        Random random = new Random(seed);
+        for (int round = 0; round < 1_500; round++) {
+            assertThat(appendBatches(0, listPartitions(1 + random.nextInt(PARTITIONS_PER_SHARD))))
+                    .containsOnly(Status.OK);
+            cluster.runForMs(20);
+        }
+
+        // An index file has 32 bytes for each batch, and the heap about a third of that.
+        assertThat(countSegments()).isBetween(4L, 60L);
+        cluster.readSegmentFiles("log1", 1)
+                .forEach((path, content) -> assertThat(path.endsWith("/index") ? content.remaining() / 3L : 0)
+                        .isLessThan(HEAP_BYTES / 10));
+        assertAllRecords(0);
+        restartNodes();
+        assertAllRecords(0);
+        assertAllRecords(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pinnedInputGetsLargerSegments(boolean limitsSize) {
+        startCluster(1, "none", LogNodeConfig.DEFAULT_SEGMENT_BYTES);
+        cluster.getCoordinator().setPins(new RetentionPin("job", INPUT_TOPIC, new long[endOffsets.length], 0));
+        setRetention(limitsSize ? DAY_MS : 1_000, limitsSize ? 100_000 : TopicInfo.UNLIMITED);
+
+        // With segments of 64 KiB, or of one second, each batch would get its own.
+        for (int round = 0; round < 200; round++) {
+            assertThat(appendBatches(limitsSize ? 66_000 : 0, 0)).containsOnly(Status.OK);
+            cluster.runForMs(limitsSize ? 50 : 1_300);
+        }
+
+        assertThat(countSegments()).isLessThan(120);
+        assertAllRecords(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"log.", "log1"})
+    void shardWhoseSummariesFillTheirPoolIsRefusedUntilRetentionFreesThem(String smallNodes) {
+        startCluster(1, smallNodes, 1 << 10);
+        int requestCount = 0;
+        while (appendBatches(1 << 10, 0).contains(Status.OK)) {
+            assertThat(++requestCount).isLessThan(600);
+            cluster.runForMs(10);
+        }
+        cluster.runForMs(10_000);
+
+        assertThat(appendBatches(0, 0)).containsExactly(Status.NO_SPACE);
+        assertThat(appendBatches(0, OTHER_PARTITION)).containsExactly(Status.OK);
+        restartNodes();
+        assertAllRecords(0);
+
+        setRetention(5_000, TopicInfo.UNLIMITED);
+        cluster.runForMs(10_000);
+        assertThat(appendBatches(0, 0)).containsExactly(Status.OK);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"log.", "log1"})
+    void newProducersAreRefusedUntilTheOthersHaveTimedOut(String smallNodes) {
+        startCluster(1, smallNodes, LogNodeConfig.DEFAULT_SEGMENT_BYTES);
+        int[] partitions = listPartitions(PARTITIONS_PER_SHARD);
+        long producerId = 1;
+        while (!appendRequest(producerId, producerId, 0, 0, partitions).contains(Status.NO_SPACE)) {
+            assertThat(++producerId).isLessThan(200);
+            cluster.runForMs(3_000);
+        }
+        long endOffset = endOffsets[0];
+
+        assertThat(producerId).isGreaterThan(50);
+        assertThat(appendRequest(1, 1, 0, 0, partitions)).isSubsetOf(Status.OK, Status.DUPLICATE_SEQUENCE);
+        assertThat(cluster.getOffsetRange(INPUT_TOPIC, 0).endOffset()).isEqualTo(endOffset);
+        assertThat(appendRequest(producerId - 1, producerId - 1, 1, 0, partitions))
+                .containsOnly(Status.OK);
+        assertThat(appendRequest(1_000, 1_000, 0, 0, OTHER_PARTITION)).containsOnly(Status.OK);
+
+        // No batch arrives that could evict a producer.
+        cluster.runForMs(Duration.ofMinutes(10).toMillis());
+        assertThat(appendRequest(1_001, 1_001, 0, 0, partitions)).containsOnly(Status.OK);
+    }
+
+    @Test
+    void newConnectionsAreRefusedWhileTheActiveOnesFillTheMonitor() {
+        startCluster(1, "log.", LogNodeConfig.DEFAULT_SEGMENT_BYTES);
+        long connectionId = 1;
+        while (appendRequest(connectionId, -1, -1, 0, 0).contains(Status.OK)) {
+            assertThat(++connectionId).isLessThan(1_000);
+        }
+
+        assertThat(connectionId).isGreaterThan(300);
+        assertThat(appendRequest(connectionId, -1, -1, 0, 0)).containsExactly(Status.NO_SPACE);
+        assertThat(appendRequest(1, -1, -1, 0, 0)).containsExactly(Status.OK);
+        cluster.runForMs(62_000);
+        assertThat(appendRequest(connectionId, -1, -1, 0, 0)).containsExactly(Status.OK);
+        assertAllRecords(0);
+    }
+}
