@@ -105,6 +105,7 @@ The [manual](../README.md) describes the present.
 - [ratis-append-window](decisions/ratis-append-window.md): A lock closes the race between Ratis's check of an append and the append.
 - [log-as-witness](decisions/log-as-witness.md): Log nodes and coordinators store each other's positions, so that either detects a rollback of the other.
 - [forked-histories](decisions/forked-histories.md): A restore takes a new cluster id, and the operator decides a fork.
+- [read-ranges](decisions/read-ranges.md): One function says which input a result needs, and one range which input a job has.
 - [successors](decisions/successors.md): An accepted loss ends the job, and submits a successor with new output topics.
 - [stage-definitions](decisions/stage-definitions.md): Each definition of a window stage owns a range of window ends, and an ended stage keeps correcting its rows.
 - [conditional-commands](decisions/conditional-commands.md): A command is conditional on the state that its client can have seen.

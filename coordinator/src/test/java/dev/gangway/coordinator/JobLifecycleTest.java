@@ -240,7 +240,17 @@ class JobLifecycleTest {
     @Test
     void jobWhoseEarlierInputIsDeletedSaysUntilWhenItsRowsAreIncomplete() {
         cluster.behavior.inputDeletedThroughMs = 100;
-        long untilMs = 100 + JobSpecs.createSpec("job", 2).computeReadBackMs();
+        JobSpec spec = JobSpecs.createSpec("job", 2);
+        long retentionMs = spec.buildRetention().currentMs();
+        long windowMs = spec.windows().stream()
+                .mapToLong(JobSpec.Window::findLargestSizeMs)
+                .max()
+                .orElseThrow();
+        long untilMs = 101
+                + retentionMs
+                + Math.max(retentionMs, windowMs)
+                + spec.source().maxClockSkewMs()
+                + spec.source().computeWatermarkHistoryMs();
         assertThat(cluster.submitJob("job", 2).coverage())
                 .singleElement()
                 .returns(untilMs, JobStatus.Coverage::untilMs);

@@ -261,7 +261,8 @@ class CompleteRowsTest {
         assertThat(status.coverage())
                 .singleElement()
                 .satisfies(limit -> assertThat(limit.detail()).contains("may be incomplete"));
-        base.runForSeconds(10);
+        base.simulator.runFor(
+                Duration.ofMillis(10_000 + createLiveJob(CARDS).source().computeWatermarkHistoryMs()));
         fixture.stopSending("job");
         assertThat(fixture.readRows("cards"))
                 .containsAll(

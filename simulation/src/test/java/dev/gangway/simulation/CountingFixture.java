@@ -15,6 +15,7 @@ import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulation.client.History;
 import dev.gangway.simulation.client.ModelConsumers;
 import dev.gangway.verifier.recount.LogRecord;
+import dev.gangway.worker.lookup.LookupError;
 import dev.gangway.worker.lookup.LookupRequest;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.apache.kafka.common.compress.Compression;
@@ -109,13 +111,19 @@ final class CountingFixture {
 
     /** Makes the cluster one that has served a lookup. */
     void requestLookup() {
+        requestLookup("unknown", 1, answer -> {}, error -> {});
+        base.runForSeconds(1);
+    }
+
+    /** Asks the first worker, and runs no simulated time. */
+    void requestLookup(String topic, int key, Consumer<byte[]> onAnswer, Consumer<LookupError> onError) {
         var server = base.cluster.getLookupEndpoint(base.cluster.getWorkers().get(0));
-        var request = new LookupRequest(List.of(new LookupRequest.StageKey("unknown", new byte[] {'1'})));
+        var request = new LookupRequest(
+                List.of(new LookupRequest.StageKey(topic, String.valueOf(key).getBytes(UTF_8))));
         server.loop()
                 .executeTask(() -> server.service()
                         .openSession(Permissions.ALL)
-                        .submitRequest(request, answers -> {}, error -> {}));
-        base.runForSeconds(1);
+                        .submitRequest(request, answers -> onAnswer.accept(answers.get(0)), onError));
     }
 
     List<String> planUpdate(JobSpec spec) {

@@ -199,8 +199,12 @@ final class RecoveryFixture {
 
     /** See {@link SplicedTopics}. */
     History readSplicedTopics() {
+        return readSplicedTopics(name -> true);
+    }
+
+    History readSplicedTopics(Predicate<String> topicFilter) {
         History topics = new History();
-        readTopics(topics);
+        readTopics(topics, topicFilter);
         return SplicedTopics.spliceTopics(topics, callAdmin((service, requestId) -> service.listJobs()));
     }
 
@@ -304,7 +308,11 @@ final class RecoveryFixture {
     }
 
     void readTopics(History target) {
-        ModelConsumers consumers = new ModelConsumers(cluster, target);
+        readTopics(target, name -> true);
+    }
+
+    private void readTopics(History target, Predicate<String> topicFilter) {
+        ModelConsumers consumers = new ModelConsumers(cluster, target, topicFilter);
         consumers.finishReading();
         simulator.runUntil(consumers::isFinished, TIMEOUT);
     }

@@ -140,7 +140,12 @@ final class JobText {
         }
         for (Succession succession : Arrays.asList(job.predecessor(), job.successor())) {
             if (succession != null) {
-                summary.addRow("Succession:", DataLossText.formatSuccession(succession));
+                summary.addRow(
+                        "Succession:",
+                        DataLossText.formatSuccession(
+                                succession,
+                                succession.equals(job.predecessor())
+                                        && !job.coverage().isEmpty()));
             }
         }
         listSwitches(job).forEach(line -> summary.addRow("Switch:", line));

@@ -98,6 +98,7 @@ final class JobOperations {
         }
         if (input != null) {
             JobSchemas.requireSameAppendedFields(metadata, input, spec);
+            ChainedJobs.requireWrittenInput(metadata, input, spec);
         }
         long logTimeMs = membership.estimateLogTimeOrWallClockMs();
         JobDefinition definition;
@@ -157,7 +158,7 @@ final class JobOperations {
         JobSpec.Source merged = JobSchemas.mergeSchema(
                 input, job, update, metadata.findInputTimeMs(job, membership.estimateLogTimeOrWallClockMs()));
         spec = spec.replaceSource(spec.source().replaceSchema(merged.schema(), merged.decoding()));
-        if (JobSwitches.hasStarted(job)) {
+        if (JobSwitches.needsSwitch(job)) {
             spec = spec.replaceDecoding(
                     merged.decoding().replaceUpdates(merged.decoding().updates().addChanges(job.spec(), spec)));
             spec = spec.retainMaxLateness(job.spec());
@@ -245,8 +246,7 @@ final class JobOperations {
                 || spec.buildMaxLateness().currentMs()
                         != job.spec().buildMaxLateness().currentMs()
                 || !Objects.equals(spec.deduplicate(), job.spec().deduplicate());
-        if (job.spec().source().decoding().updates().awaitsLiveStart()
-                || (rulesChanged && job.definition().rebuilt() && !JobSwitches.hasStarted(job))) {
+        if (job.spec().source().decoding().updates().awaitsLiveStart()) {
             throw new AdminException(
                     Kind.UNAVAILABLE, "job " + spec.name() + " has not yet committed since it started again");
         }
@@ -267,7 +267,7 @@ final class JobOperations {
                     StageBootstraps.deleteBootstrap(transaction, bootstrap);
                 }
             }
-            if (JobSwitches.mayHaveRows(job)) {
+            if (JobSwitches.needsSwitch(job)) {
                 JobSwitches.beginSwitch(transaction, job, null, "updating", clock.getWallClockMs());
             }
         }

@@ -405,10 +405,15 @@ public final class LeaderAdminService implements AdminService {
         JobStatus job = describeJob(name);
         return switch (job.state()) {
             case RUNNING, FINISHED -> Optional.of(job);
-            case RECOVERING -> Optional.empty();
+            case RECOVERING -> Optional.of(job).filter(unused -> awaitsWriter(name));
             case WAITING_FOR_SLOTS, SUSPENDED, FAILED, CANCELED ->
                 throw new AdminException(Kind.JOB_FAILED, "job " + name + " is " + job.state() + ": " + job.reason());
         };
+    }
+
+    /** The writer may be suspended, so no command waits for it. */
+    private boolean awaitsWriter(String name) {
+        return store.getCommitted().awaitsWriter(JobOperations.requireJob(store.getCommitted(), name));
     }
 
     /** The status must say when an added stage has its first row, which its bootstrap's first commit decides. */
@@ -429,7 +434,7 @@ public final class LeaderAdminService implements AdminService {
                 .stream()
                 .anyMatch(this::awaitsSchema);
         return Optional.of(describeJob(name))
-                .filter(status -> status.state() != JobState.RECOVERING
+                .filter(status -> (status.state() != JobState.RECOVERING || awaitsWriter(name))
                         && !awaitsSchema
                         && !(undecided && status.state().occupiesSlots()));
     }

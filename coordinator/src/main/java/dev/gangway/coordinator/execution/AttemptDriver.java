@@ -166,7 +166,7 @@ public final class AttemptDriver {
                 && group.members().get(memberIndex).workerId().equals(session.getNodeId());
     }
 
-    /** Called at first, after each change of the topology, and after each commit of the job's other copy. */
+    /** Called at first, after each change of the topology, and after each commit of the job's other copy or its writer. */
     void startIfFenced() {
         Metadata metadata = store.getCommitted();
         Job job = metadata.getJob(getJobId());
@@ -174,6 +174,7 @@ public final class AttemptDriver {
                 && !stopped
                 && metadata.findFence(job).endWatermark() != null
                 && !job.awaitsFirstCopy()
+                && !metadata.awaitsWriter(job)
                 && !Deployments.awaitsUpgrade(metadata, job)
                 && hasOutputSchemaIds()) {
             fenced = true;

@@ -4,6 +4,7 @@ import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.membership.Session;
 import dev.gangway.coordinator.metadata.BootstrapProgress;
 import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.InputRange;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
@@ -119,7 +120,10 @@ final class EpochCommitter {
         // The first commit only fixes the offsets, which a backfill keeps when it reads its input again.
         ambiguousStart |=
                 collector.hasAmbiguousStart() && job.findCommittedEpoch().epoch() > 0 && job.checksStart();
-        if (commit != null && !ambiguousStart && !job.lacksCorrectionInput()) {
+        if (commit != null
+                && !ambiguousStart
+                && !(job.checksStart()
+                        && InputRange.findRange(store.getProposed(), job).lacksCorrectionInput())) {
             driver.getMetrics()
                     .recordEmittedWatermark(
                             EmitPosition.findLowestTime(commit.emitPositions(), commit.watermark(), false));

@@ -127,10 +127,13 @@ public final class JobExecutor {
         if (execution != null) {
             execution.getDriver().handleCommit(job);
         }
-        Job other = store.getCommitted().findOtherCopy(job);
-        Execution otherExecution = other == null ? null : findExecution(other);
-        if (otherExecution != null) {
-            otherExecution.getDriver().startIfFenced();
+        for (Execution waiting : executionsByJobId.values()) {
+            Job waitingJob = waiting.getDriver().isFenced()
+                    ? null
+                    : store.getCommitted().findJob(waiting.getDriver().getJobId());
+            if (waitingJob != null && findExecution(waitingJob) != null) {
+                waiting.getDriver().startIfFenced();
+            }
         }
     }
 

@@ -5,6 +5,7 @@ import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.membership.Session;
 import dev.gangway.coordinator.membership.WorkerSession;
 import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.InputRange;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Metadata;
@@ -14,6 +15,8 @@ import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.cluster.LookupRoute;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -52,7 +55,11 @@ public final class LookupRoutePublisher {
 
     /** What the routes of one copy depend on. */
     private record Version(
-            Job.Attempt attempt, JobDefinition definition, JobDefinition runningDefinition, boolean isOutdated) {}
+            Job.Attempt attempt,
+            JobDefinition definition,
+            JobDefinition runningDefinition,
+            boolean isOutdated,
+            List<Integer> inexactStageIds) {}
 
     public LookupRoutePublisher(MetadataStore store, Membership membership) {
         this.store = store;
@@ -95,8 +102,12 @@ public final class LookupRoutePublisher {
     private boolean refreshRoutes() {
         Metadata metadata = store.getCommitted();
         List<Version> versions = metadata.getCopies().stream()
-                .map(copy ->
-                        new Version(copy.attempt(), copy.definition(), copy.findRunningDefinition(), isOutdated(copy)))
+                .map(copy -> new Version(
+                        copy.attempt(),
+                        copy.definition(),
+                        copy.findRunningDefinition(),
+                        isOutdated(copy),
+                        listInexactStageIds(copy)))
                 .toList();
         if (versions.equals(publishedVersions)) {
             return false;
@@ -140,7 +151,10 @@ public final class LookupRoutePublisher {
                 ? "a backfill, which answers no lookups"
                 : isComputing && job.needsSlots()
                         ? "still computing this stage from retained input"
-                        : job.state().name();
+                        : job.state() == JobState.RUNNING
+                                        && listInexactStageIds(job).contains(stage.stageId())
+                                ? describeMissingInput(job, window)
+                                : job.state().name();
         return new LookupRoute(
                 job.spec().name(),
                 window.outputTopic(),
@@ -150,6 +164,32 @@ public final class LookupRoutePublisher {
                 copies,
                 copies.isEmpty() ? "job " + job.spec().name() + " is " + state : "",
                 !isBackfill && !job.state().hasEnded());
+    }
+
+    /**
+     * The stages of {@code copy} whose state may be at a window end that needs input outside its {@link InputRange}. Its first commit
+     * finds that range. A standby copy that takes over may be behind the commit.
+     */
+    private List<Integer> listInexactStageIds(Job copy) {
+        JobDefinition definition = copy.findRunningDefinition();
+        long missingThroughMs = InputRange.findRange(store.getCommitted(), copy).missingThroughMs();
+        long watermark = copy.findRowWatermark() - LookupRoute.MAX_LEAD_MS;
+        return definition.spec().windows().stream()
+                .filter(window -> !JobSwitches.hasStarted(copy)
+                        || (missingThroughMs != Watermarks.MIN
+                                && definition.findReadFromMs(
+                                                window, Watermarks.roundDown(watermark, window.slideMs()) - 1)
+                                        <= missingThroughMs))
+                .map(JobSpec.Window::stageId)
+                .toList();
+    }
+
+    private String describeMissingInput(Job job, JobSpec.Window window) {
+        long untilMs = InputRange.findRange(store.getCommitted(), job).findFirstExactRowMs(window);
+        return untilMs == Watermarks.MIN
+                ? job.state().name()
+                : "missing input of its windows up to window_end " + Instant.ofEpochMilli(untilMs)
+                        + "; see Coverage in its status";
     }
 
     /** Whether the job's other copy runs far ahead of {@code copy}. */
@@ -171,6 +211,7 @@ public final class LookupRoutePublisher {
             }
             if (group != null
                     && !isOutdated(copy)
+                    && !listInexactStageIds(copy).contains(stageId)
                     && !unprotectedAttempts.contains(copy.attempt().groupAttempt())) {
                 copies.add(new LookupRoute.Copy(
                         copy.id(),

@@ -303,7 +303,7 @@ public final class SchemaSupervisor {
                 .filter(entry -> entry.schema() == null && entry.id() != WriterSchema.OTHER_IDS)
                 .sorted(Comparator.comparingLong(WriterSchema::findDecidedThroughMs))
                 .toList();
-        long passedMs = findReadUntilMs(job) - job.spec().computeReadBackMs();
+        long passedMs = job.definition().findReadFromMs(findReadUntilMs(job));
         return Stream.concat(
                         missing.stream()
                                 .filter(entry -> others.coversRecord(entry.missingFromMs())

@@ -12,10 +12,12 @@ import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.job.FormerWindow;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Builds the changes by which a definition of a window stage ends. Each definition is immutable, and defines a range of window
@@ -50,7 +52,7 @@ public final class FormerStages {
                 long startMs = formerWindows.stream()
                         .filter(former -> former.window().outputTopic().equals(window.outputTopic()))
                         .mapToLong(FormerWindow::endMs)
-                        .reduce(window.findRowTime(stage.correctionsStart()), Math::max);
+                        .reduce(running.findRowsStartMs(stage), Math::max);
                 formerWindows.add(new FormerWindow(window, startMs, endMs, update == null));
                 if (update == null) {
                     stages.add(stage);
@@ -63,7 +65,10 @@ public final class FormerStages {
                 next.removedStages());
     }
 
-    /** The definition of {@code job} for a successor that starts at {@code startMs}. Each former stage is retired, and ends there at the latest. */
+    /**
+     * The definition of {@code job} for a successor that starts at {@code startMs}. Each former stage is retired, and ends there at the
+     * latest. It has those whose rows a late record from then on can correct, also if {@code job} has released them.
+     */
     public static JobDefinition retireForSuccessor(Job job, List<Job> bootstraps, long watermark, long startMs) {
         JobDefinition ended = endDefinitions(job, bootstraps, watermark);
         List<FormerWindow> formerWindows = ended.spec().formerWindows().stream()
@@ -72,18 +77,49 @@ public final class FormerStages {
                 .toList();
         JobDefinition retired =
                 retireStages(ended.replaceSpec(ended.spec().replaceFormerWindows(formerWindows)), stage -> true);
-        List<Stage> stages = retired.stages().stream()
-                .filter(stage -> !retired.isFormerStage(stage) || definesRows(retired, stage))
-                .toList();
-        return retired.replaceStageLists(
-                retired.spec()
-                        .replaceFormerWindows(formerWindows.stream()
-                                .filter(former -> stages.stream()
-                                        .anyMatch(stage -> stage.stageId()
-                                                == former.window().stageId()))
-                                .toList()),
-                stages,
-                List.of());
+        List<Stage> stages = new ArrayList<>(retired.stages());
+        for (FormerWindow former : formerWindows) {
+            JobSpec.Window window = former.window();
+            if (former.endsStage()
+                    && retired.findStage(window.stageId()) == null
+                    && retired.spec().findUndeclaredField(window) == null) {
+                long firstRowMs = retired.spec()
+                        .listFormerWindows(window.stageId())
+                        .get(0)
+                        .startMs();
+                stages.add(new Stage(
+                        window.stageId(),
+                        Deployment.NO_TOPIC,
+                        Deployment.NO_TOPIC,
+                        window.findWindowStart(firstRowMs),
+                        window.computeHistoryMs(),
+                        false));
+            }
+        }
+        stages.removeIf(stage -> retired.isFormerStage(stage)
+                && !(definesRows(retired, stage)
+                        && retired.spec().findCorrectableMs(retired.findWindow(stage.stageId()), startMs)
+                                < findEndMs(retired, stage)));
+        return retired.replaceStageLists(retired.spec(), List.copyOf(stages), List.of());
+    }
+
+    /**
+     * The end of the rows that a successor of {@code predecessor} cannot correct from {@code startMs} on, because their definition is no
+     * longer stored or reads a field that the schema has lost; or {@link Watermarks#MIN}.
+     */
+    public static long findUndefinedRowsEndMs(JobSpec predecessor, long startMs) {
+        List<FormerWindow> formerWindows = predecessor.formerWindows();
+        // Every definition that was removed from the list has ended before the 64th newest.
+        return Stream.concat(
+                        formerWindows.size() < MAX_FORMER_WINDOW_COUNT
+                                ? Stream.empty()
+                                : Stream.of(formerWindows.get(formerWindows.size() - MAX_FORMER_WINDOW_COUNT)),
+                        formerWindows.stream()
+                                .filter(former -> predecessor.findUndeclaredField(former.window()) != null))
+                .map(former -> former.limitEnd(startMs))
+                .filter(former -> predecessor.findCorrectableMs(former.window(), startMs) < former.endMs())
+                .mapToLong(FormerWindow::endMs)
+                .reduce(Watermarks.MIN, Math::max);
     }
 
     private static boolean definesRows(JobDefinition definition, Stage former) {

@@ -3,6 +3,7 @@ package dev.gangway.coordinator.lifecycle;
 import dev.gangway.coordinator.metadata.BootstrapProgress;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Fence;
+import dev.gangway.coordinator.metadata.InputRange;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Metadata;
@@ -37,9 +38,28 @@ public final class JobSwitches {
         return job.findCommittedEpoch().epoch() > 0;
     }
 
-    /** Whether a change of the job's stages needs a switch. A rebuilt job has rows before its first commit. */
+    /** Whether the job's own topics may have rows. A rebuilt job has rows before its first commit. */
     public static boolean mayHaveRows(Job job) {
-        return hasStarted(job) || job.definition().rebuilt();
+        // Release 0.6.0 did not mark a rebuilt backfill.
+        return hasStarted(job) || job.definition().rebuilt() || job.progress().visibleWatermark() > Watermarks.MIN;
+    }
+
+    /** Whether an update must leave earlier rows to the previous definition and settings. */
+    public static boolean needsSwitch(Job job) {
+        return mayHaveRows(job) || continuesPredecessor(job);
+    }
+
+    private static boolean continuesPredecessor(Job job) {
+        return job.lineage().predecessor() != null
+                && job.definition().startMs() > Watermarks.MIN
+                && job.spec().source().mode() != JobSpec.Mode.BACKFILL;
+    }
+
+    /** Where updated settings begin to apply if the job has reached {@code watermark}. A job that has started again has the rows up to its start. */
+    public static long findSettingsStartMs(Job job, long watermark) {
+        boolean hasEarlierRows = (job.definition().rebuilt() || continuesPredecessor(job))
+                && !job.spec().source().decoding().updates().awaitsLiveStart();
+        return hasEarlierRows ? Math.max(watermark, job.definition().startMs()) : watermark;
     }
 
     /** Precedes the change of the definition, if there is one. A pending switch keeps its watermark, unless it is deferred. */
@@ -67,7 +87,11 @@ public final class JobSwitches {
      */
     public static void deferSwitch(
             Transaction transaction, Job job, Fence.Switch pending, long watermark, long timeMs) {
-        JobSpec spec = job.spec().completeSwitch(job.findCommittedEpoch().watermark(), timeMs, LookupRoute.MAX_LEAD_MS);
+        JobSpec spec = job.spec()
+                .completeSwitch(
+                        findSettingsStartMs(job, job.findCommittedEpoch().watermark()),
+                        timeMs,
+                        LookupRoute.MAX_LEAD_MS);
         transaction.addChange(new Change.DefineJob(job.id(), job.definition().replaceSpec(spec), timeMs));
         for (Job bootstrap : transaction.getMetadata().listBootstraps(job)) {
             transaction.addChange(
@@ -164,10 +188,12 @@ public final class JobSwitches {
         Decoding decoding = old.spec().source().decoding();
         long maxLeadMs = mayHaveAnswered(transaction.getMetadata(), job) ? LookupRoute.MAX_LEAD_MS : 0;
 
-        JobDefinition definition = old.replaceSpec(old.spec().completeSwitch(watermark, timeMs, maxLeadMs));
+        JobDefinition definition =
+                old.replaceSpec(old.spec().completeSwitch(findSettingsStartMs(job, watermark), timeMs, maxLeadMs));
         if (decoding.updates().awaitsLiveStart()) {
             long startMs = Math.max(watermark, old.startMs());
-            definition = resolveFinalSwitch(definition, startMs)
+            definition = InputRange.recordFormerRows(
+                            transaction.getMetadata(), job, resolveFinalSwitch(definition, startMs))
                     .replaceSpec(suspendExpiry(definition.spec(), watermark, job.submittedAtMs()))
                     .restartAt(startMs, old.mapChangelogIds());
         }

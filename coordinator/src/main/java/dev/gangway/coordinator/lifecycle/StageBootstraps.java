@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.gangway.coordinator.metadata.BootstrapProgress;
 import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.InputRange;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Metadata;
@@ -18,6 +19,7 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -207,11 +209,14 @@ public final class StageBootstraps {
 
     /** Starts the stages with the first windows that the retained input covers completely. */
     public static void startStages(Transaction transaction, Job parent, Job bootstrap, long timeMs) {
-        long deletedThroughMs = bootstrap.progress().inputDeletedThroughMs();
-        long completeFromMs = bootstrap.definition().findCompleteFromMs(deletedThroughMs);
-        long historyStart = Math.max(completeFromMs, findAbsentFieldsEndMs(bootstrap.definition()));
+        long missingThroughMs =
+                InputRange.findRange(transaction.getMetadata(), bootstrap).missingThroughMs();
+        ToLongFunction<JobDefinition.Stage> historyStarts = stage -> Math.max(
+                bootstrap.definition().findCompleteFromMs(stage, missingThroughMs),
+                findAbsentFieldsEndMs(bootstrap.definition()));
         long watermark = parent.findCommittedEpoch().watermark();
-        if (historyStart > watermark
+        if (bootstrap.definition().listBootstrappingStages().stream()
+                        .anyMatch(stage -> historyStarts.applyAsLong(stage) > watermark)
                 && watermark >= parent.definition().startMs()
                 && !hasFormerStage(parent, bootstrap)) {
             abandonBootstrap(transaction, parent, timeMs);
@@ -219,16 +224,18 @@ public final class StageBootstraps {
         }
         for (Job job : List.of(parent, bootstrap)) {
             JobDefinition definition = job.definition()
-                    .replaceStages(stage -> stage.bootstrapping()
-                                    && bootstrap.definition().findStage(stage.stageId()) != null
-                            ? stage.replaceHistory(
-                                            Math.max(stage.historyStart(), historyStart), job.id() == parent.id())
-                                    .replaceCorrectionsStart(Math.max(stage.correctionsStart(), historyStart))
-                            : stage);
+                    .replaceStages(stage ->
+                            stage.bootstrapping() && bootstrap.definition().findStage(stage.stageId()) != null
+                                    ? stage.replaceHistory(
+                                                    Math.max(stage.historyStart(), historyStarts.applyAsLong(stage)),
+                                                    job.id() == parent.id())
+                                            .replaceCorrectionsStart(Math.max(
+                                                    stage.correctionsStart(), historyStarts.applyAsLong(stage)))
+                                    : stage);
             if (job.id() == parent.id()
                     && !parent.checksStart()
                     && bootstrap.definition().readBack() == JobDefinition.ReadBack.ALL
-                    && deletedThroughMs != Watermarks.MIN) {
+                    && missingThroughMs != Watermarks.MIN) {
                 definition = definition.replaceReadBack(JobDefinition.ReadBack.INCOMPLETE);
             }
             transaction.addChange(new Change.DefineJob(job.id(), definition, timeMs));

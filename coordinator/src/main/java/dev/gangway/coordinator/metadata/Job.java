@@ -150,14 +150,6 @@ public record Job(
         return findCommittedEpoch().watermark() < definition.findCheckUntilMs();
     }
 
-    /** Whether the job has started again, and has found that retention deleted input that its corrections would need. */
-    public boolean lacksCorrectionInput() {
-        return checksStart()
-                && !definition
-                        .limitCorrections(progress.inputDeletedThroughMs())
-                        .equals(definition);
-    }
-
     /** What the job's attempts run now. */
     public JobDefinition findRunningDefinition() {
         return fence.pendingSwitch() == null

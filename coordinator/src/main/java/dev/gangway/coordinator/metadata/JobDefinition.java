@@ -6,6 +6,8 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.wire.Since;
+import dev.gangway.protocol.wire.VersionRange;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *     input, or that an earlier release stored
  * @param parentId the job whose added stages this one bootstraps, or 0
  * @param removedStages whose output topics an update may continue
- * @param rebuilt whether a live job has lost its state, and has started again at {@code startMs}
+ * @param rebuilt whether the job has lost its state, and has started again at {@code startMs}
  */
 public record JobDefinition(
         JobSpec spec,
@@ -59,6 +61,7 @@ public record JobDefinition(
      * @param correctionsStart as in {@link Deployment.Stage}
      * @param historyMs how far behind the watermark a restore of a window stage reads the changelog
      * @param bootstrapping whether the job's own attempts leave the stage out, because its bootstrap has not caught up
+     * @param formerRows null unless the job has started again with this stage, in a cluster of version 8
      */
     public record Stage(
             int stageId,
@@ -67,7 +70,8 @@ public record JobDefinition(
             long historyStart,
             long correctionsStart,
             long historyMs,
-            boolean bootstrapping) {
+            boolean bootstrapping,
+            @Since(VersionRange.VERSION_8) @Nullable FormerRows formerRows) {
         /** The history starts at the watermark at which the pending switch ends. */
         public static final long NEXT_SWITCH = Watermarks.MAX;
 
@@ -79,7 +83,7 @@ public record JobDefinition(
                 long historyStart,
                 long historyMs,
                 boolean bootstrapping) {
-            this(stageId, outputTopicId, changelogTopicId, historyStart, historyStart, historyMs, bootstrapping);
+            this(stageId, outputTopicId, changelogTopicId, historyStart, historyStart, historyMs, bootstrapping, null);
         }
 
         public Stage replaceHistory(long newHistoryStart, boolean newBootstrapping) {
@@ -90,7 +94,8 @@ public record JobDefinition(
                     newHistoryStart,
                     correctsEarlierRows() && newHistoryStart != NEXT_SWITCH ? correctionsStart : newHistoryStart,
                     historyMs,
-                    newBootstrapping);
+                    newBootstrapping,
+                    formerRows);
         }
 
         /** The result corrects at least the windows that it emits. */
@@ -102,7 +107,8 @@ public record JobDefinition(
                     historyStart,
                     Math.min(historyStart, newCorrectionsStart),
                     historyMs,
-                    bootstrapping);
+                    bootstrapping,
+                    formerRows);
         }
 
         /** Whether this is a former window stage that has all of its rows, and only writes their corrections. */
@@ -119,7 +125,8 @@ public record JobDefinition(
                     historyStart,
                     correctionsStart,
                     historyMs,
-                    bootstrapping);
+                    bootstrapping,
+                    formerRows);
         }
 
         /** The result emits and corrects no window that starts before {@code minStart}. */
@@ -131,7 +138,20 @@ public record JobDefinition(
                     Math.max(historyStart, minStart),
                     Math.max(correctionsStart, minStart),
                     historyMs,
-                    bootstrapping);
+                    bootstrapping,
+                    formerRows);
+        }
+
+        Stage replaceFormerRows(FormerRows newFormerRows) {
+            return new Stage(
+                    stageId,
+                    outputTopicId,
+                    changelogTopicId,
+                    historyStart,
+                    correctionsStart,
+                    historyMs,
+                    bootstrapping,
+                    newFormerRows);
         }
 
         /** Whether the stage has started again, and corrects rows that it has emitted before. */
@@ -139,6 +159,14 @@ public record JobDefinition(
             return correctionsStart < historyStart;
         }
     }
+
+    /**
+     * The rows that a stage had written when its job started again.
+     *
+     * @param startMs the time of the first that it defines
+     * @param incompleteUntilMs those below this time may be incomplete; {@link Watermarks#MIN} if none is
+     */
+    public record FormerRows(long startMs, long incompleteUntilMs) {}
 
     /** The output topic may lack the rows of windows that start at or after {@code historyStart}. */
     public record RemovedStage(JobSpec.Window window, int outputTopicId, long historyStart) {
@@ -160,6 +188,19 @@ public record JobDefinition(
         return window != null
                 ? window
                 : requireNonNull(spec.findStageEnd(stageId)).window();
+    }
+
+    /** Null for deduplication. */
+    public JobSpec.@Nullable Window findWindow(Stage stage) {
+        return stage.stageId() == JobSpec.DEDUPLICATE_STAGE_ID ? null : findWindow(stage.stageId());
+    }
+
+    /** The time of the first row that {@code stage} defines. If the job has started again before cluster version 8, it may be later. */
+    public long findRowsStartMs(Stage stage) {
+        JobSpec.Window window = findWindow(stage);
+        return stage.formerRows() != null
+                ? stage.formerRows().startMs()
+                : window == null ? startMs : window.findRowTime(stage.correctionsStart());
     }
 
     /** Whether an update has replaced or removed {@code stage}. */
@@ -214,48 +255,61 @@ public record JobDefinition(
             return JobSpec.Source.EARLIEST;
         }
         if (startMs != Watermarks.MIN) {
-            return findReadFromMs(findFirstCorrectableMs());
+            return stages.stream()
+                    .filter(Stage::correctsEarlierRows)
+                    .mapToLong(stage -> findReadFromMs(findWindow(stage), findFirstCorrectableMs(stage)))
+                    .reduce(findReadFromMs(startMs), Math::min);
         }
         return parentId == 0 ? spec.source().startFromMs() : JobSpec.Source.EARLIEST;
     }
 
     /** The append time from which the job would read for its rows from {@code timeMs} on. */
     public long findReadFromMs(long timeMs) {
-        long durationMs = buildTaskSpec().computeReadBackMs(timeMs);
-        if (readBack != ReadBack.UNCHECKED && spec.deduplicate() != null) {
+        return buildTaskSpec().windows().stream()
+                .mapToLong(window -> findReadFromMs(window, timeMs))
+                .reduce(findReadFromMs(null, timeMs), Math::min);
+    }
+
+    /**
+     * The append time of the first input that the results of {@code window} from {@code timeMs} on need; with null, that the
+     * unique rows need. A row, its corrections and a lookup of its window have the time {@code window_end - 1}. The result never
+     * decreases with {@code timeMs}. Every read range derives from it.
+     */
+    public long findReadFromMs(JobSpec.@Nullable Window window, long timeMs) {
+        long effectiveTime = spec.findOldestIdMs(window == null ? timeMs : timeMs - window.computeHistoryMs());
+        if (readBack != ReadBack.UNCHECKED) {
             // The ids of the first retention are uncertain, and the check needs their copies in the second.
-            long retentionMs = spec.buildRetention().findLargestFrom(timeMs - durationMs);
-            durationMs = Math.max(durationMs, retentionMs + spec.computeIdReadBackMs(timeMs - retentionMs));
+            effectiveTime = Math.min(effectiveTime, spec.findOldestIdMs(spec.findOldestIdMs(timeMs)));
         }
-        return timeMs - durationMs - findWatermarkHistoryMs();
+        return effectiveTime - spec.source().maxClockSkewMs() - findWatermarkHistoryMs();
     }
 
-    /** The time of the earliest row that a late record from {@code startMs} on can correct, and at most {@code startMs}. */
-    private long findFirstCorrectableMs() {
-        return stages.stream()
-                .filter(Stage::correctsEarlierRows)
-                .mapToLong(stage -> findWindow(stage.stageId()).findRowTime(findCorrectableWindowStart(stage)))
-                .reduce(startMs, Math::min);
-    }
-
-    private long findCorrectableWindowStart(Stage stage) {
-        JobSpec.Window window = findWindow(stage.stageId());
-        return Math.max(stage.correctionsStart(), window.findWindowStart(spec.findCorrectableMs(window, startMs)));
-    }
-
-    /** Excludes from corrections the earlier windows that need input up to {@code deletedThroughMs}, which retention has deleted. */
-    public JobDefinition limitCorrections(long deletedThroughMs) {
-        long completeFromMs = findCompleteFromMs(deletedThroughMs);
-        return replaceStages(stage -> stage.correctsEarlierRows() && findCorrectableWindowStart(stage) < completeFromMs
-                ? stage.replaceCorrectionsStart(completeFromMs)
-                : stage);
-    }
-
-    /** The start of the first window that depends on no input with an append time up to {@code deletedThroughMs}. */
-    public long findCompleteFromMs(long deletedThroughMs) {
-        return deletedThroughMs == Watermarks.MIN
+    /** The inverse of {@link #findReadFromMs(JobSpec.Window, long)}: the time of the first result that needs no input up to {@code missingThroughMs}. */
+    public long findFirstExactRowMs(JobSpec.@Nullable Window window, long missingThroughMs) {
+        return missingThroughMs == Watermarks.MIN
                 ? Watermarks.MIN
-                : deletedThroughMs + 1 + spec.computeIdReadBackMs(deletedThroughMs) + findWatermarkHistoryMs();
+                : Watermarks.findFirstTime(
+                        missingThroughMs, Watermarks.MAX, timeMs -> findReadFromMs(window, timeMs) > missingThroughMs);
+    }
+
+    /** The start of the first window of {@code stage} that needs no input up to {@code missingThroughMs}. */
+    public long findCompleteFromMs(Stage stage, long missingThroughMs) {
+        JobSpec.Window window = findWindow(stage.stageId());
+        return window.findWindowStart(findFirstExactRowMs(window, missingThroughMs));
+    }
+
+    /** The time of the earliest row of {@code stage} that a late record from {@code startMs} on can correct. */
+    private long findFirstCorrectableMs(Stage stage) {
+        JobSpec.Window window = findWindow(stage.stageId());
+        return Math.max(window.findRowTime(stage.correctionsStart()), spec.findCorrectableMs(window, startMs));
+    }
+
+    /** Excludes from corrections the earlier windows that need input up to {@code missingThroughMs}. */
+    public JobDefinition limitCorrections(long missingThroughMs) {
+        return replaceStages(stage -> stage.correctsEarlierRows()
+                        && findFirstCorrectableMs(stage) < findFirstExactRowMs(findWindow(stage), missingThroughMs)
+                ? stage.replaceCorrectionsStart(findCompleteFromMs(stage, missingThroughMs))
+                : stage);
     }
 
     /** A job must find the same records late as one that ran all along, so it first reads what the watermark remembers. */
@@ -319,6 +373,22 @@ public record JobDefinition(
                 readBack);
     }
 
+    /** The stages of a successor, without their topics. It writes the rows from {@code timeMs} on, and corrects the earlier ones too. */
+    public JobDefinition continueInSuccessor(long timeMs) {
+        return restartAt(timeMs, mapChangelogIds()).replaceStages(stage -> {
+            JobSpec.Window window = findWindow(stage);
+            long historyStart = window == null ? Watermarks.MIN : window.findWindowStart(timeMs);
+            return new Stage(
+                            stage.stageId(),
+                            Deployment.NO_TOPIC,
+                            Deployment.NO_TOPIC,
+                            historyStart,
+                            stage.historyMs(),
+                            false)
+                    .replaceCorrectionsStart(stage.correctionsStart());
+        });
+    }
+
     /**
      * Starts again with the rows from {@code timeMs} on, and with the changelogs in {@code changelogIdsByStageId}. A stage
      * that is being bootstrapped may still lack earlier rows, so it keeps its own start.
@@ -336,7 +406,8 @@ public record JobDefinition(
                                         findWindow(stage.stageId()).findWindowStart(timeMs)),
                         stage.correctionsStart(),
                         stage.historyMs(),
-                        stage.bootstrapping()))
+                        stage.bootstrapping(),
+                        stage.formerRows()))
                 .toList();
         return new JobDefinition(
                 spec,
@@ -350,7 +421,7 @@ public record JobDefinition(
                 timeMs,
                 parentId,
                 removedStages,
-                spec.source().mode() != JobSpec.Mode.BACKFILL,
+                true,
                 ReadBack.CHECKED);
     }
 }

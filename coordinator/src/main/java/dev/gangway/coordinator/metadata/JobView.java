@@ -2,12 +2,16 @@ package dev.gangway.coordinator.metadata;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.gangway.protocol.admin.Succession;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.registry.SchemaRegistry;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the jobs of the {@link Metadata}, and how their copies, bootstraps and readers relate. */
@@ -72,6 +76,29 @@ public interface JobView extends TopicView {
                 .orElse(null);
     }
 
+    /** The job that writes the topic, if any does. */
+    default @Nullable Job findWriter(int topicId) {
+        Topic topic = findTopic(topicId);
+        return topic == null ? null : findJob(topic.jobId());
+    }
+
+    /** The jobs that {@code job} has replaced, newest first, as far as their records are kept. */
+    default List<Job> listPredecessors(Job job) {
+        Succession succession = job.lineage().predecessor();
+        return succession == null
+                ? List.of()
+                : getJobs().stream()
+                        .filter(other -> succession.equals(other.lineage().successor()))
+                        .flatMap(other -> Stream.concat(Stream.of(other), listPredecessors(other).stream()))
+                        .toList();
+    }
+
+    /** The job that a user has submitted, or else its oldest successor whose record is kept. */
+    default Job findOriginalJob(Job job) {
+        List<Job> predecessors = listPredecessors(job);
+        return predecessors.isEmpty() ? job : predecessors.get(predecessors.size() - 1);
+    }
+
     /** No stage is in more than one. */
     default List<Job> listBootstraps(Job parent) {
         return getCopiesAndBootstraps().stream()
@@ -105,6 +132,27 @@ public interface JobView extends TopicView {
     default long findReadableWatermark(Job writer) {
         return Math.max(
                 writer.progress().visibleWatermark(), findNewestCopy(writer).findRowWatermark());
+    }
+
+    /** Whether a successor has yet to write rows that its predecessors' topics may have. Their last fences find the end of those. */
+    default boolean isBehindPredecessors(Job writer) {
+        return listPredecessors(writer).stream().anyMatch(predecessor -> {
+            Long fencedWatermark = predecessor.fence().endWatermark();
+            long endWatermark = fencedWatermark != null
+                    ? Math.max(fencedWatermark, findReadableWatermark(predecessor))
+                    : requireNonNull(predecessor.lineage().successor()).overlapUntilMs();
+            return findReadableWatermark(writer) < Watermarks.toReported(endWatermark);
+        });
+    }
+
+    /** Whether {@code job} is the successor of a backfill, and must not take its end offsets yet. */
+    default boolean awaitsWriter(Job job) {
+        Job writer = findWriter(job.definition().inputTopicId());
+        return job.spec().source().mode() == JobSpec.Mode.BACKFILL
+                && job.lineage().predecessor() != null
+                && job.findCommittedEpoch().checkpoints().isEmpty()
+                && writer != null
+                && isBehindPredecessors(writer);
     }
 
     /** The append time that the input of {@code job} has reached. That of an output topic follows its writer's watermark. */

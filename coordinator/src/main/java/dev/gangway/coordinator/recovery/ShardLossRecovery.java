@@ -66,7 +66,7 @@ final class ShardLossRecovery {
         this.membership = membership;
         metadata = transaction.getMetadata();
         health = new ShardHealth(membership);
-        successors = new Successors(transaction);
+        successors = new Successors(transaction, health);
     }
 
     /** Covers the shards whose replicas all answer, and are known to be incomplete. */
@@ -133,6 +133,7 @@ final class ShardLossRecovery {
         }
         try {
             List<Succession> successions = successors.replaceJobs(membership.estimateLogTimeOrWallClockMs());
+            affectedJobs.addAll(successors.listLimits());
             return new DataLossReport(timeMs, losses, affectedJobs, successions);
         } catch (AdminException e) {
             if (e.getError().kind() != Kind.UNAVAILABLE || membership.isIncomplete()) {
@@ -227,25 +228,25 @@ final class ShardLossRecovery {
                     .forEach(copy -> transaction.addChange(new Change.PutJob(copy.withoutCheckpoints())));
             addEffect(job, "keeps the rows of its lost input, and cannot continue as a live job");
         } else {
-            replaceJob(job, findEnd(shard).clockMs(), cause);
+            replaceJob(job, cause, () -> successors.addJob(job, findEnd(shard).clockMs(), cause));
         }
     }
 
     private void recoverWriter(Job job, ShardInfo shard, boolean sealed) {
+        String cause = "its output has a gap in shard " + shard.id();
         if (metadata.findTopic(job.definition().inputTopicId()) == null) {
             addEffect(job, "cannot compute its lost rows again, because its input topic was deleted");
-        } else if (!sealed || job.lineage().successor() == null) {
-            replaceJob(
-                    job,
-                    sealed ? Watermarks.MIN : findEnd(shard).clockMs(),
-                    "its output has a gap in shard " + shard.id());
+        } else if (!sealed) {
+            replaceJob(job, cause, () -> successors.addJob(job, findEnd(shard).clockMs(), cause));
+        } else if (job.lineage().successor() == null) {
+            replaceJob(job, cause, () -> successors.addJobWithoutOldRows(job, cause));
         }
     }
 
     /** A job without rows only starts again. A shard that has lost a confirmed fence refuses writes until the next one. */
-    private void replaceJob(Job job, long lossTimeMs, String cause) {
+    private void replaceJob(Job job, String cause, Runnable addSuccessor) {
         if (JobSwitches.mayHaveRows(job) || job.state().hasEnded()) {
-            successors.addJob(job, lossTimeMs, cause);
+            addSuccessor.run();
         } else {
             JobTransitions.restartWithoutState(transaction, job, cause);
         }

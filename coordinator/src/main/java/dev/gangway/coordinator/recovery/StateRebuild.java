@@ -4,6 +4,7 @@ import dev.gangway.coordinator.lifecycle.JobTransitions;
 import dev.gangway.coordinator.lifecycle.StageBootstraps;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Fence;
+import dev.gangway.coordinator.metadata.InputRange;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Transaction;
@@ -12,6 +13,7 @@ import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.JobSpec;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /**
  * Builds the changes by which a job computes its state again from retained input, after a loss in its changelogs. The job
@@ -45,14 +47,17 @@ public final class StateRebuild {
                 ? job.definition().startMs()
                 : Math.max(job.definition().startMs(), job.progress().visibleWatermark());
         Fence.Switch pending = job.fence().pendingSwitch();
+        // A job that reads all input has no check of its start, during which its corrections could be limited.
+        long missingThroughMs =
+                InputRange.findRange(transaction.getMetadata(), job).missingThroughMs();
+        UnaryOperator<JobDefinition> restart =
+                definition -> InputRange.recordFormerRows(transaction.getMetadata(), job, definition)
+                        .restartAt(startMs, changelogIds)
+                        .limitCorrections(missingThroughMs);
         transaction.addChange(new Change.DiscardCommit(job.id()));
-        transaction.addChange(
-                new Change.DefineJob(job.id(), job.definition().restartAt(startMs, changelogIds), job.submittedAtMs()));
+        transaction.addChange(new Change.DefineJob(job.id(), restart.apply(job.definition()), job.submittedAtMs()));
         transaction.addChange(new Change.FenceJob(
-                job.id(),
-                pending == null
-                        ? null
-                        : pending.replaceDefinition(pending.definition().restartAt(startMs, changelogIds))));
+                job.id(), pending == null ? null : pending.replaceDefinition(restart.apply(pending.definition()))));
         JobTransitions.restartWithoutState(transaction, job, "computing lost state again from the input");
     }
 }

@@ -1,18 +1,23 @@
 package dev.gangway.coordinator.recovery;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
-import dev.gangway.coordinator.lifecycle.FormerStages;
+import dev.gangway.coordinator.lifecycle.JobSwitches;
 import dev.gangway.coordinator.lifecycle.JobTransitions;
+import dev.gangway.coordinator.lifecycle.MissingInput;
 import dev.gangway.coordinator.lifecycle.RowTimes;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Fence;
+import dev.gangway.coordinator.metadata.InputRange;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.coordinator.shard.ShardHealth;
 import dev.gangway.coordinator.update.JobDefinitions;
+import dev.gangway.protocol.admin.DataLossReport.AffectedJob;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.Succession;
 import dev.gangway.protocol.cluster.TopicInfo;
@@ -39,24 +44,34 @@ import org.jspecify.annotations.Nullable;
  *   <li>Add the jobs that read an output of a replaced job, recursively.
  *   <li>From the last reader to the first writer, move each start back to the first row that the old topics may lack, and
  *       to the first input that a reader's successor needs.
- *   <li>From the first writer on, cancel each job and define its successor, which has its position in the slot order.
+ *   <li>From the first writer on, move each start forward again while its rows would need missing input, and the old topics have
+ *       them. Then cancel the job and define its successor, which has its position in the slot order.
  * </ol>
  *
  * A successor waits for slots like a job after a failure. That of a suspended or failed job is suspended.
  */
 public final class Successors {
-    private record Replacement(long startMs, String cause) {}
+    /** Retention may delete this much more before the log has the successor's pin. */
+    private static final long DELETION_MARGIN_MS = 5_000;
+
+    /** The old topics may lack rows from {@code startMs} on. Those that they have below {@code maxStartMs} are right. */
+    private record Replacement(long startMs, long maxStartMs, String cause) {}
 
     private final Transaction transaction;
     private final Metadata metadata;
+    private final ShardHealth health;
 
     /** A writer has a lower id than its readers, since its topic exists before their submission. */
     private final NavigableMap<Long, Replacement> replacementsByJobId = new TreeMap<>();
 
     private final Map<String, String> newTopicNames = new HashMap<>();
 
-    public Successors(Transaction transaction) {
+    /** By successor, the time through which retention has deleted its input. */
+    private final Map<Long, Long> deletionsByJobId = new TreeMap<>();
+
+    public Successors(Transaction transaction, ShardHealth health) {
         this.transaction = transaction;
+        this.health = health;
         metadata = transaction.getMetadata();
     }
 
@@ -72,7 +87,17 @@ public final class Successors {
 
     /** Like {@link #addJob}, and the successor starts at {@code maxStartMs} at the latest. */
     public void selectJob(Job job, long maxStartMs, long lossTimeMs, String cause) {
-        long startMs = Math.min(maxStartMs, Math.max(findFirstStartMs(job), findIntactWatermark(job, lossTimeMs)));
+        selectJob(job, maxStartMs, lossTimeMs, false, cause);
+    }
+
+    /** Like {@link #addJob}, if the job's output has lost its oldest rows. Its successor computes all that retained input allows. */
+    public void addJobWithoutOldRows(Job job, String cause) {
+        selectJob(metadata.getJob(job.firstCopyId()), Watermarks.MAX, Watermarks.MAX, true, cause);
+    }
+
+    private void selectJob(Job job, long limitMs, long lossTimeMs, boolean lacksOldRows, String cause) {
+        long maxStartMs = Math.min(limitMs, Math.max(findFirstStartMs(job), findIntactWatermark(job, lossTimeMs)));
+        long startMs = lacksOldRows ? Math.min(maxStartMs, findFirstStartMs(job)) : maxStartMs;
         Succession succession = job.lineage().successor();
         if (succession != null) {
             Job successor = metadata.findJob(succession.successor());
@@ -84,10 +109,18 @@ public final class Successors {
         } else if (job.state() != JobState.CANCELED) {
             replacementsByJobId.merge(
                     job.id(),
-                    new Replacement(startMs, cause),
-                    (first, second) -> new Replacement(Math.min(first.startMs(), second.startMs()), first.cause()));
+                    new Replacement(startMs, maxStartMs, cause),
+                    (first, second) -> new Replacement(
+                            Math.min(first.startMs(), second.startMs()),
+                            Math.min(first.maxStartMs(), second.maxStartMs()),
+                            first.cause()));
             for (Job reader : listReaders(metadata, job)) {
-                addJob(reader, lossTimeMs, "job " + job.spec().name() + ", which writes its input, has ended");
+                selectJob(
+                        reader,
+                        Watermarks.MAX,
+                        lossTimeMs,
+                        lacksOldRows,
+                        "job " + job.spec().name() + ", which writes its input, has ended");
             }
         }
     }
@@ -118,10 +151,21 @@ public final class Successors {
         replacementsByJobId.descendingMap().forEach((jobId, replacement) -> {
             Job job = metadata.getJob(jobId);
             long startMs = replacement.startMs();
+            long originalStartMs = findFirstStartMs(metadata.findOriginalJob(job));
             for (Job reader : listReaders(metadata, job)) {
-                long readFromMs =
-                        reader.definition().findReadFromMs(startsByJobId.getOrDefault(reader.id(), Watermarks.MIN));
-                startMs = Math.min(startMs, Math.max(findFirstStartMs(job), readFromMs));
+                long readFromMs = new SuccessorStart(metadata, reader)
+                        .planDefinition(startsByJobId.getOrDefault(reader.id(), Watermarks.MIN))
+                        .findReadFromMs();
+                // The timestamp of a count row is 1 ms after its time.
+                startMs = Math.min(startMs, Math.max(originalStartMs + 1, readFromMs) - 1);
+            }
+            SuccessorStart start = new SuccessorStart(metadata, job);
+            Job writer = metadata.findWriter(job.definition().inputTopicId());
+            if (writer != null
+                    && containsJob(writer)
+                    && start.replaysBackfill()
+                    && start.includesContinuation(startMs)) {
+                startMs = Math.min(startMs, originalStartMs);
             }
             startsByJobId.put(jobId, Watermarks.toReported(startMs));
         });
@@ -132,11 +176,49 @@ public final class Successors {
                 JobTransitions.stopJob(transaction, job, JobState.CANCELED, replacement.cause());
                 transaction.addChange(new Change.FenceJob(jobId, null));
             } else if (job != null) {
-                long startMs = startsByJobId.getOrDefault(jobId, Watermarks.MIN);
+                long startMs = new SuccessorStart(metadata, job)
+                        .findExactStartMs(
+                                startsByJobId.getOrDefault(jobId, Watermarks.MIN),
+                                Watermarks.toReported(replacement.maxStartMs()),
+                                estimateMissingThroughMs(job));
                 successions.add(replaceJob(job, startMs, replacement.cause(), timeMs));
             }
         });
         return successions;
+    }
+
+    /** The time through which the input of the successor of {@code job} will lack records. Its writer has been replaced. */
+    private long estimateMissingThroughMs(Job job) {
+        String name = job.spec().source().topic();
+        TopicInfo input = requireNonNull(metadata.findTopic(newTopicNames.getOrDefault(name, name)))
+                .info();
+        long deletedThroughMs = estimateDeletedThroughMs(input);
+        return Math.max(
+                deletedThroughMs == Watermarks.MIN ? Watermarks.MIN : deletedThroughMs + DELETION_MARGIN_MS,
+                InputRange.findWriterGapMs(metadata, input.id(), this::getDeletedThroughMs));
+    }
+
+    private long estimateDeletedThroughMs(TopicInfo input) {
+        return newTopicNames.containsValue(input.name())
+                ? Watermarks.MIN
+                : health.estimateDeletedThroughMs(metadata, input);
+    }
+
+    private long getDeletedThroughMs(Job job) {
+        return deletionsByJobId.getOrDefault(job.id(), Watermarks.MIN);
+    }
+
+    /** What the status of each successor will say about missing input. Follows {@link #replaceJobs}. */
+    public List<AffectedJob> listLimits() {
+        return deletionsByJobId.keySet().stream()
+                .map(metadata::getJob)
+                .flatMap(job ->
+                        MissingInput.describeLimits(
+                                        metadata, InputRange.findRange(metadata, job, this::getDeletedThroughMs))
+                                .stream()
+                                .map(limit ->
+                                        new AffectedJob(job.spec().name(), "has a Coverage line: " + limit.detail())))
+                .toList();
     }
 
     public static List<Job> listReaders(Metadata metadata, Job writer) {
@@ -175,8 +257,10 @@ public final class Successors {
                 candidate -> metadata.findJob(candidate) != null);
         Map<String, String> topicNames = new TreeMap<>();
         String inputTopic = job.spec().source().topic();
-        long watermark = metadata.findNewestCopy(job).findCommittedEpoch().watermark();
-        JobDefinition old = FormerStages.retireForSuccessor(job, metadata.listBootstraps(job), watermark, startMs);
+        long watermark = JobSwitches.findSettingsStartMs(
+                job, metadata.findNewestCopy(job).findCommittedEpoch().watermark());
+        SuccessorStart start = new SuccessorStart(metadata, job);
+        JobDefinition old = start.planDefinition(startMs);
         // The topic of a removed stage gets no further row, and its corrections keep its name.
         Set<String> removedTopics = old.spec().formerWindows().stream()
                 .map(former -> former.window().outputTopic())
@@ -193,13 +277,28 @@ public final class Successors {
         newTopicNames.putAll(topicNames);
         JobSpec spec = RowTimes.adoptRowTimes(
                 metadata, metadata.findTopic(renamed.source().topic()), inheritSettings(renamed, watermark, timeMs));
+        if (start.replaysBackfill()) {
+            Decoding decoding = spec.source().decoding();
+            long endMs = spec.source().topic().equals(inputTopic)
+                    ? requireNonNullElse(decoding.updates().replayedBackfillEndMs(), Watermarks.MIN)
+                    : start.findBackfillInputEndMs(startMs);
+            if (endMs != Watermarks.MIN || InputRange.findUnknownBackfillEndMs(job) == Watermarks.MIN) {
+                spec = spec.replaceDecoding(
+                        decoding.replaceUpdates(decoding.updates().replaceReplayedBackfillEnd(endMs)));
+            }
+        }
         Succession succession =
                 new Succession(job.spec().name(), name, cause, topicNames, startMs, findRowsEndMs(job, timeMs));
 
         long jobId = metadata.getNextJobId();
-        JobDefinition definition = JobDefinitions.defineJob(transaction, jobId, spec, startMs)
+        JobDefinition definition = JobDefinitions.defineJob(
+                        transaction, jobId, spec, startMs, stageId -> old.findStage(stageId) != null)
                 .replaceStages(stage -> inheritCorrections(stage, old));
         topicNames.forEach(this::copySettings);
+        deletionsByJobId.put(
+                jobId,
+                estimateDeletedThroughMs(
+                        metadata.getTopic(definition.inputTopicId()).info()));
         boolean isBackfill = spec.source().mode() == JobSpec.Mode.BACKFILL;
         // Another input topic has other offsets.
         boolean inheritsEndOffsets = spec.source().topic().equals(inputTopic)

@@ -7,6 +7,7 @@ import dev.gangway.coordinator.lifecycle.JobSteps;
 import dev.gangway.coordinator.lifecycle.JobSwitches;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Fence;
+import dev.gangway.coordinator.metadata.InputRange;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.MetadataStore;
@@ -49,7 +50,9 @@ public final class ReadBackSupervisor {
                 steps.proposeStep(
                         job.id(),
                         "correction input",
-                        () -> copy.needsSlots() && copy.lacksCorrectionInput()
+                        () -> copy.needsSlots()
+                                        && InputRange.findRange(store.getProposed(), copy)
+                                                .lacksCorrectionInput()
                                 ? transaction -> limitCorrections(transaction, copy)
                                 : null,
                         () -> {});
@@ -59,7 +62,8 @@ public final class ReadBackSupervisor {
 
     /** {@code job} commits nothing until this step, so it has written no correction since its start. */
     private static void limitCorrections(Transaction transaction, Job job) {
-        long deletedThroughMs = job.progress().inputDeletedThroughMs();
+        long deletedThroughMs =
+                InputRange.findRange(transaction.getMetadata(), job).missingThroughMs();
         transaction.addChange(new Change.DefineJob(
                 job.id(), job.definition().limitCorrections(deletedThroughMs), job.submittedAtMs()));
         Fence.Switch pending = job.fence().pendingSwitch();

@@ -2,15 +2,20 @@ package dev.gangway.coordinator.shard;
 
 import dev.gangway.coordinator.membership.LogSession;
 import dev.gangway.coordinator.membership.Membership;
+import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.protocol.cluster.RecoveryReport;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.protocol.cluster.ShardReport.State;
+import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.job.Watermarks;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers questions about shards from the last heartbeats of the live log nodes. */
@@ -33,6 +38,33 @@ public final class ShardHealth {
         return report != null && report.state() == State.LEADING && report.leaderEpoch() == shard.leaderEpoch()
                 ? report
                 : null;
+    }
+
+    /**
+     * About the largest timestamp of the records of {@code topic} that retention has deleted, or {@link Watermarks#MIN}. If a shard
+     * does not report that, the topic's limits decide.
+     */
+    public long estimateDeletedThroughMs(Metadata metadata, TopicInfo topic) {
+        boolean hasSizeLimit =
+                topic.retentionBytes() != TopicInfo.UNLIMITED || topic.partitionRetentionBytes() != TopicInfo.UNLIMITED;
+        long maxDeletedMs = hasSizeLimit
+                ? membership.estimateLogTimeOrWallClockMs()
+                : topic.retentionMs() == TopicInfo.UNLIMITED
+                        ? Watermarks.MIN
+                        : membership.estimateLogTimeOrWallClockMs() - topic.retentionMs();
+        long reportedMs = topic.shardIds().stream()
+                .flatMap(shardId -> Stream.ofNullable(metadata.findShard(shardId)))
+                .mapToLong(shard -> shard.replicas().stream()
+                        .flatMap(nodeId -> Stream.ofNullable(findReport(shard, nodeId)))
+                        .mapToLong(ShardReport::deletedThroughMs)
+                        .filter(timeMs -> timeMs != 0)
+                        .max()
+                        .orElse(maxDeletedMs))
+                .reduce(Watermarks.MIN, Math::max);
+        // The outputs of a job share their shards, so a report may be of another topic.
+        return topic.kind() == TopicKind.INPUT
+                ? reportedMs
+                : Math.max(Watermarks.MIN, Math.min(reportedMs, maxDeletedMs));
     }
 
     /** What the appointed leader has found out about missing replicas and lost data. */

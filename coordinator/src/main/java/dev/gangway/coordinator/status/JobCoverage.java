@@ -1,12 +1,16 @@
 package dev.gangway.coordinator.status;
 
+import static dev.gangway.coordinator.lifecycle.MissingInput.formatTime;
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
+import dev.gangway.coordinator.lifecycle.MissingInput;
 import dev.gangway.coordinator.metadata.BootstrapProgress;
 import dev.gangway.coordinator.metadata.Fence;
+import dev.gangway.coordinator.metadata.InputRange;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
+import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.coordinator.recovery.Successors;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.WindowEntry;
 import dev.gangway.protocol.job.Decoding;
@@ -14,7 +18,6 @@ import dev.gangway.protocol.job.FormerWindow;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.UpdateHistory;
 import dev.gangway.protocol.job.Watermarks;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,35 +28,20 @@ import java.util.stream.Stream;
 final class JobCoverage {
     private JobCoverage() {}
 
-    static List<JobStatus.Coverage> describeCoverage(Job job, List<Job> bootstraps) {
-        List<JobStatus.Coverage> limits = new ArrayList<>();
+    static List<JobStatus.Coverage> describeCoverage(Metadata metadata, Job job) {
+        List<JobStatus.Coverage> limits =
+                new ArrayList<>(MissingInput.describeLimits(metadata, InputRange.findRange(metadata, job)));
+        List<Job> bootstraps = metadata.listBootstraps(job);
         long watermark = job.findCommittedEpoch().watermark();
-        long deletedThroughMs = job.progress().inputDeletedThroughMs();
-        JobDefinition.ReadBack readBack = job.definition().readBack();
-        long untilMs = deletedThroughMs + job.spec().computeReadBackMs();
-        if (readBack == JobDefinition.ReadBack.INCOMPLETE
-                || (readBack == JobDefinition.ReadBack.ALL && deletedThroughMs != Watermarks.MIN)) {
-            limits.add(
-                    new JobStatus.Coverage(
-                            null,
-                            Math.max(watermark, untilMs),
-                            "rows may differ from those of a job that ran all along: the job or an added stage started amid"
-                                    + " copies with new event times or a producer's backlog, and retention had deleted earlier input"));
-        }
-        if (deletedThroughMs != Watermarks.MIN && untilMs >= job.definition().startMs()) {
-            limits.add(new JobStatus.Coverage(
-                    null,
-                    untilMs,
-                    "rows until " + formatTime(untilMs)
-                            + " may be incomplete or repeat an id, because retention had deleted the input up to "
-                            + formatTime(deletedThroughMs)));
-        }
         long legacyUntilMs = job.spec().source().decoding().rules().outputBatchTimesUntilMs();
         if (job.definition().rebuilt()
                 && Math.max(Watermarks.MIN, job.definition().findReadFromMs()) < legacyUntilMs) {
             limits.add(new JobStatus.Coverage(
                     null,
-                    legacyUntilMs + job.spec().computeReadBackMs(),
+                    Watermarks.findFirstTime(
+                            legacyUntilMs,
+                            Watermarks.MAX,
+                            timeMs -> job.definition().findReadFromMs(timeMs) >= legacyUntilMs),
                     "the rebuilt state may have records until " + formatTime(legacyUntilMs)
                             + " that release 0.1.0 or 0.2.0 reported as malformed"));
         }
@@ -63,17 +51,6 @@ final class JobCoverage {
                             stage.historyStart() == JobDefinition.Stage.NEXT_SWITCH ? watermark : stage.historyStart())
                     + 1;
             String topic = window.outputTopic();
-            long firstCorrectedMs = window.findRowTime(stage.correctionsStart()) + 1;
-            if (job.definition().rebuilt()
-                    && deletedThroughMs != Watermarks.MIN
-                    && job.spec().findCorrectableMs(window, watermark) < firstCorrectedMs
-                    && firstCorrectedMs <= job.definition().startMs() + 1) {
-                limits.add(new JobStatus.Coverage(
-                        topic,
-                        firstCorrectedMs,
-                        "rows of " + topic + " before window_end " + formatTime(firstCorrectedMs)
-                                + " get no more corrections, because retention has deleted their input"));
-            }
             if (watermark == Watermarks.MAX && stage.historyStart() == JobDefinition.Stage.NEXT_SWITCH) {
                 limits.add(
                         new JobStatus.Coverage(
@@ -133,12 +110,15 @@ final class JobCoverage {
         long submittedWindowCount = countSubmittedWindows(job.definition());
         for (JobSpec.Window window : job.spec().windows()) {
             JobDefinition.Stage stage = requireNonNull(job.definition().findStage(window.stageId()));
-            long rowTime = window.findRowTime(stage.historyStart());
-            // A continuation raises every start to liveFromMs, but a submitted stage has the backfill's rows too.
-            boolean isSubmitted = window.stageId() <= submittedWindowCount
-                    || stage.correctionsStart() <= window.findWindowStart(Watermarks.MIN);
-            Long continuedAtMs = isSubmitted ? updates.liveFromMs() : null;
-            if (rowTime > requireNonNullElse(continuedAtMs, Watermarks.MIN)) {
+            long rowTime = job.definition().findRowsStartMs(stage);
+            if (job.lineage().predecessor() != null) {
+                rowTime = Math.max(rowTime, Successors.findFirstStartMs(job));
+            }
+            // Before cluster version 8, a new start could raise rowTime.
+            if (job.definition().rebuilt() && window.stageId() <= submittedWindowCount) {
+                rowTime = Math.min(rowTime, Successors.findFirstStartMs(job));
+            }
+            if (rowTime > Watermarks.MIN) {
                 rowsAfterMs.put(window.outputTopic(), rowTime);
             }
             job.spec().formerWindows().stream()
@@ -174,11 +154,5 @@ final class JobCoverage {
                         definition.removedStages().stream().map(JobDefinition.RemovedStage::outputTopicId))
                 .filter(definition::isSubmittedTopic)
                 .count();
-    }
-
-    private static String formatTime(long timeMs) {
-        return Watermarks.toReported(timeMs) == Watermarks.MIN
-                ? "the start of the input"
-                : Instant.ofEpochMilli(timeMs).toString();
     }
 }

@@ -90,7 +90,7 @@ public final class JobStatusReader {
                 job.definition().startMs() == Watermarks.MIN
                         ? null
                         : job.definition().startMs(),
-                JobCoverage.describeCoverage(job, store.getCommitted().listBootstraps(job)),
+                JobCoverage.describeCoverage(store.getCommitted(), job),
                 JobCoverage.describeHistory(job),
                 spec.source().topic(),
                 describeStages(spec, metrics),
@@ -188,6 +188,8 @@ public final class JobStatusReader {
         }
         if (job.awaitsFirstCopy()) {
             reasons.add("waiting for the first commit of copy 0");
+        } else if (store.getCommitted().awaitsWriter(job)) {
+            reasons.add("waiting until topic " + job.spec().source().topic() + " has the rows of its predecessor");
         } else if (!driver.isFenced()) {
             reasons.add(
                     driver.hasOutputSchemaIds()

@@ -35,6 +35,20 @@ public final class ChainedJobs {
         }
     }
 
+    /** The end offsets of a new backfill would leave out the rows that a successor has yet to write again. */
+    public static void requireWrittenInput(Metadata metadata, Topic input, JobSpec reader) {
+        Job writer = metadata.findJob(input.jobId());
+        if (writer != null
+                && reader.source().mode() == JobSpec.Mode.BACKFILL
+                && !writer.state().hasEnded()
+                && metadata.isBehindPredecessors(writer)) {
+            throw new AdminException(
+                    AdminError.Kind.CONFLICT,
+                    "source.topic: job " + writer.spec().name() + " is still writing the rows of its predecessor to "
+                            + input.info().name());
+        }
+    }
+
     /** No watermark exists for an event time that the rows' timestamps do not bound. A backfill needs none. */
     public static void requireBoundedEventTime(Metadata metadata, Topic input, JobSpec reader) {
         Job writer = metadata.findJob(input.jobId());

@@ -23,6 +23,7 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /** Creates the topics and shards of a new or updated job. A refusal is an {@link AdminException}. */
@@ -42,6 +43,12 @@ public final class JobDefinitions {
     }
 
     public static JobDefinition defineJob(Transaction transaction, long jobId, JobSpec spec, long startMs) {
+        return defineJob(transaction, jobId, spec, startMs, stageId -> false);
+    }
+
+    /** Only a successor has former stages at its submission: those that {@code hasStage}. They write corrections, and no rows. */
+    public static JobDefinition defineJob(
+            Transaction transaction, long jobId, JobSpec spec, long startMs, IntPredicate hasStage) {
         Topic input = transaction.getMetadata().findTopic(spec.source().topic());
         if (input == null) {
             throw new AdminException(
@@ -62,10 +69,10 @@ public final class JobDefinitions {
         spec.windows()
                 .forEach(window -> stages.add(factory.createWindowStage(
                         window, factory.createCountTopic(window), window.findWindowStart(startMs))));
-        // Only a successor has former stages at its submission. They write corrections, and no rows.
         spec.formerWindows().stream()
                 .filter(FormerWindow::endsStage)
                 .map(FormerWindow::window)
+                .filter(window -> hasStage.test(window.stageId()))
                 .forEach(window -> stages.add(
                         factory.createWindowStage(window, Deployment.NO_TOPIC, window.findWindowStart(startMs))));
         int exceptionsTopicId = factory.createOutputTopic(spec.exceptionsTopic(), OutputSchemas.JSON);
@@ -75,7 +82,9 @@ public final class JobDefinitions {
                 input.info().partitionCount(),
                 exceptionsTopicId,
                 List.copyOf(stages),
-                stages.stream().mapToInt(JobDefinition.Stage::stageId).reduce(0, Math::max),
+                spec.formerWindows().stream()
+                        .mapToInt(former -> former.window().stageId())
+                        .reduce(findLastStageId(spec, 0), Math::max),
                 factory.shards.outputShardIds(),
                 factory.shards.changelogShardIds(),
                 startMs,
@@ -190,7 +199,7 @@ public final class JobDefinitions {
             transaction.addChange(
                     new Change.PutTopic(topic.replaceSchema(OutputSchemas.buildCountSchema(spec, window))));
         }
-        if (!JobSwitches.mayHaveRows(job)) {
+        if (!JobSwitches.needsSwitch(job)) {
             return stage;
         }
         return spec.source().mode() != JobSpec.Mode.BACKFILL

@@ -353,7 +353,7 @@ public final class JobSchemas {
     }
 
     private static boolean hasFixedInput(Job job) {
-        return job.spec().source().mode() == JobSpec.Mode.BACKFILL && JobSwitches.hasStarted(job);
+        return job.spec().source().mode() == JobSpec.Mode.BACKFILL && JobSwitches.mayHaveRows(job);
     }
 
     /** Appends the fields that only {@code schema} has. They apply from the job's next switch on. */
@@ -372,7 +372,7 @@ public final class JobSchemas {
         if (hasFixedInput(job)) {
             throw new AdminException(Kind.INVALID, "source.schema cannot be updated in a backfill; submit it again");
         }
-        boolean started = JobSwitches.hasStarted(job);
+        boolean started = JobSwitches.needsSwitch(job);
         return source.replaceSchema(
                 schema.toString(),
                 source.decoding()

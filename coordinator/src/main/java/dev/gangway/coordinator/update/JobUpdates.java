@@ -6,14 +6,12 @@ import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.AdminRequest;
-import dev.gangway.protocol.job.AvroSchemas;
 import dev.gangway.protocol.job.Corrections;
 import dev.gangway.protocol.job.JobSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** The rules of {@code job update}: which fields may change, and which stages continue. */
@@ -129,29 +127,26 @@ public final class JobUpdates {
 
     /** Refuses {@code spec} if its schema lacks a field that a former stage of {@code job} reads, or one that the update ends. */
     public static void requireFormerFields(Job job, JobSpec spec) {
-        if (spec.source().schema() == null || !JobSwitches.mayHaveRows(job)) {
+        if (spec.source().schema() == null || !JobSwitches.needsSwitch(job)) {
             return;
         }
-        Schema schema = AvroSchemas.parseSchema(spec.source().schema());
         for (JobDefinition definition : List.of(job.definition(), job.findRunningDefinition())) {
             for (JobDefinition.Stage stage : definition.stages()) {
                 if (stage.stageId() != JobSpec.DEDUPLICATE_STAGE_ID) {
-                    requireFields(spec, schema, definition.findWindow(stage.stageId()));
+                    requireFields(spec, definition.findWindow(stage.stageId()));
                 }
             }
         }
     }
 
-    private static void requireFields(JobSpec spec, Schema schema, JobSpec.Window window) {
-        for (String field :
-                spec.replaceStages(spec.name(), null, List.of(window)).listInputFields()) {
-            if (AvroSchemas.findFieldType(schema, field) == null) {
-                throw new AdminException(
-                        AdminError.Kind.INVALID,
-                        "source.schema lacks the field " + field + ", which the corrections of earlier rows of "
-                                + window.outputTopic()
-                                + " need; update the windows first, and remove the field corrections.max_lateness later");
-            }
+    private static void requireFields(JobSpec spec, JobSpec.Window window) {
+        String field = spec.findUndeclaredField(window);
+        if (field != null) {
+            throw new AdminException(
+                    AdminError.Kind.INVALID,
+                    "source.schema lacks the field " + field + ", which the corrections of earlier rows of "
+                            + window.outputTopic()
+                            + " need; update the windows first, and remove the field corrections.max_lateness later");
         }
     }
 

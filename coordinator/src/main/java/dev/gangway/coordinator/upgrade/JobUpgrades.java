@@ -72,7 +72,7 @@ public final class JobUpgrades {
             return membership.isIncomplete()
                     ? null
                     : transaction -> {
-                        Successors successors = new Successors(transaction);
+                        Successors successors = new Successors(transaction, new ShardHealth(membership));
                         successors.selectJob(job, maxStartMs, Watermarks.MAX, cause);
                         successors.replaceJobs(timeMs);
                     };

@@ -478,9 +478,7 @@ public final class Replica implements ShardLog.Listener {
                         leader == null ? 0 : Math.max(leader.getStalledMs(), leader.getMajoritySilenceMs())),
                 servedStore == null ? 0 : servedStore.getIndex().getFence(),
                 servedStore == null ? 0 : servedStore.getState().getJob().findEndWatermark(),
-                servedStore == null
-                        ? 0
-                        : servedStore.getIndex().getLogStart().bounds().findMaxTimestampMs(),
+                store == null ? 0 : store.getState().getLogStart().bounds().findMaxTimestampMs(),
                 getSizeBytes(),
                 createProgress(),
                 new RecoveryReport(

@@ -5,7 +5,9 @@ import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.watermark.PartitionWatermark;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.UpdateHistory;
 import dev.gangway.protocol.job.Watermarks;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The progress of one partition reader.
@@ -22,6 +24,9 @@ final class PartitionState {
     final BacklogDetector backlogDetector;
     /** In a live job that continues a backfill, the records below this offset may be in any order. Otherwise 0. */
     private final long backfillEndOffset;
+
+    /** See {@link UpdateHistory#replayedBackfillEndMs}. */
+    private final @Nullable Long replayedBackfillEndMs;
 
     /** The backfill has emitted the rows below it. */
     private final long minWatermark;
@@ -44,6 +49,7 @@ final class PartitionState {
         boolean continues = liveFromMs != null && endOffset != Long.MAX_VALUE;
         this.endOffset = continues ? Long.MAX_VALUE : endOffset;
         backfillEndOffset = continues ? endOffset : 0;
+        replayedBackfillEndMs = source.decoding().updates().replayedBackfillEndMs();
         minWatermark = liveFromMs == null ? Watermarks.MIN : liveFromMs;
         this.committedWatermark = committedWatermark;
         watermark = WatermarkFactory.createForSource(source);
@@ -117,7 +123,13 @@ final class PartitionState {
     }
 
     boolean isBackfilled(long offset) {
-        return offset < backfillEndOffset;
+        return offset < backfillEndOffset
+                || (replayedBackfillEndMs != null && watermark.getWatermark() < replayedBackfillEndMs);
+    }
+
+    /** Whether the job's exceptions topic has the exceptions of the record at {@code offset} from its backfill. */
+    boolean isReported(long offset) {
+        return replayedBackfillEndMs == null && isBackfilled(offset);
     }
 
     /** The watermark at {@link #nextOffset}. */

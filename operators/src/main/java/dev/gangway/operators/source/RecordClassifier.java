@@ -143,8 +143,7 @@ final class RecordClassifier {
     }
 
     private void reportException(PartitionState state, long offset, Reason reason, @Nullable Key id, String detail) {
-        if (state.isBackfilled(offset)) {
-            // The backfill has reported it.
+        if (state.isReported(offset)) {
             return;
         }
         long time = state.findWatermark(offset);

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *     have left it without a majority; 0 if none
  * @param fence the number of the newest fence that a majority has synced; reported by the leader
  * @param endWatermark no partition of a job shard is written beyond this barrier; reported by the leader
- * @param deletedThroughMs the largest timestamp of the records that retention has deleted; reported by the leader
+ * @param deletedThroughMs the largest timestamp of the records that retention has deleted; 0 if the replica has not loaded
+ *     its files. Release 0.6.0 reports it only while it leads
  * @param detail for {@code cluster status}: what the replica waits for, or its error
  */
 public record ShardReport(

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,22 +133,21 @@ public record JobSpec(
                 .toList();
     }
 
-    /** How much input before a time can affect the rows from that time on, with the current settings. */
-    public long computeReadBackMs() {
-        return computeReadBackMs(Watermarks.MAX);
+    /** The earliest effective time of a copy that can make one from {@code timeMs} on a duplicate. It never decreases. */
+    public long findOldestIdMs(long timeMs) {
+        return deduplicate == null ? timeMs : buildRetention().subtractFrom(timeMs);
     }
 
-    /** How much input before {@code timeMs} can affect the rows from then on. */
-    public long computeReadBackMs(long timeMs) {
-        long windowMs =
-                windows.stream().mapToLong(Window::computeHistoryMs).max().orElse(0);
-        return windowMs + computeIdReadBackMs(timeMs - windowMs);
-    }
-
-    /** How much input before {@code timeMs} or a later time can affect which copies from then on are canonical. */
-    public long computeIdReadBackMs(long timeMs) {
-        return source.maxClockSkewMs()
-                + (deduplicate == null ? 0 : buildRetention().findLargestFrom(timeMs));
+    /** A field that {@code window} reads and the input's schema lacks, if there is one. */
+    public @Nullable String findUndeclaredField(Window window) {
+        if (source.schema() == null) {
+            return null;
+        }
+        Schema schema = AvroSchemas.parseSchema(source.schema());
+        return replaceStages(name, null, List.of(window)).listInputFields().stream()
+                .filter(field -> AvroSchemas.findFieldType(schema, field) == null)
+                .findFirst()
+                .orElse(null);
     }
 
     /** How long an id is retained. Without deduplication it is the longest valid duration, so no record expires. */

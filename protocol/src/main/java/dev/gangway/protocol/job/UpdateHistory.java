@@ -1,6 +1,8 @@
 package dev.gangway.protocol.job;
 
 import dev.gangway.protocol.job.UpdatedDuration.FormerValue;
+import dev.gangway.protocol.wire.Since;
+import dev.gangway.protocol.wire.VersionRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
@@ -14,12 +16,16 @@ import org.jspecify.annotations.Nullable;
  * @param retentions the former values of {@code deduplicate.retention}, by effective time
  * @param liveFromMs if the job continues a finished backfill, the effective time at which its rows ended; otherwise null
  * @param backfillEndMs no event of that backfill is more than {@code source.max_clock_skew} after this time; otherwise {@link Watermarks#MIN}
+ * @param replayedBackfillEndMs null unless the job is the successor of such a job, and so reports the backfill's exceptions too. If it
+ *     reads the topic of another successor, the rows below this timestamp are the backfill's input. Otherwise it has the
+ *     backfill's end offsets, and this is {@link Watermarks#MIN}
  */
 public record UpdateHistory(
         List<FormerValue> outOfOrderness,
         List<FormerValue> retentions,
         @Nullable Long liveFromMs,
-        long backfillEndMs) {
+        long backfillEndMs,
+        @Since(VersionRange.VERSION_8) @Nullable Long replayedBackfillEndMs) {
     public static final UpdateHistory EMPTY = new UpdateHistory(List.of(), List.of(), null, Watermarks.MIN);
 
     /** In place of a time that is known only when the job's writers are fenced. */
@@ -27,6 +33,19 @@ public record UpdateHistory(
 
     /** Covers the error of the coordinator's estimate of the log's clock. */
     public static final long CLOCK_MARGIN_MS = 250;
+
+    /** The history of a job that is no successor. */
+    public UpdateHistory(
+            List<FormerValue> outOfOrderness,
+            List<FormerValue> retentions,
+            @Nullable Long liveFromMs,
+            long backfillEndMs) {
+        this(outOfOrderness, retentions, liveFromMs, backfillEndMs, null);
+    }
+
+    public UpdateHistory replaceReplayedBackfillEnd(long endMs) {
+        return new UpdateHistory(outOfOrderness, retentions, liveFromMs, backfillEndMs, endMs);
+    }
 
     /** Records the values of {@code old} that {@code update} changes. */
     public UpdateHistory addChanges(JobSpec old, JobSpec update) {
@@ -40,7 +59,8 @@ public record UpdateHistory(
                         old.buildRetention().currentMs(),
                         update.buildRetention().currentMs()),
                 liveFromMs,
-                backfillEndMs);
+                backfillEndMs,
+                replayedBackfillEndMs);
     }
 
     /** A value that is replaced before its switch has ended never applies. */
@@ -60,7 +80,8 @@ public record UpdateHistory(
                 endPendingValue(outOfOrderness, durationMs -> findOutOfOrdernessEnd(durationMs, watermark, timeMs)),
                 endPendingValue(retentions, durationMs -> retentionEndMs),
                 awaitsLiveStart() ? Long.valueOf(watermark) : liveFromMs,
-                backfillEndMs);
+                backfillEndMs,
+                replayedBackfillEndMs);
     }
 
     /** The first clock at which the former values reach {@code watermark}. After an increase, they have reached it already. */
@@ -88,7 +109,7 @@ public record UpdateHistory(
                 new FormerValue(new UpdatedDuration(retentionMs, retentions).findValueAt(startMs), startMs);
         values.add(suspended);
         values.add(createSuspension(suspended, liveFromMs));
-        return new UpdateHistory(outOfOrderness, List.copyOf(values), liveFromMs, backfillEndMs);
+        return new UpdateHistory(outOfOrderness, List.copyOf(values), liveFromMs, backfillEndMs, replayedBackfillEndMs);
     }
 
     /**

@@ -1,5 +1,7 @@
 package dev.gangway.protocol.job;
 
+import java.util.function.LongPredicate;
+
 /** The range of watermarks and effective times. Adding or subtracting any valid duration cannot overflow. */
 public final class Watermarks {
     /** The watermark of a job that has processed nothing. No effective time is below it. */
@@ -24,6 +26,21 @@ public final class Watermarks {
     /** The largest multiple of {@code intervalMs} that is at most {@code time}. {@link #MIN} and {@link #MAX} count as multiples. */
     public static long roundDown(long time, long intervalMs) {
         return time >= MAX ? MAX : Math.max(MIN, time - Math.floorMod(time, intervalMs));
+    }
+
+    /** The first time from {@code minMs} on at which {@code condition} holds, or else {@code maxMs}. It must hold at all later times too. */
+    public static long findFirstTime(long minMs, long maxMs, LongPredicate condition) {
+        long lowMs = minMs;
+        long highMs = maxMs;
+        while (lowMs < highMs) {
+            long middleMs = lowMs + (highMs - lowMs) / 2;
+            if (condition.test(middleMs)) {
+                highMs = middleMs;
+            } else {
+                lowMs = middleMs + 1;
+            }
+        }
+        return highMs;
     }
 
     public static long roundDownToStep(long time) {
