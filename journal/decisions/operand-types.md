@@ -29,4 +29,4 @@ A `having` that reads a result as another type has no record to report: `HOUR(ma
 ## Checks
 
 `ValueMeaningTest` compares spellings and formats with each other. `OperandRecountTest` compares the engine with the verifier for 15 Avro types and JSON, in every use that the validator accepts, across the switch.
-It found a bug of the verifier: its table of values gave empty bytes and the empty string one hash.
+DuckDB agreed once with `job run` on 45 conditions over 1,500 typed events, from CSV and from JSON Lines. `OperandRecountTest` found a bug of the verifier: its table of values gave empty bytes and the empty string one hash.

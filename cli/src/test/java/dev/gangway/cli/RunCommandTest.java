@@ -127,6 +127,7 @@ class RunCommandTest {
         where: a < '41'    | u;DE; / u;#; / u;FR;                          | count_2s:1
         where: a LIKE 'x%' OR a = 'NULL' | u;NULL; / u;x1; / u;;           | count_2s:2
         where: SUBSTRING(a FROM 2) = b | u;x05;5 / u;xAB;12 / u;x12;12     | count_2s:1
+        where: a LIKE '6%'  | u;6,011; / u;6,7; / u;742;                   | count_2s:2
         where: user = '1e5' | 1e5;;                                        | count_2s:1
         aggregates: [{name: n, function: count_distinct, field: a}] | u;1001; / u;NULL; / u;1001; | n_2s:1
         """)
@@ -164,6 +165,9 @@ class RunCommandTest {
         where: a = '12.50' | u;1; / u;12.5;       | field a: a condition compares it with another spelling
         where: a > '100' | u;500; / u;n/a;        | field a: a condition orders it against a quoted number
         where: a LIKE '60__' | u;; / u;6011.0;    | field a: all values are integers
+        where: a LIKE '60__' | u;742; / u;6,011;  | field a: all values are integers, so 1,001 may stand
+        where: SUBSTRING(a FROM 2) = '011' | u;742; / u;6'011; | field a: all values are integers, so 1,001 may stand
+        where: a = '6011' | u;742; / u;6,011;     | field a: a condition compares it with another spelling
         where: NOT a    | u;true; / u;Y;          | field a: a condition tests it as a boolean
         emit: on_event  | 1;; / 5.5e+15;;         | field user: the number is in scientific notation
         emit: on_event  | 1;; / 5e+15;;           | field user: the number is in scientific notation

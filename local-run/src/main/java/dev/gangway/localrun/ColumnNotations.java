@@ -2,6 +2,7 @@ package dev.gangway.localrun;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * Finds a CSV column whose points are ambiguous: {@code 1.250} may be 1250, and the key {@code 1001.0} may be 1001.
@@ -23,13 +24,19 @@ final class ColumnNotations {
     /** Added to the notation of a number with a point if a digit after it is not 0. */
     private static final int FRACTION = 32;
 
+    /** Such as {@code 6,011}. It is no number for a rule, and no word either. */
+    private static final int GROUPED_INTEGER = 64;
+
     private static final int GROUP_DIGITS = 3;
+    private static final Pattern GROUPED_DIGITS = Pattern.compile("-?[1-9][0-9]{0,2}([,'][0-9]{3})++");
 
     private final List<CsvFormat.Column> columns;
     private final int[] notations;
 
     /** The first line with a point in each column. */
     private final long[] firstLines;
+
+    private final long[] firstGroupedLines;
 
     /** The first line of {@link #addOrderedWord} in each column. */
     private final long[] firstWordLines;
@@ -39,6 +46,7 @@ final class ColumnNotations {
         notations = new int[columns.size()];
         firstLines = new long[columns.size()];
         Arrays.fill(firstLines, Long.MAX_VALUE);
+        firstGroupedLines = firstLines.clone();
         firstWordLines = firstLines.clone();
     }
 
@@ -50,7 +58,9 @@ final class ColumnNotations {
     void addCell(long line, int column, byte[] text, int start, int end) {
         int notation = findNotation(text, start, end);
         notations[column] |= notation;
-        if (notation != INTEGER && notation != TEXT) {
+        if (notation == GROUPED_INTEGER) {
+            firstGroupedLines[column] = Math.min(firstGroupedLines[column], line);
+        } else if (notation != INTEGER && notation != TEXT) {
             firstLines[column] = Math.min(firstLines[column], line);
         }
     }
@@ -59,6 +69,7 @@ final class ColumnNotations {
         for (int column = 0; column < notations.length; column++) {
             notations[column] |= other.notations[column];
             firstLines[column] = Math.min(firstLines[column], other.firstLines[column]);
+            firstGroupedLines[column] = Math.min(firstGroupedLines[column], other.firstGroupedLines[column]);
             addOrderedWord(other.firstWordLines[column], column);
         }
     }
@@ -67,7 +78,8 @@ final class ColumnNotations {
         int firstDigit = start < end && text[start] == '-' ? start + 1 : start;
         int point = skipDigits(text, firstDigit, end);
         if (point == firstDigit || (point < end && (text[point] != '.' || skipDigits(text, point + 1, end) < end))) {
-            return TEXT;
+            boolean mayBeGrouped = point > firstDigit && (text[point] == ',' || text[point] == '\'');
+            return mayBeGrouped && isGroupedInteger(Utf8Text.decodeText(text, start, end)) ? GROUPED_INTEGER : TEXT;
         } else if (point == end) {
             return INTEGER;
         }
@@ -79,6 +91,10 @@ final class ColumnNotations {
             return fraction | (text[end - 1] == '0' ? THOUSANDS_WITH_ZERO : THOUSANDS);
         }
         return fraction | DECIMALS;
+    }
+
+    static boolean isGroupedInteger(String cell) {
+        return GROUPED_DIGITS.matcher(cell).matches();
     }
 
     private static int skipDigits(byte[] text, int start, int end) {
@@ -107,6 +123,15 @@ final class ColumnNotations {
                         firstLines[index],
                         "field " + column.field() + ": all values are integers, so 1001.0 may stand for the key 1001;"
                                 + " export the column as integers, or use JSON Lines to keep it as text");
+            }
+            if (column.hasSpellings()
+                    && column.uses().hasUse(ColumnUses.Use.SPELLING)
+                    && hasNotation(index, GROUPED_INTEGER)
+                    && !hasNotation(index, FRACTION | TEXT)) {
+                throw InputFileException.createForLine(
+                        firstGroupedLines[index],
+                        "field " + column.field() + ": all values are integers, so 1,001 may stand for the text 1001;"
+                                + " export the column without thousands separators, or use JSON Lines to keep it as text");
             }
         }
     }

@@ -129,15 +129,20 @@ final class ComparedCells {
                 }
                 isMisread |= (ordersWord && comparison.isField())
                         || (comparesText && isMisordered(cell, operand, comparison));
-            } else if (areNumeric
-                    && (comparison.isField() || !isNamed)
-                    && compareNumbers(cell, operand) == 0
-                    && JSON_NUMBER.matcher(cell).matches()) {
+            } else if ((comparison.isField() || !isNamed) && isOtherSpelling(cell, operand, areNumeric)) {
                 return "compares it with another spelling of its number, such as 17.10 with 17.1; write a - b = 0"
                         + " to compare numbers, or use JSON Lines or an Avro schema to compare text";
             }
         }
         return isMisread ? NUMBER_PROBLEM : null;
+    }
+
+    private static boolean isOtherSpelling(String cell, String operand, boolean areNumeric) {
+        return areNumeric
+                ? compareNumbers(cell, operand) == 0
+                        && JSON_NUMBER.matcher(cell).matches()
+                : ColumnNotations.isGroupedInteger(cell)
+                        && cell.replaceAll("[,']", "").equals(operand);
     }
 
     private static boolean isUnreadableNumber(ColumnUses uses, String cell) {
