@@ -29,6 +29,7 @@ A disk read may never return, so the end of a term or a session releases its res
 | `FetchStreams` | 4,096 streams of up to 4,096 positions for each connection | `FetchStreamsTest` |
 | `FetchPipeline` | six responses for each source and shard | `FetchPipelineTest` |
 | `PendingFetch` | reserved the client's limit, and read a whole batch | `WireProtocolTest` |
+| `Leader.hasCapacity` | each shard accepted one request beyond its share, so hundreds of shards on a slow disk had no total. The total counts only unsynced entries, since those of shards without a majority would refuse the healthy ones for good | `ReplicationChannelTest` |
 | `LogClient` | repeated an append that closed its connection by its size. It now ends the attempt with that reason | `LogClientTest` |
 | `MessageCodec` | did not compress a message above a frame. The limits of definitions, missing schema ids and checkpoints add up to 76 MiB, and a `LogAssignment` has all of them | `MessageCodecTest` |
 

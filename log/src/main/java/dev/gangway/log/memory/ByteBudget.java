@@ -54,7 +54,7 @@ public final class ByteBudget {
         return usedBytes;
     }
 
-    boolean isExhausted() {
+    public boolean isExhausted() {
         return usedBytes >= limitBytes;
     }
 

@@ -20,6 +20,7 @@ public final class NodeBudgets {
     private final ByteBudget segmentCopies;
     private final ByteBudget requests;
     private final IndexBudget indexes;
+    private final ByteBudget unsyncedEntries;
     private final Map<String, PeerBudgets> budgetsByPeerId = new LinkedHashMap<>();
 
     private int peerCount = 1;
@@ -41,6 +42,7 @@ public final class NodeBudgets {
         changelogs = new ResponseBudget(loop, heapBytes / 8, 8, STALL_TIMEOUT_MS);
         repairs = new ResponseBudget(loop, heapBytes / 32, 8, STALL_TIMEOUT_MS);
         segmentCopies = new ByteBudget(loop, heapBytes / 32, 1);
+        unsyncedEntries = new ByteBudget(loop, heapBytes / 8 * 3, 1);
         requests = new ByteBudget(loop, heapBytes / 8, 1);
         indexes = new IndexBudget(loop, heapBytes);
     }
@@ -71,6 +73,11 @@ public final class NodeBudgets {
     /** For the requests that wait in a queue. One that does not fit gets a retriable error. */
     public ByteBudget getRequests() {
         return requests;
+    }
+
+    /** For the entries that this node's leaders have appended and not yet synced. Once it is exhausted, they refuse appends. */
+    public ByteBudget getUnsyncedEntries() {
+        return unsyncedEntries;
     }
 
     public PeerBudgets getPeerBudgets(String peerId) {

@@ -1,6 +1,7 @@
 package dev.gangway.log.replication;
 
 import dev.gangway.log.memory.MemoryLimits;
+import dev.gangway.log.memory.ByteBudget;
 import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.storage.Entries;
 import dev.gangway.log.storage.EntryType;
@@ -83,6 +84,7 @@ public final class Leader {
     private final FlushScheduler flushes;
     private final LagTracker ownLag;
     private final MemoryLimits memoryLimits;
+    private final ByteBudget.Account unsyncedAccount;
     private Runnable flushListener = () -> {};
     private Phase phase = Phase.FENCING;
     private @Nullable LogAdoption adoption;
@@ -106,6 +108,7 @@ public final class Leader {
         flushes = new FlushScheduler(node.getLoop(), this::flushEntries);
         ownLag = new LagTracker(createdNs);
         memoryLimits = new MemoryLimits(store.getMemory(), node::getNanoTime);
+        unsyncedAccount = node.getBudgets().getUnsyncedEntries().openAccount();
         node.getLeaders().add(this);
         applyReplicaSet();
     }
@@ -158,6 +161,7 @@ public final class Leader {
     }
 
     void handleSync() {
+        unsyncedAccount.setHeldBytes(store.getLog().getUnsyncedBytes());
         if (adoption != null) {
             adoption.continueCopy();
         } else {
@@ -284,6 +288,7 @@ public final class Leader {
         }
         Entries.sealEntry(entry, store.getLog().getEndPosition(), term, clockMs);
         store.appendEntries(entry);
+        unsyncedAccount.setHeldBytes(store.getLog().getUnsyncedBytes());
         long unflushedBytes = store.getLog().getEndPosition() - store.getLog().getFlushedPosition();
         // A full chunk gains nothing from waiting, and a backlog's writers wait for its commit.
         flushes.scheduleFlush(unflushedBytes >= FollowerLink.CHUNK_BYTES ? 0 : maxFlushDelayNs);
@@ -409,6 +414,7 @@ public final class Leader {
         phase = Phase.CLOSED;
         node.getLeaders().remove(this);
         store.getMemory().clearTermAccounts();
+        unsyncedAccount.setHeldBytes(0);
         store.getLog().flushEntries();
         closeAdoption();
         links.forEach(FollowerLink::close);
@@ -444,6 +450,9 @@ public final class Leader {
 
     /** Whether the entries that only memory holds are within their limit. */
     public boolean hasCapacity() {
+        if (node.getBudgets().getUnsyncedEntries().isExhausted()) {
+            return false;
+        }
         long byteCount = getUncommittedBytes();
         List<Leader> leaders = node.getLeaders();
         return byteCount * leaders.size() < MAX_UNCOMMITTED_BYTES

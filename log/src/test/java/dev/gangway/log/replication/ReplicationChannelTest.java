@@ -286,4 +286,29 @@ class ReplicationChannelTest {
                 .allSatisfy(replica -> assertThat(replica.getLeader().getCommitPosition())
                         .isEqualTo(replica.getStore().getLog().getEndPosition()));
     }
+
+    @Test
+    void leadersOfManyShardsOnAHungDiskAcceptABoundedTotalAndThenContinue() {
+        int entryBytes = 500_000;
+        for (int shardId = 1; shardId <= 40; shardId++) {
+            startLeader(shardId, TopicKind.INPUT);
+        }
+        promiseSessions(connections.get(0));
+        acknowledgeReceivedEntries(connections.get(0));
+        process.getHost().getDisk().setHung(true);
+
+        runOnLeader(() -> replicas.stream()
+                .map(Replica::getLeader)
+                .filter(Leader::hasCapacity)
+                .forEach(leader -> leader.appendEntry(
+                        leader.allocateEntry(EntryType.CLOCK, entryBytes).writeZero(entryBytes))));
+
+        assertThat(replicas.stream()
+                        .mapToLong(replica -> replica.getStore().getLog().getUnsyncedBytes())
+                        .sum())
+                .isBetween(HEAP_BYTES / 4, HEAP_BYTES / 2);
+        process.getHost().getDisk().setHung(false);
+        simulator.runFor(Duration.ofMillis(100));
+        assertThat(replicas).allMatch(replica -> replica.getLeader().hasCapacity());
+    }
 }
