@@ -40,3 +40,18 @@ A disk read may never return, so the end of a term or a session releases its res
 
 **Wrong guess.** An eighth of the heap for live entries equals the former 32 MiB for each of two peers. But the shares leave a part unused, so four shards had only 27 MiB in flight, and
 `LogLinkFaultTest.followerWithAHungDiskReceivesABoundedTotal` failed at its lower bound. It is now a sixth.
+
+## Measurements
+
+Real processes on four shared cores, with log nodes of 512 MiB. Each job's rows were recounted.
+
+| case | 0.6.0 | now |
+|---|---|---|
+| a job reads another's output, with 500,000 rows of one window in 192 partitions of one shard | 844 oversized responses in 60 s, no row | catches up |
+| both followers of 450 shards are paused, and each shard is sent two batches of 1 MB | the leader halts with `OutOfDirectMemoryError` | no node halts |
+| 512 partitions with one batch of 1 MB, read by a worker of 0.6.0 | not run | 4.8 s |
+| a backlog of 150 partitions with four batches of 1 MB each | 6.0 s, 5.4 s; in the third run a log node refused connections | 4.5 s, 4.5 s, 4.6 s |
+| a backlog of 4,096 partitions with four batches of 30 kB each, one run | 10.4 s | 9.3 s |
+
+With responses capped at 1,500 bytes and two events, 60 seeds of the simulation had no wrong row. Four missed their deadline; the two that were traced were still reading.
+An assignment above 64 MiB was tested only in the codec, so the heap that it needs is unknown.
