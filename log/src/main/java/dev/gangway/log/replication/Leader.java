@@ -1,7 +1,7 @@
 package dev.gangway.log.replication;
 
-import dev.gangway.log.memory.MemoryLimits;
 import dev.gangway.log.memory.ByteBudget;
+import dev.gangway.log.memory.MemoryLimits;
 import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.storage.Entries;
 import dev.gangway.log.storage.EntryType;
