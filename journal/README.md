@@ -66,6 +66,7 @@ The [manual](../README.md) describes the present.
 
 - [active-producers](decisions/active-producers.md): In release 0.2.0, only active producers held the watermark. **Superseded** by [watermark-holds](decisions/watermark-holds.md) and [deleting-legacy-rules](decisions/deleting-legacy-rules.md).
 - [watermark-holds](decisions/watermark-holds.md): The log reports faults, and each one holds the watermark while producers may still retry.
+- [watermark-resets](decisions/watermark-resets.md): Reset points bound the watermark's memory, so that every reading of the input gives the same effective times; and where `latest` starts.
 - [producer-position](decisions/producer-position.md): A producer's position ignores outliers of event time on both sides.
 - [read-clock](decisions/read-clock.md): The watermark does not pass the time up to which the leader has read its sockets.
 - [tail-latency](decisions/tail-latency.md): What the slowest 1% of rows wait for, and what was taken off that path.

@@ -32,6 +32,7 @@ final class AssignedAttempt {
         if (!(report instanceof NodeMessage.EpochPrepared
                 || report instanceof NodeMessage.InputArrived
                 || report instanceof NodeMessage.Unreachable
+                || report instanceof NodeMessage.NeedEarlierStart
                 || report instanceof NodeMessage.NeedSchemas)) {
             unsettledReports.add(report);
         }

@@ -10,6 +10,7 @@ import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
+import dev.gangway.coordinator.metadata.LatestStart;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataInvariants;
 import dev.gangway.coordinator.metadata.RequestRecord;
@@ -104,7 +105,7 @@ final class JobOperations {
         JobDefinition definition;
         try {
             definition = JobDefinitions.defineJob(
-                    transaction, jobId, spec, JobDefinitions.findStartMs(spec.source(), logTimeMs));
+                    transaction, jobId, spec, LatestStart.findStartMs(metadata, spec.source(), logTimeMs));
         } catch (AdminException e) {
             if (e.getError().kind() == Kind.UNAVAILABLE) {
                 // A refusal must not wait for log nodes.

@@ -7,6 +7,7 @@ import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Fence;
 import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.LatestStart;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.NodeMode;
 import dev.gangway.coordinator.metadata.Transaction;
@@ -20,7 +21,6 @@ import dev.gangway.coordinator.status.IncidentRecorder;
 import dev.gangway.coordinator.status.JobStatusReader;
 import dev.gangway.coordinator.topic.TopicLimit;
 import dev.gangway.coordinator.topic.TopicOperations;
-import dev.gangway.coordinator.update.JobDefinitions;
 import dev.gangway.coordinator.update.SchemaDelays;
 import dev.gangway.coordinator.update.UpdateChanges;
 import dev.gangway.coordinator.upgrade.CoordinatorVersions;
@@ -388,8 +388,7 @@ public final class LeaderAdminService implements AdminService {
             return Optional.empty();
         }
         JobStatus status = jobReader.describeJob(job);
-        if (Math.abs(membership.estimateLogTimeOrWallClockMs() - status.submittedAtMs())
-                < JobDefinitions.computeSubmissionDelayMs(job.spec().source())) {
+        if (LatestStart.delaysSubmission(store.getCommitted(), job, membership.estimateLogTimeOrWallClockMs())) {
             return Optional.empty();
         }
         boolean secondCopyStarts = store.getCommitted().listCopies(job).stream()

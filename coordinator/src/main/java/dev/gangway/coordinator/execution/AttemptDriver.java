@@ -317,4 +317,9 @@ public final class AttemptDriver {
     public boolean hasAmbiguousStart() {
         return committer.hasAmbiguousStart();
     }
+
+    /** See {@link EpochCommitter#hasAmbiguousRows}. */
+    public boolean hasAmbiguousRows() {
+        return committer.hasAmbiguousRows();
+    }
 }

@@ -6,6 +6,7 @@ import dev.gangway.coordinator.metadata.BootstrapProgress;
 import dev.gangway.coordinator.metadata.Fence;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
+import dev.gangway.coordinator.metadata.LatestStart;
 import dev.gangway.coordinator.metadata.LegacyJobs;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.TaskGroup;
@@ -70,7 +71,8 @@ final class Deployments {
                         definition.startMs(),
                         definition.findCheckUntilMs(),
                         findEndWatermark(job, fence),
-                        definition.parentId() != 0),
+                        definition.parentId() != 0,
+                        LatestStart.findSubmissionEndMs(metadata, job)),
                 job.findCommittedEpoch());
     }
 

@@ -6,6 +6,7 @@ import dev.gangway.coordinator.metadata.BootstrapProgress;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.InputRange;
 import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.Topic;
@@ -48,6 +49,7 @@ final class EpochCommitter {
 
     private boolean backlog;
     private boolean ambiguousStart;
+    private boolean ambiguousRows;
 
     EpochCommitter(LeaderClock clock, MetadataStore store, AttemptDriver driver, Job job) {
         this.clock = clock;
@@ -93,6 +95,11 @@ final class EpochCommitter {
         return ambiguousStart;
     }
 
+    /** Whether the read-back has proved ambiguous after the job's start, as only one that retention has shortened can. */
+    boolean hasAmbiguousRows() {
+        return ambiguousRows;
+    }
+
     /** When the members last advanced their durable watermark, or had no input to do so. */
     long getLastProgressMs() {
         return lastProgressMs;
@@ -120,8 +127,13 @@ final class EpochCommitter {
         // The first commit only fixes the offsets, which a backfill keeps when it reads its input again.
         ambiguousStart |=
                 collector.hasAmbiguousStart() && job.findCommittedEpoch().epoch() > 0 && job.checksStart();
+        // A commit would pass the evidence, so it waits until the definition records it.
+        ambiguousRows = collector.hasAmbiguousStart()
+                && !job.checksStart()
+                && job.definition().readBack() == JobDefinition.ReadBack.CHECKED;
         if (commit != null
                 && !ambiguousStart
+                && !ambiguousRows
                 && !(job.checksStart()
                         && InputRange.findRange(store.getProposed(), job).lacksCorrectionInput())) {
             driver.getMetrics()

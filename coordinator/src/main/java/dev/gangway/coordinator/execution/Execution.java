@@ -10,6 +10,7 @@ import dev.gangway.coordinator.membership.WorkerSession;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.protocol.job.Watermarks;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -47,6 +48,7 @@ public final class Execution {
     private boolean stopped;
     private boolean crashed;
     private boolean progressCheckScheduled;
+    private long requiredStartMs = Watermarks.MAX;
 
     /** The committed watermark at the last exception in a task, of this execution or an earlier one. */
     private @Nullable Long crashWatermark;
@@ -82,6 +84,11 @@ public final class Execution {
     /** The failure's cause, or the error that will end the attempt after its backoff. */
     public @Nullable String findError() {
         return failure != null ? failure.cause() : reportedError;
+    }
+
+    /** The lowest {@link NodeMessage.NeedEarlierStart#watermark} of the attempt, or {@link Watermarks#MAX}. */
+    public long getRequiredStartMs() {
+        return requiredStartMs;
     }
 
     public long getAgeMs() {
@@ -196,6 +203,8 @@ public final class Execution {
         } else if (report instanceof NodeMessage.Unreachable unreachable) {
             stalls.recordUnreachable(session.getNodeId(), unreachable.nodeId());
             scheduleProgressCheck();
+        } else if (report instanceof NodeMessage.NeedEarlierStart request) {
+            requiredStartMs = Math.min(requiredStartMs, request.watermark());
         } else if (report instanceof NodeMessage.InputArrived) {
             driver.handleInputArrived();
         } else if (report instanceof NodeMessage.Restored) {

@@ -142,7 +142,7 @@ public record JobDefinition(
                     formerRows);
         }
 
-        Stage replaceFormerRows(FormerRows newFormerRows) {
+        Stage replaceFormerRows(@Nullable FormerRows newFormerRows) {
             return new Stage(
                     stageId,
                     outputTopicId,
@@ -327,6 +327,10 @@ public record JobDefinition(
     }
 
     public JobDefinition replaceReadBack(ReadBack newReadBack) {
+        return replaceStart(startMs, newReadBack);
+    }
+
+    JobDefinition replaceStart(long newStartMs, ReadBack newReadBack) {
         return new JobDefinition(
                 spec,
                 inputTopicId,
@@ -336,7 +340,7 @@ public record JobDefinition(
                 lastStageId,
                 outputShardIds,
                 changelogShardIds,
-                startMs,
+                newStartMs,
                 parentId,
                 removedStages,
                 rebuilt,

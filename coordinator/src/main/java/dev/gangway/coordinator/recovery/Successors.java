@@ -12,6 +12,7 @@ import dev.gangway.coordinator.metadata.Fence;
 import dev.gangway.coordinator.metadata.InputRange;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
+import dev.gangway.coordinator.metadata.LatestStart;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.metadata.Transaction;
@@ -236,9 +237,7 @@ public final class Successors {
     /** The time of the job's first rows. A rebuild of its state has replaced that in its definition. */
     public static long findFirstStartMs(Job job) {
         Succession predecessor = job.lineage().predecessor();
-        return predecessor != null
-                ? predecessor.overlapFromMs()
-                : JobDefinitions.findStartMs(job.spec().source(), job.submittedAtMs());
+        return predecessor != null ? predecessor.overlapFromMs() : LatestStart.findSubmittedStartMs(job);
     }
 
     /** The state in which the job is stopped or about to stop; null if its successor is to run. */

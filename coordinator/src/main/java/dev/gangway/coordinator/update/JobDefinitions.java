@@ -28,8 +28,6 @@ import java.util.stream.Stream;
 
 /** Creates the topics and shards of a new or updated job. A refusal is an {@link AdminException}. */
 public final class JobDefinitions {
-    private static final long MAX_SUBMISSION_DELAY_MS = 2_000;
-
     private final Transaction transaction;
     private final long jobId;
     private final JobSpec spec;
@@ -92,23 +90,6 @@ public final class JobDefinitions {
                 List.of(),
                 false,
                 JobDefinition.ReadBack.CHECKED);
-    }
-
-    /**
-     * How long a submission takes at least. With {@code latest} it waits for the watermark to reach the time of the
-     * submission, so that earlier events have no rows and every record after its return has.
-     */
-    public static long computeSubmissionDelayMs(JobSpec.Source source) {
-        return source.startFromMs() == JobSpec.Source.LATEST
-                ? Math.min(source.maxOutOfOrdernessMs(), MAX_SUBMISSION_DELAY_MS)
-                : 0;
-    }
-
-    /** {@code latest} is the watermark at the end of the submission. */
-    public static long findStartMs(JobSpec.Source source, long timeMs) {
-        return source.startFromMs() == JobSpec.Source.LATEST
-                ? timeMs + computeSubmissionDelayMs(source) - source.maxOutOfOrdernessMs()
-                : Math.max(Watermarks.MIN, source.startFromMs());
     }
 
     /** {@code spec} comes from {@link JobUpdates#mergeUpdate}. The output topic of a removed stage stays. */

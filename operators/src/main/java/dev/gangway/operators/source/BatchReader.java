@@ -1,6 +1,5 @@
 package dev.gangway.operators.source;
 
-import dev.gangway.operators.StartCheck;
 import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.format.bytes.MalformedDataException;
 import dev.gangway.operators.format.bytes.RecordCursor;
@@ -24,7 +23,6 @@ final class BatchReader {
     private static final int MAX_LOOKAHEAD_BYTES = 1 << 20;
 
     private final RecordClassifier classifier;
-    private final StartCheck startCheck;
     private final ByteWriter storedRecords = new ByteWriter(0);
     private final BatchDecompressor decompressor = new BatchDecompressor();
     private final RecordCursor cursor = new RecordCursor();
@@ -37,8 +35,7 @@ final class BatchReader {
     /** Where the opened records start in the cursor's array. */
     private int recordsOffset;
 
-    BatchReader(RecordClassifier classifier, @Nullable WriterSchemas schemas, StartCheck startCheck) {
-        this.startCheck = startCheck;
+    BatchReader(RecordClassifier classifier, @Nullable WriterSchemas schemas) {
         this.classifier = classifier;
         this.schemas = schemas;
     }
@@ -106,6 +103,7 @@ final class BatchReader {
         long endOffset = Math.min(baseOffset + batch.getRecordCount(), state.endOffset);
         long appendTimeMs = batch.getAppendTimeMs();
         summary.resetSummary(batch.getProducerId(), appendTimeMs, batch.getBaseSequence(), batch.getAttributes());
+        state.startBatch(summary, baseOffset);
         int decodedBytes = batch.getSize();
         String batchFailure = null;
         try {
@@ -122,11 +120,6 @@ final class BatchReader {
             for (long offset = Math.max(baseOffset, state.nextOffset); offset < endOffset; offset++) {
                 classifier.reportMalformed(state, offset, batchFailure);
             }
-        }
-        if (startCheck.appliesTo(appendTimeMs)
-                && state.hasLiveWatermark(baseOffset)
-                && state.backlogDetector.observeBatch(summary)) {
-            startCheck.markAmbiguous();
         }
         state.nextOffset = endOffset;
         state.watermark.observeBatch(summary);

@@ -92,6 +92,9 @@ public abstract sealed class PartitionCursor permits PartitionReader, RangeReade
         }
         state.clockMs = Math.max(state.clockMs, clockMs);
         state.watermark.advanceClocks(state.clockMs, readClockMs);
+        if (state.clockMs >= state.watermark.getUncheckedFromMs()) {
+            source.getStartCheck().observeUncheckedClock(state.clockMs);
+        }
         if (eventIndex > firstEventIndex) {
             onLogEvents();
         }

@@ -1,5 +1,6 @@
 package dev.gangway.operators.source;
 
+import dev.gangway.operators.StartCheck;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.protocol.job.Watermarks;
@@ -41,7 +42,12 @@ public final class PartitionReader extends PartitionCursor {
         source.batchReader.requireSchemas(batch);
         DeferredRange range = source.isOverBudget() ? deferred.startBatch(state) : null;
         filter.startScan(state.committedWatermark, range);
+        long watermark = state.getPartitionWatermark();
+        boolean hasLiveWatermark = state.hasLiveWatermark(state.nextOffset);
         int decodedBytes = source.batchReader.readBatch(batch, state);
+        if (hasLiveWatermark) {
+            checkStart(batch.getAppendTimeMs(), watermark, filter.minTime);
+        }
         int batchBytes = batch.getSize();
         if (range != null) {
             deferred.finishBatch(range, state.nextOffset, batchBytes);
@@ -50,6 +56,16 @@ public final class PartitionReader extends PartitionCursor {
         compressionRatio = (double) decodedBytes / batchBytes;
         bytesSinceReplayPoint += decodedBytes;
         return decodedBytes;
+    }
+
+    /** A record within {@code max_out_of_orderness} of its append time is on time by any watermark. */
+    private void checkStart(long appendTimeMs, long watermark, long minEffectiveTime) {
+        StartCheck check = source.getStartCheck();
+        if (appendTimeMs >= state.watermark.getUncheckedFromMs()
+                && minEffectiveTime <= source.outOfOrderness.subtractFrom(appendTimeMs)) {
+            check.markAmbiguous();
+        }
+        check.observeBatch(appendTimeMs, watermark, minEffectiveTime);
     }
 
     @Override

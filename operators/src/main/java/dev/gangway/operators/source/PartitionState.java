@@ -2,6 +2,7 @@ package dev.gangway.operators.source;
 
 import dev.gangway.operators.format.bytes.ByteReader;
 import dev.gangway.operators.format.bytes.ByteWriter;
+import dev.gangway.operators.watermark.BatchSummary;
 import dev.gangway.operators.watermark.PartitionWatermark;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.job.JobSpec;
@@ -21,7 +22,6 @@ final class PartitionState {
     final long endOffset;
     final long committedWatermark;
 
-    final BacklogDetector backlogDetector;
     /** In a live job that continues a backfill, the records below this offset may be in any order. Otherwise 0. */
     private final long backfillEndOffset;
 
@@ -53,16 +53,15 @@ final class PartitionState {
         minWatermark = liveFromMs == null ? Watermarks.MIN : liveFromMs;
         this.committedWatermark = committedWatermark;
         watermark = WatermarkFactory.createForSource(source);
-        backlogDetector = new BacklogDetector(source.computeWatermarkHistoryMs());
     }
 
     static PartitionState restoreState(JobSpec.Source source, SourceCheckpoint checkpoint, long committedWatermark) {
         ByteReader input = openState(checkpoint);
         byte version = input.readByte();
-        if (version < 1 || version > PartitionWatermark.STATE_VERSION) {
+        if (version < 1 || version > PartitionWatermark.RESETS_STATE_VERSION) {
             throw new IllegalArgumentException(
                     "source checkpoint of partition=" + checkpoint.partition() + " has version=" + version
-                            + ", but this build reads versions 1 to " + PartitionWatermark.STATE_VERSION);
+                            + ", but this build reads versions 1 to " + PartitionWatermark.RESETS_STATE_VERSION);
         }
         PartitionState state = readHeader(source, checkpoint, input, checkpoint.offset(), committedWatermark);
         state.clockMs = input.readZigzag();
@@ -101,7 +100,7 @@ final class PartitionState {
     /** Valid between two batches. */
     SourceCheckpoint createCheckpoint() {
         ByteWriter output = new ByteWriter(128);
-        output.writeByte(PartitionWatermark.STATE_VERSION);
+        output.writeByte(watermark.getStateVersion());
         long storedEndOffset = backfillEndOffset > 0 ? backfillEndOffset : endOffset;
         output.writeZigzag(storedEndOffset);
         if (storedEndOffset != Long.MAX_VALUE) {
@@ -115,6 +114,13 @@ final class PartitionState {
     /** The watermark against which the record at {@code offset} is classified. */
     long findWatermark(long offset) {
         return isBackfilled(offset) ? Watermarks.MIN : getPartitionWatermark();
+    }
+
+    /** Precedes the records of the batch at {@code baseOffset}. */
+    void startBatch(BatchSummary batch, long baseOffset) {
+        if (!isBackfilled(baseOffset)) {
+            watermark.startBatch(batch, minWatermark);
+        }
     }
 
     /** Whether producers can hold the watermark of the record at {@code offset}. */

@@ -31,6 +31,9 @@ final class RecordFilter {
     /** Of the pushed and the deferred records. */
     long maxTime;
 
+    /** Of the same records, during a scan. */
+    long minTime;
+
     RecordFilter(JobSpec job, InputHistogram scanned, InputHistogram outliers) {
         extraCopyCount = job.deduplicate() == null ? Math.max(0, job.windows().size() - 1) : 0;
         this.scanned = scanned;
@@ -45,6 +48,7 @@ final class RecordFilter {
                     CanonicalPosition.atTime(committedWatermark), CanonicalPosition.MAX, CanonicalPosition.MIN, range);
         }
         maxTime = Long.MIN_VALUE;
+        minTime = Long.MAX_VALUE;
         scanning = true;
     }
 
@@ -73,6 +77,7 @@ final class RecordFilter {
                 + extraCopyCount * (COPY_OVERHEAD_BYTES + Math.min(valueBytes, Key.MAX_CONTENT_BYTES));
         maxTime = Math.max(maxTime, effectiveTime);
         if (scanning) {
+            minTime = Math.min(minTime, effectiveTime);
             scanned.addRecord(effectiveTime, sequence, byteCount);
         }
         if (range != null && !end.isAfter(effectiveTime, sequence)) {

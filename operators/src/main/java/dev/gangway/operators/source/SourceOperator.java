@@ -3,9 +3,11 @@ package dev.gangway.operators.source;
 import dev.gangway.operators.StartCheck;
 import dev.gangway.operators.StepCounts;
 import dev.gangway.operators.format.decoder.WriterSchemas;
+import dev.gangway.operators.watermark.PartitionWatermark;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.UpdatedDuration;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.registry.SchemaRegistry;
 import dev.gangway.protocol.registry.WriterSchema;
@@ -27,6 +29,7 @@ public final class SourceOperator {
     final InputBatch inputBatch = new InputBatch();
     final BatchReader batchReader;
     final @Nullable WriterSchemas schemas;
+    final UpdatedDuration outOfOrderness;
 
     private final JobSpec.Source source;
     private final long budgetBytes;
@@ -51,6 +54,7 @@ public final class SourceOperator {
         this.sink = sink;
         this.budgetBytes = budgetBytes;
         source = job.source();
+        outOfOrderness = source.buildOutOfOrderness();
         long sampleBytes = Math.max(1, Math.min(MAX_SAMPLE_BYTES, budgetBytes / 256));
         histogram = new InputHistogram(sampleBytes, budgetBytes);
         outliers = new InputHistogram(sampleBytes, budgetBytes);
@@ -58,7 +62,7 @@ public final class SourceOperator {
         SchemaRegistry registry = source.decoding().registry();
         schemas = registry == null ? null : new WriterSchemas();
         classifier = new RecordClassifier(job, filter, sink, schemas);
-        batchReader = new BatchReader(classifier, schemas, startCheck);
+        batchReader = new BatchReader(classifier, schemas);
         addWriterSchemas(registry == null ? List.of() : registry.writerSchemas());
     }
 
@@ -72,20 +76,31 @@ public final class SourceOperator {
     /** {@code endOffset} matters in backfill mode only. */
     public PartitionReader startReader(int partition, long startOffset, long endOffset) {
         long effectiveEndOffset = source.mode() == JobSpec.Mode.BACKFILL ? endOffset : Long.MAX_VALUE;
-        return new PartitionReader(
-                this, new PartitionState(source, partition, startOffset, effectiveEndOffset, Watermarks.MIN));
+        return createUncheckedReader(
+                new PartitionState(source, partition, startOffset, effectiveEndOffset, Watermarks.MIN));
     }
 
     /** Starts at {@code startOffset}, and takes from {@code checkpoint} only what applies to all input. */
     public PartitionReader restartReader(SourceCheckpoint checkpoint, long startOffset) {
-        return new PartitionReader(this, PartitionState.restartState(source, checkpoint, startOffset));
+        return createUncheckedReader(PartitionState.restartState(source, checkpoint, startOffset));
     }
 
     /**
      * The reader drops the records with an effective time below {@code committedWatermark}, and does not count them.
      */
     public PartitionReader restoreReader(SourceCheckpoint checkpoint, long committedWatermark) {
-        return new PartitionReader(this, restoreState(checkpoint, committedWatermark));
+        PartitionState state = restoreState(checkpoint, committedWatermark);
+        // An earlier version does not store the progress of the check.
+        return checkpoint.state()[0] < PartitionWatermark.RESETS_STATE_VERSION
+                ? createUncheckedReader(state)
+                : new PartitionReader(this, state);
+    }
+
+    private PartitionReader createUncheckedReader(PartitionState state) {
+        if (state.nextOffset > 0 && state.committedWatermark < startCheck.getUntilMs()) {
+            state.watermark.beginCheck(startCheck.getReadFromMs());
+        }
+        return new PartitionReader(this, state);
     }
 
     PartitionState restoreState(SourceCheckpoint checkpoint, long committedWatermark) {

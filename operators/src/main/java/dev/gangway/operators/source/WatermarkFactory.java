@@ -3,8 +3,8 @@ package dev.gangway.operators.source;
 import dev.gangway.operators.watermark.AppendTimeWatermark;
 import dev.gangway.operators.watermark.BackfillWatermark;
 import dev.gangway.operators.watermark.BridgedWatermark;
-import dev.gangway.operators.watermark.LiveWatermark;
 import dev.gangway.operators.watermark.PartitionWatermark;
+import dev.gangway.operators.watermark.ResettingWatermark;
 import dev.gangway.operators.watermark.RowWatermark;
 import dev.gangway.protocol.job.JobSpec;
 
@@ -18,7 +18,7 @@ public final class WatermarkFactory {
         }
         boolean followsTimestamps = source.eventTimeField() == null;
         return switch (source.mode()) {
-            case LIVE -> followsTimestamps ? new AppendTimeWatermark() : new LiveWatermark(source);
+            case LIVE -> followsTimestamps ? new AppendTimeWatermark() : new ResettingWatermark(source);
             case BRIDGED -> followsTimestamps ? new AppendTimeWatermark() : new BridgedWatermark(source);
             case BACKFILL -> new BackfillWatermark();
         };

@@ -4,6 +4,7 @@ import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.ProducerIntervals;
 import dev.gangway.protocol.log.ProgressHeader;
 import dev.gangway.protocol.log.RecordBatches;
+import org.jspecify.annotations.Nullable;
 
 /** What the watermark needs to know about one record batch. Mutable and reused. */
 public final class BatchSummary {
@@ -20,6 +21,11 @@ public final class BatchSummary {
     private long newestPastTimeMs;
     private long typicalTimeMs;
     private long bridgeProgressMs;
+
+    /** The next summary of the same batch, by its own {@link #mirrorWatermark}. */
+    private @Nullable BatchSummary mirror;
+
+    private long mirrorWatermark;
 
     /**
      * Begins a batch.
@@ -41,9 +47,34 @@ public final class BatchSummary {
         newestTimeMs = Watermarks.MIN;
         newestPastTimeMs = Watermarks.MIN;
         bridgeProgressMs = ProgressHeader.NONE;
+        mirror = null;
+    }
+
+    /** Lets {@code summary} get the records of this batch too, as if their watermark were {@code watermark}. */
+    void addMirror(BatchSummary summary, long watermark) {
+        summary.resetSummary(producerId, appendTimeMs, baseSequence, 0);
+        summary.attributes = attributes;
+        summary.mirrorWatermark = watermark;
+        summary.mirror = mirror;
+        mirror = summary;
+    }
+
+    /** Returns {@code summary} if it is a mirror of this batch, and otherwise this. */
+    @SuppressWarnings("ReferenceEquality")
+    BatchSummary selectMirror(BatchSummary summary) {
+        for (BatchSummary next = mirror; next != null; next = next.mirror) {
+            if (next == summary) {
+                summary.bridgeProgressMs = bridgeProgressMs;
+                return summary;
+            }
+        }
+        return this;
     }
 
     public void addEventTime(long eventTimeMs, long watermark) {
+        if (mirror != null) {
+            mirror.addEventTime(eventTimeMs, mirror.mirrorWatermark);
+        }
         if (eventTimeMs < watermark || eventTimeMs > appendTimeMs || futureRecordCount > 0) {
             addUnusualTime(eventTimeMs, watermark);
             return;
@@ -88,11 +119,11 @@ public final class BatchSummary {
         return futureRecordCount > 0 && futureRecordCount == recentRecordCount;
     }
 
-    /** Follows the last {@link #addEventTime}. */
+    /** Follows the last {@link #addEventTime}. Idempotent. */
     void completeSummary() {
         // An event time after the append time says nothing about the producer's delay, so any on-time record prevails.
         newestTimeMs = newestPastTimeMs == Watermarks.MIN ? newestTimeMs : newestPastTimeMs;
-        if (recentRecordCount == 0 && newestTimeMs != Watermarks.MIN) {
+        if (latestTimes.getCount() == 0 && newestTimeMs != Watermarks.MIN) {
             latestTimes.addTime(newestTimeMs);
         }
         boolean isMostlyOld = usesMedian()

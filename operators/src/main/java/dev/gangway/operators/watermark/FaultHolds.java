@@ -85,8 +85,7 @@ final class FaultHolds {
 
     /** Requires {@link #removeExpiredHolds} with {@code sinceMs}, at which new holds begin. */
     void observeReport(FaultReport report, long sinceMs, long timeMs) {
-        boolean clockJumped = report.containsFault(Fault.UNAVAILABLE) || report.containsFault(Fault.LEADER_CHANGE);
-        long suspendedMs = isSuspended() ? timeMs - lastReportMs : clockJumped ? timeMs - sinceMs : 0;
+        long suspendedMs = findSuspendedMs(report, sinceMs, timeMs);
         for (Hold hold : holds) {
             hold.expiryMs += hold.expiryMs == NEVER ? 0 : suspendedMs;
         }
@@ -106,6 +105,12 @@ final class FaultHolds {
             }
         }
         lastReportMs = timeMs;
+    }
+
+    /** For how long before the next {@code report} producers could not append. */
+    long findSuspendedMs(FaultReport report, long sinceMs, long timeMs) {
+        boolean clockJumped = report.containsFault(Fault.UNAVAILABLE) || report.containsFault(Fault.LEADER_CHANGE);
+        return isSuspended() ? timeMs - lastReportMs : clockJumped ? timeMs - sinceMs : 0;
     }
 
     /**
@@ -277,6 +282,10 @@ final class FaultHolds {
 
     private boolean isSuspended() {
         return findOngoingHold(Fault.UNAVAILABLE) != null || findOngoingHold(Fault.NO_SPACE) != null;
+    }
+
+    boolean isOngoing(Fault fault) {
+        return findOngoingHold(fault) != null;
     }
 
     private @Nullable Hold findOngoingHold(Fault fault) {

@@ -2,6 +2,9 @@ package dev.gangway.operators.watermark;
 
 import static dev.gangway.operators.watermark.EventTimeWindow.CAPACITY;
 
+import dev.gangway.operators.format.bytes.ByteReader;
+import dev.gangway.operators.format.bytes.ByteWriter;
+
 /** Which of the last records of a sequence were late. It covers as many as the median of a {@link ProducerPosition}. */
 public final class LateRecordWindow {
     /** Bit 0 is the last record. */
@@ -25,6 +28,16 @@ public final class LateRecordWindow {
     private void appendBits(int bits, int bitCount) {
         lateBits = (lateBits << bitCount | bits) & ((1 << CAPACITY) - 1);
         recordCount = Math.min(CAPACITY, recordCount + bitCount);
+    }
+
+    void writeState(ByteWriter output) {
+        output.writeByte(recordCount);
+        output.writeVarint(lateBits);
+    }
+
+    void readState(ByteReader input) {
+        recordCount = input.readByte();
+        lateBits = (int) input.readVarint();
     }
 
     public boolean isEmpty() {

@@ -1,5 +1,7 @@
 package dev.gangway.operators.watermark;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.gangway.operators.format.bytes.ByteReader;
 import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.protocol.job.JobSpec;
@@ -63,9 +65,37 @@ public final class LiveWatermark implements PartitionWatermark {
         faults = new FaultHolds(source);
     }
 
+    /** A state without producers and faults. It keeps the progress of the last batch, with which every reader starts. */
+    LiveWatermark createEmptyState() {
+        LiveWatermark state = new LiveWatermark(source);
+        state.bridgeProgressMs = bridgeProgressMs;
+        state.enableReadClock();
+        return state;
+    }
+
+    void enableReadClock() {
+        hasInput = true;
+    }
+
+    FaultHolds copyFaults() {
+        ByteWriter output = new ByteWriter(128);
+        faults.writeState(output);
+        FaultHolds copy = new FaultHolds(source);
+        copy.readState(new ByteReader().wrapArray(output.getArray(), 0, output.getLength()));
+        return copy;
+    }
+
     @Override
     public long getWatermark() {
         return watermark;
+    }
+
+    long getHeldWatermark() {
+        return heldWatermark;
+    }
+
+    long getClockMs() {
+        return clockMs;
     }
 
     @Override
@@ -175,12 +205,20 @@ public final class LiveWatermark implements PartitionWatermark {
     @Override
     public void observeLogEvent(LogEvent event) {
         switch (event.kind()) {
-            case FAULTS -> observeFaults(FaultReport.decodeReport(event.value()), event.sinceMs(), event.timeMs());
+            case FAULTS, OUTAGE -> observeFaults(requireNonNull(decodeFaults(event)), event.sinceMs(), event.timeMs());
             case PRODUCER_CLOSED -> findProducer(event).ifPresent(producer -> producer.observeClose(clockMs));
             case PRODUCER_PAUSED -> findProducer(event).ifPresent(producer -> producer.setPaused(true, clockMs));
             case PRODUCER_RESUMED -> findProducer(event).ifPresent(producer -> producer.setPaused(false, clockMs));
-            case OUTAGE -> observeFaults(OUTAGE_REPORT, event.sinceMs(), event.timeMs());
         }
+    }
+
+    /** Returns null for an event of a producer. */
+    static @Nullable FaultReport decodeFaults(LogEvent event) {
+        return switch (event.kind()) {
+            case FAULTS -> FaultReport.decodeReport(event.value());
+            case OUTAGE -> OUTAGE_REPORT;
+            case PRODUCER_CLOSED, PRODUCER_PAUSED, PRODUCER_RESUMED -> null;
+        };
     }
 
     /** Advances the clock to just before the event. */

@@ -10,13 +10,14 @@ import org.jspecify.annotations.Nullable;
  * The watermark of one input partition. It never decreases, and its value at a record depends only on the job file and
  * on the batches and log events before that record: additional {@link #advanceClock} calls change nothing.
  *
- * <p>For each batch, call {@link #advanceClock} with its append time, and after its records {@link #observeBatch}.
+ * <p>For each batch, call {@link #advanceClock} with its append time, then {@link #startBatch}, and after its records {@link #observeBatch}.
  */
 public interface PartitionWatermark {
-    /**
-     * The version that {@link #writeState} writes. A change of the rules needs a new one, like a change of the layout.
-     */
+    /** The version of a state without reset points. A change of the rules needs a new one, like a change of the layout. */
     int STATE_VERSION = 7;
+
+    /** The newest version. Only a job with the rules of cluster version 8 writes it, so release 0.6.0 never reads it. */
+    int RESETS_STATE_VERSION = 8;
 
     long getWatermark();
 
@@ -38,9 +39,28 @@ public interface PartitionWatermark {
         return Long.MAX_VALUE;
     }
 
+    /** Declares that the reader lacks batches before {@code readFromMs}, on which the watermark may depend. */
+    default void beginCheck(long readFromMs) {}
+
+    /**
+     * The end of the watermark's history after {@link #beginCheck}, while later values may differ from those of a reader that has
+     * read all batches; otherwise {@link Long#MAX_VALUE}.
+     */
+    default long getUncheckedFromMs() {
+        return Long.MAX_VALUE;
+    }
+
+    /** Precedes the records of {@code batch}, which are classified by a watermark of at least {@code minWatermark}. */
+    default void startBatch(BatchSummary batch, long minWatermark) {}
+
     default void observeBatch(BatchSummary batch) {}
 
     default void observeLogEvent(LogEvent event) {}
+
+    /** The version that {@link #writeState} writes. */
+    default int getStateVersion() {
+        return STATE_VERSION;
+    }
 
     void writeState(ByteWriter output);
 

@@ -19,6 +19,9 @@ final class ProducerCadence {
     private static final long MAX_CREDIT_MS = 3000;
     private static final long GAP_PENALTY_MS = 1000;
 
+    /** A producer that only has gaps in which its records wait is steady after about 7 s, which is well within a reset period. */
+    private static final long LINGER_CREDIT_DIVISOR = 8;
+
     private long creditMs;
 
     /** A producer is slowest while it starts, so a new one is steady after about 250 ms. */
@@ -42,8 +45,9 @@ final class ProducerCadence {
      * @param gapMs the time since the producer's previous batch in the partition
      * @param waited whether the batch needs a hold to be on time
      * @param duringFault whether the log may have caused the gap
+     * @param hasResets whether the gaps that keep a producer steady must also make it steady, since a {@link ResetCandidate} starts without credit
      */
-    void observeGap(BatchSummary batch, long gapMs, boolean waited, boolean duringFault) {
+    void observeGap(BatchSummary batch, long gapMs, boolean waited, boolean duringFault, boolean hasResets) {
         long delayMs = batch.getDelayMs();
         long idleMs = gapMs - delayMs;
         long earnedMs = batch.hasFlag(RecordBatches.ALL_PARTITIONS_FLAG) ? gapMs : 0;
@@ -55,6 +59,8 @@ final class ProducerCadence {
         } else if (gapMs <= LONG_GAP_MS && earnedMs > 0 && batch.hasFlag(RecordBatches.CONTINUOUS_PRODUCER_FLAG)) {
             // The log reports this producer's pauses. No surplus, so that the first idle gap without the flag counts.
             creditMs = Math.min(STEADY_CREDIT_MS, creditMs + earnedMs);
+        } else if (hasResets && earnedMs > 0 && isLinger(batch, gapMs, waited)) {
+            creditMs = Math.min(MAX_CREDIT_MS, creditMs + earnedMs / LINGER_CREDIT_DIVISOR);
         } else if (duringFault && isSteady()) {
             return;
         } else if (idleMs > LONG_GAP_MS) {
@@ -62,5 +68,16 @@ final class ProducerCadence {
         } else if (delayMs <= REGULAR_GAP_MS && (idleMs > REGULAR_GAP_MS || !isSteady())) {
             creditMs = Math.max(0, creditMs - GAP_PENALTY_MS);
         }
+    }
+
+    /**
+     * Whether the producer has only collected records during the gap. A long gap counts if the batch needs no hold and ends with
+     * a current record, so that waiting for the next one adds at most about {@code max_out_of_orderness} to the latency.
+     */
+    private static boolean isLinger(BatchSummary batch, long gapMs, boolean waited) {
+        boolean coversGap = gapMs - batch.getDelayMs() <= REGULAR_GAP_MS;
+        return gapMs <= LONG_GAP_MS
+                ? coversGap || batch.getDelayMs() > REGULAR_GAP_MS
+                : coversGap && !waited && batch.getAppendTimeMs() - batch.getNewestTimeMs() <= REGULAR_GAP_MS;
     }
 }

@@ -24,7 +24,7 @@ final class ProducerHold {
     private static final long NONE = Watermarks.MIN;
 
     /** The longest wait for the next batch of a backlog. */
-    private static final long BACKLOG_TIMEOUT_MS = 1000;
+    static final long BACKLOG_TIMEOUT_MS = 1000;
 
     /** A backlog that does not shrink by this much within {@code failover_timeout} is the producer's own delay. */
     private static final long MIN_CATCH_UP_MS = 1000;
@@ -242,7 +242,11 @@ final class ProducerHold {
             return;
         }
         cadence.observeGap(
-                batch, appendTimeMs - lastAppendMs, batch.getDelayMs() > maxPromptAgeMs, duringFault && !seemsIdle);
+                batch,
+                appendTimeMs - lastAppendMs,
+                batch.getDelayMs() > maxPromptAgeMs,
+                duringFault && !seemsIdle,
+                source.decoding().rules().hasVersion8Rules(appendTimeMs));
         deferredBatchCount = 0;
         lastAppendMs = appendTimeMs;
         lastBatchTimeMs = batch.usesMedian() ? batch.getTypicalTimeMs() : position.getTimeMs();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.operators.source.SourceJobs;
 import dev.gangway.operators.source.WatermarkFactory;
+import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.Fault;
 import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.LogEvent;
@@ -35,6 +36,7 @@ abstract class PartitionDriver {
     void appendEvents(long... eventTimesMs) {
         watermark.advanceClock(nowMs);
         batch.resetSummary(producerId, nowMs, baseSequence, flags | releaseFlags);
+        watermark.startBatch(batch, Watermarks.MIN);
         for (long eventTimeMs : eventTimesMs) {
             lateCount += eventTimeMs < watermark.getWatermark() ? 1 : 0;
             batch.addEventTime(eventTimeMs, watermark.getWatermark());

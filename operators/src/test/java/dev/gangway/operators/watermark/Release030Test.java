@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.operators.source.SourceJobs;
 import dev.gangway.operators.source.WatermarkFactory;
+import dev.gangway.protocol.job.Decoding;
+import dev.gangway.protocol.job.DecodingRules;
+import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.log.Fault;
 import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.LogEvent;
@@ -25,9 +28,11 @@ class Release030Test {
 
     @Test
     void watermarkAtEachBatchIsThatOfTheRelease() {
+        JobSpec.Source source = SourceJobs.createJsonJob()
+                .replaceDecoding(Decoding.CURRENT.replaceRules(DecodingRules.FORMER))
+                .source();
         for (int count = 0; count < 1000; count++) {
-            readPartition(
-                    WatermarkFactory.createForSource(SourceJobs.createJsonJob().source()));
+            readPartition(WatermarkFactory.createForSource(source));
         }
         assertThat(hash).isEqualTo(EXPECTED_HASH);
     }

@@ -7,6 +7,7 @@ import dev.gangway.operators.source.SourceJobs;
 import dev.gangway.operators.source.WatermarkFactory;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.protocol.log.RecordBatches;
@@ -153,6 +154,7 @@ record TrafficModel(
             PartitionWatermark watermark = watermarks.get(partition);
             watermark.advanceClock(clockMs);
             summary.resetSummary(producerId, clockMs, baseSequence, flags);
+            watermark.startBatch(summary, Watermarks.MIN);
             for (long eventTimeMs : eventTimesMs) {
                 boolean duplicate = random.nextInt(100) == 0;
                 summary.addEventTime(eventTimeMs - (duplicate ? random.nextInt(30_000) : 0), watermark.getWatermark());

@@ -3,6 +3,8 @@ package dev.gangway.protocol.cluster;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.wire.Since;
+import dev.gangway.protocol.wire.VersionRange;
 import dev.gangway.runtime.Address;
 import java.util.Collections;
 import java.util.HashMap;
@@ -95,10 +97,17 @@ public record Deployment(
      *     committed. So no row depends on such input. {@link Watermarks#MIN} for no check
      * @param endWatermark no barrier exceeds it
      * @param bootstrap whether the attempt only bootstraps stages that an update has added to another job
+     * @param submissionEndMs unless it is 0, each record that is appended from this time on must have an effective time of at least {@code startMs}
      */
-    public record Bounds(long readFromMs, long startMs, long checkUntilMs, long endWatermark, boolean bootstrap) {
+    public record Bounds(
+            long readFromMs,
+            long startMs,
+            long checkUntilMs,
+            long endWatermark,
+            boolean bootstrap,
+            @Since(VersionRange.VERSION_8) long submissionEndMs) {
         public static final Bounds UNBOUNDED =
-                new Bounds(Long.MIN_VALUE, Watermarks.MIN, Watermarks.MIN, Watermarks.MAX, false);
+                new Bounds(Long.MIN_VALUE, Watermarks.MIN, Watermarks.MIN, Watermarks.MAX, false, 0);
     }
 
     /**

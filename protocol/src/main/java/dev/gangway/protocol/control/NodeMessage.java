@@ -13,6 +13,7 @@ import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.log.LogPosition;
 import dev.gangway.protocol.wire.MessageCodec;
+import dev.gangway.protocol.wire.Since;
 import dev.gangway.protocol.wire.VersionRange;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.ProcessUsage;
@@ -53,7 +54,8 @@ public sealed interface NodeMessage {
                     FetchVersions.class,
                     FetchJobWatermark.class,
                     UsageReport.class,
-                    LookupReport.class));
+                    LookupReport.class,
+                    NeedEarlierStart.class));
 
     record UsageReport(ProcessUsage usage) implements NodeMessage {}
 
@@ -392,4 +394,13 @@ public sealed interface NodeMessage {
 
     /** Deletes the committed offsets of a group without members. */
     record DeleteGroup(long requestId, long groupVersion, Origin origin, String consumerGroup) implements NodeMessage {}
+
+    /**
+     * A record from after {@code Bounds.submissionEndMs} has an effective time before the job's start. The member sends no
+     * further barrier, and repeats this with each {@link EpochPrepared}.
+     *
+     * @param watermark that of the record's partition
+     */
+    @Since(VersionRange.VERSION_8)
+    record NeedEarlierStart(long attempt, long watermark) implements AttemptReport {}
 }

@@ -428,7 +428,9 @@ public record JobSpec(
         public static final long DEFAULT_RECONNECT_TIMEOUT_MS = 12_000;
         public static final long DEFAULT_FAILOVER_TIMEOUT_MS = 75_000;
 
-        private static final long PRODUCER_HISTORY_MS = 60_000;
+        /** Stored checkpoints and rows depend on the value. */
+        private static final long MIN_RESET_PERIOD_MS = 22_000;
+
         public static final long EARLIEST = Long.MIN_VALUE;
         public static final long LATEST = Long.MAX_VALUE;
 
@@ -437,9 +439,22 @@ public record JobSpec(
             decoding = Objects.requireNonNullElse(decoding, Decoding.CURRENT);
         }
 
-        /** For how long the watermark depends on a fault or a producer's earlier batches, unless a backlog holds it. */
+        /**
+         * How much input a reader needs before its effective times are exact. It has two reset points after the holds of earlier
+         * faults. A reader that cannot use either reports that, and does not rely on the value.
+         */
         public long computeWatermarkHistoryMs() {
-            return failoverTimeoutMs + PRODUCER_HISTORY_MS;
+            return computeMaxFaultHoldMs() + 2 * computeResetPeriodMs();
+        }
+
+        /** The distance between the points at which a partition's watermark forgets its earlier input. No update changes it. */
+        public long computeResetPeriodMs() {
+            return MIN_RESET_PERIOD_MS + producerTimeoutMs;
+        }
+
+        /** For how long a fault holds the watermark after its report, while producers can append. */
+        public long computeMaxFaultHoldMs() {
+            return Math.max(failoverTimeoutMs, producerTimeoutMs) + Math.max(retryTimeoutMs, reconnectTimeoutMs);
         }
 
         public UpdatedDuration buildOutOfOrderness() {

@@ -1,5 +1,6 @@
 package dev.gangway.worker.task;
 
+import dev.gangway.operators.StartCheck;
 import dev.gangway.operators.plan.JobPlan;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.StateLimitException;
@@ -190,6 +191,10 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
                     false));
         } else if (state == State.RUNNING) {
             epochRequestNs = services.loop().getNanoTime();
+            StartCheck startCheck = source.getOperator().getStartCheck();
+            if (startCheck.needsEarlierStart()) {
+                reports.accept(new NodeMessage.NeedEarlierStart(deployment.attempt(), startCheck.getRequiredStartMs()));
+            }
             reports.accept(epochs.prepareEpoch(request));
             source.advanceInputWatermark(request.inputWatermark());
         }

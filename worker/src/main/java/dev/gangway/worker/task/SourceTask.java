@@ -102,6 +102,13 @@ final class SourceTask {
         operator = new SourceOperator(deployment.spec(), router, budget.computePushedInputBytes());
         operator.getCounts().setStartMs(deployment.bounds().startMs());
         operator.getStartCheck().setUntilMs(deployment.bounds().checkUntilMs());
+        operator.getStartCheck().raiseReadFromMs(deployment.bounds().readFromMs());
+        if (deployment.bounds().submissionEndMs() != 0) {
+            operator.getStartCheck()
+                    .setSubmission(
+                            deployment.bounds().submissionEndMs(),
+                            deployment.bounds().startMs());
+        }
         barriers = new BarrierPacer(
                 deployment, operator.getHistogram(), budget.computeBarrierBytes(), budget.computeLeadBytes());
         pacer = new SourcePacer(partitions, operator.getHistogram(), budget.computeBarrierBytes());
@@ -359,7 +366,11 @@ final class SourceTask {
             context.reportInputArrived();
         }
         long previousWatermark = getSentWatermark();
-        if (started && unopenedShardCount == 0 && !closed && barriers.takeBarrier(findPushedPosition(partitions))) {
+        if (started
+                && unopenedShardCount == 0
+                && !closed
+                && !operator.getStartCheck().needsEarlierStart()
+                && barriers.takeBarrier(findPushedPosition(partitions))) {
             router.flushRecords();
             if (getSentWatermark() > previousWatermark && !fetchers.isEmpty()) {
                 stopwatch.startBarrier(previousWatermark, getSentWatermark());
@@ -439,6 +450,7 @@ final class SourceTask {
                     Unpooled.EMPTY_BUFFER,
                     (response, payload) -> handleResponse(response, () -> {
                         LogResponse.Offsets offsets = (LogResponse.Offsets) response;
+                        operator.getStartCheck().raiseReadFromMs(offsets.deletedThroughMs() + 1);
                         for (int i = 0; i < indexArray.length; i++) {
                             addPartition(startReader(indexArray[i], offsets.offsets()[i], offsets.endOffsets()[i]));
                         }

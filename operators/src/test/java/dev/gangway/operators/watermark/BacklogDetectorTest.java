@@ -1,8 +1,7 @@
-package dev.gangway.operators.source;
+package dev.gangway.operators.watermark;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.operators.watermark.BatchSummary;
 import java.util.Random;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
@@ -12,13 +11,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The batches are 10 ms apart, and the reader's watermark follows the clock. */
 class BacklogDetectorTest {
-    private static final int HISTORY_BATCH_COUNT = 1_000;
+    private static final int BATCH_COUNT = 2_000;
 
     private static boolean detectsBacklog(
             int batchSize, IntUnaryOperator producerIdsByBatch, IntPredicate isLateRecord) {
-        BacklogDetector detector = new BacklogDetector(HISTORY_BATCH_COUNT * 10L);
+        BacklogDetector detector = new BacklogDetector();
         BatchSummary batch = new BatchSummary();
-        for (int index = 0; index < 2 * HISTORY_BATCH_COUNT; index++) {
+        for (int index = 0; index < BATCH_COUNT; index++) {
             long timeMs = 1_000_000 + index * 10L;
             batch.resetSummary(producerIdsByBatch.applyAsInt(index), timeMs, index * batchSize, 0);
             for (int offset = index * batchSize; offset < (index + 1) * batchSize; offset++) {
@@ -69,8 +68,8 @@ class BacklogDetectorTest {
     }
 
     @Test
-    void ignoresLateRecordsAfterTheHistory() {
-        assertThat(detectsBacklog(1, index -> 1, offset -> offset > HISTORY_BATCH_COUNT))
-                .isFalse();
+    void findsABacklogAmongPromptProducers() {
+        assertThat(detectsBacklog(1, index -> index % 5, offset -> offset % 5 == 0))
+                .isTrue();
     }
 }

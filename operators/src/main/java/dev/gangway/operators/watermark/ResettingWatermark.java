@@ -1,0 +1,236 @@
+package dev.gangway.operators.watermark;
+
+import dev.gangway.operators.format.bytes.ByteReader;
+import dev.gangway.operators.format.bytes.ByteWriter;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.UpdatedDuration;
+import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.log.FaultReport;
+import dev.gangway.protocol.log.LogEvent;
+import dev.gangway.protocol.log.WatermarkHold;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link LiveWatermark} with a bounded memory, so that a reader that starts in the middle of a partition gives the same
+ * effective times as one that has read all of it. The rules of that class may depend on any earlier input.
+ *
+ * <p>Each multiple of {@link JobSpec.Source#computeResetPeriodMs} on the log's clock is a <b>reset point</b>:
+ *
+ * <ol>
+ *   <li>The {@link ResetCandidate} of the previous period replaces the active state, unless it may have missed a hold.
+ *   <li>A new candidate starts empty, and observes the same entries as the active state.
+ * </ol>
+ *
+ * <p>Invariant: neither the decision nor the state after a reset depends on the state before it. Only the reported value does,
+ * since it never decreases. So each state classifies the records for its own rules by its own watermark.
+ * journal/decisions/watermark-resets.md compares the alternatives.
+ */
+public final class ResettingWatermark implements PartitionWatermark {
+    private final JobSpec.Source source;
+    private final UpdatedDuration outOfOrderness;
+    private final long periodMs;
+    private final long resetsFromMs;
+
+    /** For a state whose watermark differs from the reported one. */
+    private final BatchSummary activeSummary = new BatchSummary();
+
+    private final BatchSummary candidateSummary = new BatchSummary();
+
+    private LiveWatermark active;
+
+    /** Both are null before the first reset point. */
+    private @Nullable ResetCandidate candidate;
+
+    private @Nullable FaultHistory faults;
+
+    /** Null if the reader has started at the partition's beginning, or has passed the check. */
+    private @Nullable ReadBackCheck check;
+
+    private long nextResetMs;
+    private long watermark = Watermarks.MIN;
+
+    /** What the replaced states had reached without the limit of the read clock, whose values between batches vary by reader. */
+    private long formerHeldWatermark = Watermarks.MIN;
+
+    public ResettingWatermark(JobSpec.Source source) {
+        this.source = source;
+        outOfOrderness = source.buildOutOfOrderness();
+        periodMs = source.computeResetPeriodMs();
+        resetsFromMs = Math.max(0, source.decoding().rules().findVersion8FromMs());
+        active = new LiveWatermark(source);
+        nextResetMs = findNextResetMs();
+    }
+
+    private long findNextResetMs() {
+        return Watermarks.roundDown(Math.max(resetsFromMs - 1, active.getClockMs()), periodMs) + periodMs;
+    }
+
+    @Override
+    public long getWatermark() {
+        return watermark;
+    }
+
+    @Override
+    public @Nullable WatermarkHold describeHold() {
+        return active.describeHold();
+    }
+
+    @Override
+    public long getReadClockMs() {
+        return active.getReadClockMs();
+    }
+
+    @Override
+    public void beginCheck(long readFromMs) {
+        check = new ReadBackCheck(source, readFromMs);
+    }
+
+    @Override
+    public long getUncheckedFromMs() {
+        return check == null ? Long.MAX_VALUE : check.getDeadlineMs();
+    }
+
+    @Override
+    public void advanceClock(long clockMs) {
+        advanceClocks(clockMs, clockMs);
+    }
+
+    @Override
+    public void advanceClocks(long clockMs, long readClockMs) {
+        passResetPoints(clockMs);
+        advanceStates(clockMs, readClockMs);
+        if (check != null && check.hasPassed(active.getWatermark())) {
+            check = null;
+        }
+    }
+
+    private void advanceStates(long clockMs, long readClockMs) {
+        active.advanceClocks(clockMs, readClockMs);
+        if (candidate != null) {
+            candidate.getWatermark().advanceClocks(clockMs, readClockMs);
+        }
+        updateWatermark();
+    }
+
+    private void updateWatermark() {
+        watermark = Math.max(watermark, active.getWatermark());
+        if (formerHeldWatermark > watermark) {
+            long limit = outOfOrderness.subtractFrom(active.getReadClockMs());
+            watermark = Math.max(watermark, Math.min(formerHeldWatermark, limit));
+        }
+    }
+
+    /** Without entries, each further candidate is empty and holds only expire. So the last such reset point stands for all. */
+    private void passResetPoints(long clockMs) {
+        while (nextResetMs <= clockMs) {
+            passResetPoint(nextResetMs);
+            long skipMs =
+                    check == null ? clockMs : Math.min(clockMs, Math.max(active.getClockMs(), check.findMaxSkipMs()));
+            nextResetMs = Math.max(nextResetMs + periodMs, Watermarks.roundDown(skipMs, periodMs));
+        }
+    }
+
+    private void passResetPoint(long timeMs) {
+        advanceStates(timeMs, Watermarks.MIN);
+        if (faults == null || candidate == null) {
+            faults = new FaultHistory(source, active.copyFaults());
+            active.enableReadClock();
+        } else {
+            long availableUntilMs = faults.findAvailableUntilMs(timeMs);
+            if (candidate.coversProducers(timeMs - periodMs, availableUntilMs)) {
+                if (check != null) {
+                    check.observeReset(timeMs - periodMs, availableUntilMs, active.getClockMs());
+                }
+                formerHeldWatermark = Math.max(formerHeldWatermark, active.getHeldWatermark());
+                active = candidate.getWatermark();
+            }
+        }
+        candidate = new ResetCandidate(source, active.createEmptyState());
+    }
+
+    @Override
+    public void startBatch(BatchSummary batch, long minWatermark) {
+        addMirror(batch, activeSummary, active, minWatermark);
+        if (candidate != null) {
+            addMirror(batch, candidateSummary, candidate.getWatermark(), minWatermark);
+        }
+    }
+
+    private void addMirror(BatchSummary batch, BatchSummary mirror, LiveWatermark state, long minWatermark) {
+        if (state.getWatermark() != watermark) {
+            batch.addMirror(mirror, Math.max(minWatermark, state.getWatermark()));
+        }
+    }
+
+    @Override
+    public void observeBatch(BatchSummary batch) {
+        if (check != null) {
+            check.observeBatch(batch.getAppendTimeMs());
+        }
+        active.observeBatch(batch.selectMirror(activeSummary));
+        if (candidate != null) {
+            candidate.observeBatch(batch.selectMirror(candidateSummary));
+        }
+    }
+
+    /** A reset point after {@code sinceMs} follows the event, since no reader has seen a clock in between. */
+    @Override
+    public void observeLogEvent(LogEvent event) {
+        passResetPoints(event.sinceMs());
+        active.observeLogEvent(event);
+        if (candidate != null) {
+            candidate.getWatermark().observeLogEvent(event);
+        }
+        FaultReport report = LiveWatermark.decodeFaults(event);
+        if (faults != null && report != null) {
+            long suspendedMs = faults.observeReport(report, event.sinceMs(), event.timeMs());
+            if (check != null) {
+                check.observeSuspension(suspendedMs, event.timeMs());
+            }
+        }
+        updateWatermark();
+    }
+
+    @Override
+    public int getStateVersion() {
+        return resetsFromMs >= Watermarks.MAX ? STATE_VERSION : RESETS_STATE_VERSION;
+    }
+
+    @Override
+    public void writeState(ByteWriter output) {
+        active.writeState(output);
+        if (getStateVersion() < RESETS_STATE_VERSION) {
+            return;
+        }
+        output.writeZigzag(watermark - active.getWatermark());
+        output.writeZigzag(Math.max(0, formerHeldWatermark - watermark));
+        output.writeByte((candidate == null ? 0 : 1) | (check == null ? 0 : 2));
+        if (faults != null && candidate != null) {
+            faults.writeState(output);
+            candidate.writeState(output);
+        }
+        if (check != null) {
+            check.writeState(output);
+        }
+    }
+
+    @Override
+    public void readState(ByteReader input, int stateVersion) {
+        active.readState(input, stateVersion);
+        nextResetMs = findNextResetMs();
+        watermark = active.getWatermark();
+        if (stateVersion < RESETS_STATE_VERSION) {
+            return;
+        }
+        watermark += input.readZigzag();
+        formerHeldWatermark = watermark + input.readZigzag();
+        int bits = input.readByte();
+        if ((bits & 1) != 0) {
+            faults = new FaultHistory(source, new FaultHolds(source));
+            faults.readState(input);
+            candidate = new ResetCandidate(source, new LiveWatermark(source));
+            candidate.readState(input, stateVersion);
+        }
+        check = (bits & 2) != 0 ? new ReadBackCheck(input) : null;
+    }
+}

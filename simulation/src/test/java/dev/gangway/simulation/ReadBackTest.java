@@ -1,0 +1,187 @@
+package dev.gangway.simulation;
+
+import static dev.gangway.protocol.job.JobSpec.Source.EARLIEST;
+import static dev.gangway.simulation.CountingFixture.createWindow;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.protocol.admin.AdminRequest;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.SourceBuilder;
+import dev.gangway.simulation.CountingFixture.Event;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A read-back gives each record the effective time that it has in a job that ran all along, whatever the producer did before. */
+class ReadBackTest {
+    private static final long WINDOW_SECONDS = 10;
+    private static final JobSpec.Window CARDS = createWindow("card", WINDOW_SECONDS, "cards");
+    private static final JobSpec.Window ADDED = createWindow("card", WINDOW_SECONDS, "added");
+    private static final int EVENT_INTERVAL_MS = 23;
+
+    private CountingFixture fixture = new CountingFixture();
+    private long producerTimeoutMs = 2_000;
+
+    /** The producer sends its due events at each of this many intervals, and none before {@link #pausedUntilMs}. */
+    private int lingerIntervalCount = 1;
+
+    private long pausedUntilMs;
+    private long nextEventMs;
+    private int eventCount;
+    private int intervalCount;
+
+    /** Bounds the rate at which the producer sends a backlog. */
+    private int maxBatchSize = Integer.MAX_VALUE;
+
+    private JobSpec createJob(String name, long startFromMs, JobSpec.Window... windows) {
+        JobSpec job = CountingFixture.createJob(name, null, JobSpec.Mode.LIVE, startFromMs, windows);
+        return job.replaceSource(new SourceBuilder(job.source())
+                .setProducerTimeoutMs(producerTimeoutMs)
+                .buildSource());
+    }
+
+    private void startSteadyProducer() {
+        fixture.submitJob(createJob("job", EARLIEST, CARDS));
+        nextEventMs = fixture.getTimeMs();
+        fixture.startSending(this::sendDueEvents);
+        fixture.base.runForSeconds(5);
+    }
+
+    private void sendDueEvents() {
+        if (++intervalCount % lingerIntervalCount != 0 || fixture.getTimeMs() < pausedUntilMs) {
+            return;
+        }
+        int count = (int) Math.min(maxBatchSize, (fixture.getTimeMs() - nextEventMs) / EVENT_INTERVAL_MS + 1);
+        for (int partition = 0; partition < 2 && count > 0; partition++) {
+            int card = partition;
+            fixture.appendValue(
+                    partition,
+                    IntStream.range(0, count)
+                            .mapToObj(index ->
+                                    new Event(eventCount++, card, 0, nextEventMs + (long) index * EVENT_INTERVAL_MS))
+                            .map(CountingFixture::encodeEvent)
+                            .toArray(byte[][]::new));
+        }
+        nextEventMs += (long) count * EVENT_INTERVAL_MS;
+    }
+
+    private void pauseProducer(long durationMs) {
+        pausedUntilMs = fixture.getTimeMs() + durationMs;
+        fixture.base.simulator.runFor(Duration.ofMillis(durationMs));
+    }
+
+    private void startLingeringProducer(boolean isFinalized) {
+        if (!isFinalized) {
+            fixture = new CountingFixture(RecoveryFixture.createBeforeFinalization(1, 1));
+        }
+        startSteadyProducer();
+        lingerIntervalCount = 4;
+        fixture.base.runForSeconds(85);
+    }
+
+    private void assertRowsOfReference(String topic, long fromMs) {
+        List<String> expected = fixture.readRows("cards").stream()
+                .filter(row -> CountingFixture.findFirstRowTime(List.of(row)) >= fromMs)
+                .toList();
+        assertThat(fixture.readRows(topic).stream()
+                        .filter(row -> CountingFixture.findFirstRowTime(List.of(row)) >= fromMs))
+                .isNotEmpty()
+                .containsExactlyElementsOf(expected);
+    }
+
+    private boolean saysThatRowsMayDiffer(String job) {
+        return fixture.base.getJob(job).coverage().stream()
+                .anyMatch(limit -> limit.detail().contains("may differ from those of a job that ran all along"));
+    }
+
+    private void shortenRetention(long retentionMs) {
+        fixture.base.callAdmin((service, requestId) -> service.alterTopic(
+                new AdminRequest.AlterTopic(requestId, RecoveryFixture.TOPIC, retentionMs, null, null)));
+        fixture.base.runForSeconds(7);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void addedStageAndNewJobHoldForAPauseOfALingeringProducer(boolean isFinalized) {
+        startLingeringProducer(isFinalized);
+        long startMs = fixture.getTimeMs();
+        fixture.submitJob(createJob("other", startMs, createWindow("card", WINDOW_SECONDS, "other")));
+        pausedUntilMs = fixture.getTimeMs() + 1_800;
+        fixture.base.simulator.runFor(Duration.ofMillis(500));
+        long updateMs = fixture.getTimeMs();
+        fixture.updateJob(createJob("job", EARLIEST, CARDS, ADDED));
+        fixture.base.runForSeconds(4);
+        pauseProducer(1_500);
+        fixture.base.runForSeconds(2);
+        fixture.stopSending("job");
+        fixture.stopSending("other");
+
+        assertThat(fixture.readRows("job-exceptions")).isEmpty();
+        assertRowsOfReference("added", updateMs - 500);
+        assertRowsOfReference("other", startMs);
+        assertThat(saysThatRowsMayDiffer("job") || saysThatRowsMayDiffer("other"))
+                .isFalse();
+    }
+
+    /** Only input with reset points is exact without the partition's beginning. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stageThatIsAddedAfterADeletionIsExactOrSaysSo(boolean isFinalized) {
+        startLingeringProducer(isFinalized);
+        shortenRetention(88_000);
+        pausedUntilMs = fixture.getTimeMs() + 1_800;
+        long updateMs = fixture.getTimeMs();
+        fixture.updateJob(createJob("job", EARLIEST, CARDS, ADDED));
+        fixture.base.runForSeconds(4);
+        fixture.stopSending("job");
+
+        assertThat(saysThatRowsMayDiffer("job")).isEqualTo(!isFinalized);
+        if (isFinalized) {
+            assertRowsOfReference("added", updateMs);
+        }
+    }
+
+    @Test
+    void readBackCoversAPauseWithinALongProducerTimeout() {
+        producerTimeoutMs = 110_000;
+        startSteadyProducer();
+        // The hold of the cold start, which every reader knows, ends before the pause does.
+        fixture.base.runForSeconds(10);
+        pauseProducer(105_000);
+        fixture.base.runForSeconds(2);
+        fixture.updateJob(createJob("job", EARLIEST, CARDS, ADDED));
+        long updateMs = fixture.getTimeMs();
+        fixture.base.runForSeconds(3);
+        pauseProducer(producerTimeoutMs);
+        fixture.stopSending("job");
+
+        assertThat(fixture.readRows("job-exceptions")).isEmpty();
+        assertRowsOfReference("added", updateMs - 300);
+    }
+
+    /** The job has rows before its check can end, so it cannot read more. */
+    @Test
+    void jobThatStartsInABacklogOfDeletedInputSaysThatItsRowsMayDiffer() {
+        startSteadyProducer();
+        fixture.base.getLogNode(0).pauseProcess();
+        pauseProducer(25_000);
+        fixture.base.getLogNode(0).resumeProcess();
+        lingerIntervalCount = 4;
+        maxBatchSize = 5;
+        fixture.base.runForSeconds(1);
+        shortenRetention(2_000);
+        fixture.base.callAdmin((service, requestId) -> service.cancelJob(new AdminRequest.ChangeJob(requestId, "job")));
+        fixture.base.runForSeconds(7);
+        fixture.submitJob(createJob("other", fixture.getTimeMs(), createWindow("card", "other")));
+        fixture.base.runForSeconds(5);
+        assertThat(saysThatRowsMayDiffer("other")).isFalse();
+
+        fixture.base.runForSeconds(65);
+
+        assertThat(saysThatRowsMayDiffer("other")).isTrue();
+        assertThat(fixture.base.getJob("other").committedWatermark()).isGreaterThan(fixture.getTimeMs() - 2_000);
+    }
+}
