@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -128,6 +129,7 @@ class RunCommandTest {
         where: a LIKE 'x%' OR a = 'NULL' | u;NULL; / u;x1; / u;;           | count_2s:2
         where: SUBSTRING(a FROM 2) = b | u;x05;5 / u;xAB;12 / u;x12;12     | count_2s:1
         where: a LIKE '6%'  | u;6,011; / u;6,7; / u;742;                   | count_2s:2
+        where: a > 12      | u;1.25E+01; / u;1.77244200000E+11; / u;1E+01; | count_2s:2
         where: user = '1e5' | 1e5;;                                        | count_2s:1
         aggregates: [{name: n, function: count_distinct, field: a}] | u;1001; / u;NULL; / u;1001; | n_2s:1
         """)
@@ -168,6 +170,11 @@ class RunCommandTest {
         where: a LIKE '60__' | u;742; / u;6,011;  | field a: all values are integers, so 1,001 may stand
         where: SUBSTRING(a FROM 2) = '011' | u;742; / u;6'011; | field a: all values are integers, so 1,001 may stand
         where: a = '6011' | u;742; / u;6,011;     | field a: a condition compares it with another spelling
+        where: a IN ('4111111111111111') | u;1; / u;4.11111E+15; | field a: the number is in scientific notation
+        where: a = 4111111111111111 | u;1; / u;4,11111E+15; | field a: the number is in scientific notation
+        where: a <> b   | u;1;2 / u;4.11111E+15;4.11111E+15 | field a: the number is in scientific notation
+        where: a - b > 1000 | u;1;2 / u;1;1.77244E+12 | field b: the number is in scientific notation
+        where: HOUR(a) < 6 | u;; / u;1.77244E+12; | field a: the number is in scientific notation
         where: NOT a    | u;true; / u;Y;          | field a: a condition tests it as a boolean
         emit: on_event  | 1;; / 5.5e+15;;         | field user: the number is in scientific notation
         emit: on_event  | 1;; / 5e+15;;           | field user: the number is in scientific notation
@@ -513,7 +520,17 @@ class RunCommandTest {
             Files.copy(EXAMPLE_CSV, output);
         }
         assertThat(runJob(EXAMPLE_JOB, file)).isEqualTo(runJob(EXAMPLE_JOB, EXAMPLE_CSV));
-        Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 200));
+        byte[] member = Files.readAllBytes(file);
+        for (byte[] tail :
+                List.of(Arrays.copyOf(member, 1), Arrays.copyOf(member, 7), "1,2\n".getBytes(StandardCharsets.UTF_8))) {
+            Files.write(Files.write(file, member), tail, StandardOpenOption.APPEND);
+            CommandResult result = runJob(EXAMPLE_JOB, file);
+            assertThat(result.exitCode()).isEqualTo(2);
+            assertThat(result.stderr()).contains("gzip data is damaged or truncated");
+        }
+        Files.write(file, Arrays.copyOf(member, 5));
+        assertThat(runJob(EXAMPLE_JOB, file).stderr()).contains("gzip data is damaged or truncated");
+        Files.write(file, Arrays.copyOf(member, 200));
         assertThat(runJob(EXAMPLE_JOB, file).stderr()).contains("gzip data is damaged or truncated");
         assertThat(runJob(EXAMPLE_JOB, "PK\u0003\u0004").stderr()).contains("a zip archive");
     }

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedInputStream;
 import java.io.FileInputStream;
-import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -14,13 +13,14 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessMode;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipException;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.apache.commons.io.input.ProxyInputStream;
 import org.apache.commons.io.input.ReaderInputStream;
 
 /** Opens a user's data file: UTF-8, or UTF-16 with a byte order mark, and optionally gzip. */
 public final class TextInput {
     private static final int MAGIC_BYTES = 8;
-    private static final int GZIP_BUFFER_BYTES = 64 << 10;
     private static final String UTF_8_BYTE_ORDER_MARK = "\u00ef\u00bb\u00bf";
     private static final String GZIP_MAGIC = "\u001f\u008b";
     private static final Map<String, String> FORMATS_BY_MAGIC = Map.of(
@@ -80,15 +80,24 @@ public final class TextInput {
         return input;
     }
 
-    /** The JDK looks for a further gzip member only if bytes are available, which a pipe may deny before its end. */
+    /** Its reads throw {@link ZipException}. The JDK's stream would end silently at a damaged member after the first. */
     private static InputStream openGzipStream(InputStream input) throws IOException {
-        return new GZIPInputStream(
-                new FilterInputStream(input) {
-                    @Override
-                    public int available() {
-                        return 1;
-                    }
-                },
-                GZIP_BUFFER_BYTES);
+        try {
+            return new ProxyInputStream(GzipCompressorInputStream.builder()
+                    .setInputStream(input)
+                    .setDecompressConcatenated(true)
+                    .get()) {
+                @Override
+                protected void handleIOException(IOException error) throws ZipException {
+                    throw createGzipError(error);
+                }
+            };
+        } catch (IOException error) {
+            throw createGzipError(error);
+        }
+    }
+
+    private static ZipException createGzipError(IOException cause) {
+        return (ZipException) new ZipException("the gzip data is damaged or truncated").initCause(cause);
     }
 }

@@ -1,7 +1,6 @@
 package dev.gangway.localrun;
 
 import dev.gangway.operators.format.bytes.ByteWriter;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.CharacterCodingException;
@@ -136,7 +135,7 @@ final class ChunkReader {
                 buffer.truncate(start + Math.max(0, readCount));
             } catch (CharacterCodingException error) {
                 throw describeInvalidText(nextLine);
-            } catch (ZipException | EOFException error) {
+            } catch (ZipException error) {
                 throw InputFileException.describeDamagedGzip();
             }
         }

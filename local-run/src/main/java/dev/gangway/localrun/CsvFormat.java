@@ -26,6 +26,7 @@ final class CsvFormat implements InputFormat {
             boolean isNumber,
             boolean isUntyped,
             boolean isAvroString,
+            boolean isFloatingPoint,
             ColumnUses uses) {}
 
     private final CsvHeaderFinder.Header header;
@@ -78,6 +79,7 @@ final class CsvFormat implements InputFormat {
                                 || uses.hasUse(ColumnUses.Use.AGGREGATED)),
                 schema == null,
                 type != null && type.getType() == Schema.Type.STRING,
+                type != null && (type.getType() == Schema.Type.FLOAT || type.getType() == Schema.Type.DOUBLE),
                 uses);
     }
 

@@ -21,6 +21,9 @@ final class CsvRowParser implements InputFormat.Parser {
     private static final Pattern ROUNDED_NUMBER =
             Pattern.compile("[-+]?(?:[0-9]|[0-9]{2,3}(?=.*\\+))(?:[.,]([0-9]+)[eE]\\+?|[eE]\\+)([0-9]{1,4})");
 
+    /** A spreadsheet writes all digits of a smaller number. */
+    private static final int MIN_ROUNDED_EXPONENT = 11;
+
     /** Before the decimal separator, as in engineering notation. */
     private static final int MAX_MANTISSA_DIGITS = 3;
 
@@ -110,6 +113,10 @@ final class CsvRowParser implements InputFormat.Parser {
             if (column.isNumber() || column.hasSpellings()) {
                 notations.addCell(line, index, text, start, end);
             }
+            if (start < end && isRoundedNumber(column, text, start, end)) {
+                throw InputFileException.createForLine(
+                        line, "field " + column.field() + ": the number is in scientific notation; export all digits");
+            }
             if (column.isExact() && start < end) {
                 convertExactCell(line, index, text, start, end);
             } else {
@@ -142,8 +149,11 @@ final class CsvRowParser implements InputFormat.Parser {
                 && (column.isIdentifier() || !column.uses().isComparedWith(cell));
     }
 
-    /** A time whose every digit is written is exact. A key in that form has been through a double. */
+    /** A time or an operand whose every digit is written is exact. A key in that form has been through a double. */
     private static boolean isRoundedNumber(CsvFormat.Column column, byte[] text, int start, int end) {
+        if (!column.isExact() && (column.isFloatingPoint() || !column.uses().hasUse(Use.VALUE))) {
+            return false;
+        }
         int index = start + 1;
         while (index < end && index <= start + MAX_MANTISSA_DIGITS && Character.isDigit(text[index])) {
             index++;
@@ -151,20 +161,29 @@ final class CsvRowParser implements InputFormat.Parser {
         if (index >= end || ".,eE".indexOf(text[index]) < 0) {
             return false;
         }
+        if (!column.isExact() && !hasExponentSign(text, index, end)) {
+            return false;
+        }
         Matcher number = ROUNDED_NUMBER.matcher(Utf8Text.decodeText(text, start, end));
-        return number.matches()
-                && !(column.isTime()
-                        && number.group(1) != null
-                        && number.group(1).length() >= Integer.parseInt(number.group(2)));
+        if (!number.matches()) {
+            return false;
+        }
+        int exponent = Integer.parseInt(number.group(2));
+        boolean lacksDigits = number.group(1) == null || number.group(1).length() < exponent;
+        return column.isExact() ? lacksDigits || !column.isTime() : lacksDigits && exponent >= MIN_ROUNDED_EXPONENT;
+    }
+
+    private static boolean hasExponentSign(byte[] text, int start, int end) {
+        int index = start;
+        while (index < end && text[index] != '+') {
+            index++;
+        }
+        return index < end;
     }
 
     /** A cheap test precedes each pattern, so that an ordinary cell is not decoded. */
     private void convertExactCell(long line, int index, byte[] text, int start, int end) {
         CsvFormat.Column column = columns[index];
-        if (isRoundedNumber(column, text, start, end)) {
-            throw InputFileException.createForLine(
-                    line, "field " + column.field() + ": the number is in scientific notation; export all digits");
-        }
         if (column.isTime()) {
             start = Utf8Text.skipLeadingWhitespace(text, start, end);
             end = Utf8Text.skipTrailingWhitespace(text, start, end);

@@ -8,7 +8,6 @@ import dev.gangway.protocol.job.AvroSchemas;
 import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -75,7 +74,7 @@ public final class LocalJob {
     private static InputStream openText(InputStream bytes, Path file) throws IOException {
         try {
             return TextInput.openUtf8Stream(bytes, file.toString());
-        } catch (ZipException | EOFException error) {
+        } catch (ZipException error) {
             throw InputFileException.describeDamagedGzip();
         }
     }
