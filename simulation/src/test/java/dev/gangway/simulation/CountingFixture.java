@@ -109,6 +109,12 @@ final class CountingFixture {
         return base.callAdmin((service, requestId) -> service.updateJob(new AdminRequest.UpdateJob(requestId, spec)));
     }
 
+    /** As {@code job update --discard-state}. */
+    JobStatus updateJobDiscardingState(JobSpec spec) {
+        return base.callAdmin((service, requestId) ->
+                service.updateJob(new AdminRequest.UpdateJob(requestId, spec, List.of(), true)));
+    }
+
     /** Makes the cluster one that has served a lookup. */
     void requestLookup() {
         requestLookup("unknown", 1, answer -> {}, error -> {});

@@ -301,7 +301,7 @@ class ReadRangeTest {
         fixture.loseChangelogs("cards");
         List<String> rows = fixture.readRows("cards");
 
-        fixture.updateJob(createJob(Mode.BACKFILL, createWindow("card", 1, "cards")));
+        fixture.updateJobDiscardingState(createJob(Mode.BACKFILL, createWindow("card", 1, "cards")));
         base.cluster.removeSlowKeyGroup();
         base.runForSeconds(2);
         resumeJob("job");

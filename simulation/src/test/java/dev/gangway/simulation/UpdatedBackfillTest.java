@@ -131,7 +131,7 @@ class UpdatedBackfillTest {
         base.cluster.setSlowKeyGroup(new Experiments.SlowKeyGroup(1, 0, 1));
         fixture.submitJob(createBackfill(job));
         base.runForSeconds(2);
-        fixture.updateJob(createBackfill(update));
+        fixture.updateJobDiscardingState(createBackfill(update));
         base.runForSeconds(1);
         base.cluster.removeSlowKeyGroup();
         fixture.waitForJob("job", status -> status.state() == JobState.FINISHED);

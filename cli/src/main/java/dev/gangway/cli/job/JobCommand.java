@@ -42,10 +42,10 @@ public final class JobCommand {
             return JobFileParser.parseJobFile(path);
         }
 
-        AdminRequest.UpdateJob createUpdateRequest() throws JobFileException {
+        AdminRequest.UpdateJob createUpdateRequest(boolean discardState) throws JobFileException {
             Map<String, Integer> linesByPath = new TreeMap<>();
             JobSpec spec = JobFileParser.parseJobFile(path, linesByPath);
-            return new AdminRequest.UpdateJob(createRequestId(), spec, List.copyOf(linesByPath.keySet()));
+            return new AdminRequest.UpdateJob(createRequestId(), spec, List.copyOf(linesByPath.keySet()), discardState);
         }
     }
 
@@ -126,9 +126,14 @@ public final class JobCommand {
             @Mixin JobFile file,
             @Option(names = "--dry-run", description = "Check the update and print its changes, but make none.")
                     boolean dryRun,
+            @Option(
+                            names = "--discard-state",
+                            description =
+                                    "Allow discarding window state that retained input cannot compute again. That cannot be undone.")
+                    boolean discardState,
             @Mixin Output output)
             throws IOException, JobFileException {
-        var request = file.createUpdateRequest();
+        var request = file.createUpdateRequest(discardState);
         AdminClient client = target.createClient();
         UpdatePlan plan = client.planUpdate(request);
         if (dryRun) {

@@ -22,8 +22,10 @@ import dev.gangway.coordinator.placement.SlotAllocator;
 import dev.gangway.coordinator.placement.WorkerSlots;
 import dev.gangway.coordinator.scheduling.Scheduler;
 import dev.gangway.coordinator.scheduling.WorkerPool;
+import dev.gangway.coordinator.shard.ShardHealth;
 import dev.gangway.coordinator.topic.TopicOperations;
 import dev.gangway.coordinator.update.ChainedJobs;
+import dev.gangway.coordinator.update.DiscardedState;
 import dev.gangway.coordinator.update.JobDefinitions;
 import dev.gangway.coordinator.update.JobSchemas;
 import dev.gangway.coordinator.update.JobUpdates;
@@ -167,7 +169,11 @@ final class JobOperations {
         spec = JobSchemas.moveRegistry(transaction, job, spec, update);
         validateSpec(spec);
         JobUpdates.requireFormerFields(job, spec);
+        DiscardedState discardedState = new DiscardedState(metadata, new ShardHealth(membership), job);
         applyUpdate(transaction, job, spec);
+        if (!request.discardState()) {
+            discardedState.requireNone(metadata.getJob(job.id()).definition());
+        }
         TopicOperations.applyOutputRetentions(transaction, update);
         String topicSchema = input.schema() == null ? null : input.schema().schema();
         String jobSchema = spec.source().schema();

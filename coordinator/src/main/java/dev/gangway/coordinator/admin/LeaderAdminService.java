@@ -15,12 +15,14 @@ import dev.gangway.coordinator.recovery.DataLossOperations;
 import dev.gangway.coordinator.scheduling.MovePlanner;
 import dev.gangway.coordinator.scheduling.ReadBackSupervisor;
 import dev.gangway.coordinator.scheduling.Scheduler;
+import dev.gangway.coordinator.shard.ShardHealth;
 import dev.gangway.coordinator.status.ClusterStatusReader;
 import dev.gangway.coordinator.status.CoordinatorGroup;
 import dev.gangway.coordinator.status.IncidentRecorder;
 import dev.gangway.coordinator.status.JobStatusReader;
 import dev.gangway.coordinator.topic.TopicLimit;
 import dev.gangway.coordinator.topic.TopicOperations;
+import dev.gangway.coordinator.update.DiscardedState;
 import dev.gangway.coordinator.update.SchemaDelays;
 import dev.gangway.coordinator.update.UpdateChanges;
 import dev.gangway.coordinator.upgrade.CoordinatorVersions;
@@ -171,7 +173,12 @@ public final class LeaderAdminService implements AdminService {
                     JobOperations.requireJob(store.getProposed(), request.spec().name());
             Transaction trial = requests.buildTrial(transaction -> jobOperations.updateJob(transaction, request));
             return new UpdatePlan(
-                    job.spec().name(), UpdateChanges.listChanges(store.getProposed(), trial.getMetadata(), job.id()));
+                    job.spec().name(),
+                    UpdateChanges.listChanges(
+                            store.getProposed(),
+                            trial.getMetadata(),
+                            job.id(),
+                            new DiscardedState(store.getProposed(), new ShardHealth(membership), job)));
         });
     }
 

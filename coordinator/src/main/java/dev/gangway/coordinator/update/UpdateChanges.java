@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class UpdateChanges {
     private UpdateChanges() {}
 
-    public static List<String> listChanges(Metadata before, Metadata after, long jobId) {
+    public static List<String> listChanges(Metadata before, Metadata after, long jobId, DiscardedState state) {
         JobDefinition old = before.getJob(jobId).definition();
         JobDefinition update = after.getJob(jobId).definition();
         List<String> changes = new ArrayList<>();
@@ -48,6 +48,10 @@ public final class UpdateChanges {
                 "deduplicate.retention (ms)",
                 old.spec().buildRetention().currentMs(),
                 update.spec().buildRetention().currentMs());
+        if (update.spec().buildRetention().currentMs()
+                < old.spec().buildRetention().currentMs()) {
+            changes.add(changes.remove(changes.size() - 1) + "; older ids are forgotten for good");
+        }
         if (old.spec().corrections() != null) {
             addNumberChange(
                     changes,
@@ -73,19 +77,22 @@ public final class UpdateChanges {
         }
         for (JobSpec.Window window : old.spec().windows()) {
             if (update.spec().findWindow(window.outputTopic()) == null) {
-                changes.add("remove " + describeWindow(window) + "; the topic and its rows stay");
+                changes.add("remove " + describeWindow(window) + "; the topic and its rows stay"
+                        + describeLoss(state, update, window));
             }
         }
         for (JobSpec.Window window : update.spec().windows()) {
             JobSpec.Window former = old.spec().findWindow(window.outputTopic());
             JobDefinition.Stage stage = requireNonNull(update.findStage(window.stageId()));
             if (former == null) {
-                changes.add("add " + describeWindow(window) + "; " + describeStart(old, stage));
+                changes.add("add " + describeWindow(window) + "; "
+                        + describeStart(old, stage, state.findDelayedStart(update, stage)));
             } else if (!former.equals(window)) {
                 changes.add("change " + describeDifference(former, window) + " of " + describeWindow(window) + "; "
                         + (former.stageId() == window.stageId()
                                 ? "it keeps its topic and its state"
-                                : describeStart(old, stage)));
+                                : describeStart(old, stage, state.findDelayedStart(update, stage))
+                                        + describeLoss(state, update, former)));
             }
         }
         for (Topic topic : after.getTopics()) {
@@ -148,7 +155,11 @@ public final class UpdateChanges {
                 + window.describeKey() + ")";
     }
 
-    private static String describeStart(JobDefinition old, JobDefinition.Stage stage) {
+    private static String describeLoss(DiscardedState state, JobDefinition update, JobSpec.Window former) {
+        return state.describeLoss(update, former) == null ? "" : "; its former state is discarded for good";
+    }
+
+    private static String describeStart(JobDefinition old, JobDefinition.Stage stage, @Nullable Instant delayedStart) {
         boolean continues =
                 old.removedStages().stream().anyMatch(removed -> removed.outputTopicId() == stage.outputTopicId());
         boolean replaces =
@@ -157,6 +168,9 @@ public final class UpdateChanges {
                 replaces ? "it keeps its topic" : continues ? "it continues in its old topic" : "its topic is new";
         if (stage.historyStart() == JobDefinition.Stage.NEXT_SWITCH) {
             return topic + ", and it emits only the windows that start after the update";
+        } else if (delayedStart != null) {
+            return topic + ", but input that it needs is deleted, so it emits only the windows that end after about "
+                    + delayedStart;
         }
         return topic + (continues ? ", and the rows since its removal are" : ", and its windows are")
                 + " computed from retained input";

@@ -42,25 +42,26 @@ class AdminClientTest {
     @Test
     void everyCommandReachesTheMethodOfTheSameName() throws ReflectiveOperationException {
         JobSpec spec = new JobSpec(
-                "job",
-                2,
-                1,
-                8,
-                new SourceBuilder("input", JobSpec.Format.JSON)
-                        .setEventTimeField("time")
-                        .setMaxOutOfOrdernessMs(50)
-                        .setMaxClockSkewMs(1)
-                        .setProducerTimeoutMs(2)
-                        .setFailoverTimeoutMs(3)
-                        .buildSource(),
-                null,
-                List.of(new JobSpec.Window(
-                        1, "card", List.of(10L), List.of("count"), 1, JobSpec.Emit.ON_EVENT, "output")),
-                "exceptions");
+                        "job",
+                        2,
+                        1,
+                        8,
+                        new SourceBuilder("input", JobSpec.Format.JSON)
+                                .setEventTimeField("time")
+                                .setMaxOutOfOrdernessMs(50)
+                                .setMaxClockSkewMs(1)
+                                .setProducerTimeoutMs(2)
+                                .setFailoverTimeoutMs(3)
+                                .buildSource(),
+                        null,
+                        List.of(new JobSpec.Window(
+                                1, "card", List.of(10L), List.of("count"), 1, JobSpec.Emit.ON_EVENT, "output")),
+                        "exceptions")
+                .replaceVersion8Start(null);
         List<Object> arguments = List.of(
                 "a name/with+?%#é",
                 new AdminRequest.SubmitJob("request", spec),
-                new AdminRequest.UpdateJob("request", spec),
+                new AdminRequest.UpdateJob("request", spec, List.of(), true),
                 CHANGE_JOB,
                 new AdminRequest.CreateTopic("request", "topic", 4, null, 5L, FakeCoordinator.SCHEMA),
                 new AdminRequest.AlterTopic("request", "topic", null, null, null),

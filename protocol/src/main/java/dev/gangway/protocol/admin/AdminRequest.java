@@ -1,5 +1,6 @@
 package dev.gangway.protocol.admin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.gangway.protocol.job.JobSpec;
 import java.util.List;
 import java.util.Objects;
@@ -30,17 +31,28 @@ public sealed interface AdminRequest {
 
     record SubmitJob(String requestId, JobSpec spec) implements AdminRequest {}
 
-    /** The coordinator matches the windows of {@code spec} to the existing stages by output topic. */
     /**
-     * Changes a job.
+     * Changes a job. The coordinator matches the windows of {@code spec} to the existing stages by output topic.
      *
      * @param explicitFields the paths of the fields that the job file states, such as {@code max_parallelism}.
      *     For any other field, today's default does not replace the default that the job was submitted with
+     * @param discardState whether the update may discard window state that retained input cannot compute again. It is omitted
+     *     if false, since release 0.6.0 refuses the field
      */
-    record UpdateJob(String requestId, JobSpec spec, List<String> explicitFields) implements AdminRequest {
+    record UpdateJob(
+            String requestId,
+            JobSpec spec,
+            List<String> explicitFields,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) Boolean discardState)
+            implements AdminRequest {
         public UpdateJob {
-            // A request may omit the field.
+            // A request may omit these fields.
             explicitFields = Objects.requireNonNullElse(explicitFields, List.of());
+            discardState = Objects.requireNonNullElse(discardState, false);
+        }
+
+        public UpdateJob(String requestId, JobSpec spec, List<String> explicitFields) {
+            this(requestId, spec, explicitFields, false);
         }
 
         public UpdateJob(String requestId, JobSpec spec) {

@@ -18,6 +18,7 @@ import dev.gangway.simulation.scenario.Scenario;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -217,7 +218,8 @@ public final class OperatorActions {
         session.submitCommand(
                 "update " + job.name() + " to parallelism=" + update.parallelism() + " replicas=" + update.replicas()
                         + " windowCount=" + update.windows().size() + (file.equals(job) ? "" : " of the edited file"),
-                (service, requestId) -> service.updateJob(new AdminRequest.UpdateJob(requestId, update))
+                (service, requestId) -> service.updateJob(
+                                new AdminRequest.UpdateJob(requestId, update, List.of(), true))
                         .whenComplete((status, error) -> {
                             if (error == null || hasFailedAfterUpdate(error)) {
                                 appliedFiles.get(job.name()).put(updateNumber, file);

@@ -1,0 +1,146 @@
+package dev.gangway.simulation;
+
+import static dev.gangway.protocol.job.JobSpec.Source.EARLIEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.protocol.admin.AdminRequest;
+import dev.gangway.protocol.admin.AdminService;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.simulatedruntime.SimulatedHost;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** An update is refused in its dry run too, or else its topic skips no row and the previous file undoes it. */
+class DiscardedStateTest {
+    /** What a stage of the fixture's jobs reads before its window, with some slack. */
+    private static final long READ_BACK_SECONDS = 80;
+
+    private final CountingFixture fixture = new CountingFixture();
+    private final RecoveryFixture base = fixture.base;
+    private final Random random = new Random();
+
+    static LongStream listSeeds() {
+        return LongStream.rangeClosed(1, Integer.getInteger("gangway.discardSeedCount", 8));
+    }
+
+    /** The stage {@code cards} is absent if {@code sizeSeconds} is 0. */
+    private static JobSpec createJob(long sizeSeconds) {
+        JobSpec.Window merchants = CountingFixture.createWindow("merchant", "merchants");
+        return sizeSeconds == 0
+                ? CountingFixture.createJob("job", null, JobSpec.Mode.LIVE, EARLIEST, merchants)
+                : CountingFixture.createJob(
+                        "job",
+                        null,
+                        JobSpec.Mode.LIVE,
+                        EARLIEST,
+                        merchants,
+                        CountingFixture.createWindow("card", sizeSeconds, "cards"));
+    }
+
+    private void sendEvents(long durationSeconds) {
+        for (long second = 0; second < durationSeconds; second++) {
+            fixture.sendEvent(random.nextInt(3), fixture.getTimeMs());
+            base.runForSeconds(1);
+        }
+    }
+
+    /** Returns once retention has deleted input. */
+    private void startJob(long sizeSeconds, long retentionSeconds) {
+        base.callAdmin((service, requestId) -> service.alterTopic(
+                new AdminRequest.AlterTopic(requestId, RecoveryFixture.TOPIC, retentionSeconds * 1_000, null, null)));
+        fixture.submitJob(createJob(sizeSeconds));
+        sendEvents(retentionSeconds + 10);
+    }
+
+    /** The dry run and the update arrive together, and must have the same outcome. */
+    private boolean tryUpdate(JobSpec spec) {
+        AdminService service = base.cluster.chooseAdminEndpoint().service();
+        CompletableFuture<?> plan = service.planUpdate(new AdminRequest.UpdateJob("plan", spec));
+        CompletableFuture<?> update = service.updateJob(new AdminRequest.UpdateJob("update", spec));
+        base.simulator.runUntil(() -> plan.isDone() && update.isDone(), Duration.ofSeconds(30));
+        assertThat(plan.isCompletedExceptionally()).isEqualTo(update.isCompletedExceptionally());
+        return !update.isCompletedExceptionally();
+    }
+
+    private String readRefusal(JobSpec spec) {
+        return base.readRefusal((service, requestId) -> service.updateJob(new AdminRequest.UpdateJob(requestId, spec)));
+    }
+
+    /** The retention is drawn around what the two definitions need. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void acceptedUpdateAndItsUndoSkipNoRow(long seed) {
+        random.setSeed(seed * 7_919);
+        long oldSeconds = 5L + random.nextInt(40);
+        long newSeconds = random.nextInt(3) == 0 ? 0 : oldSeconds + (random.nextBoolean() ? 20 : -4);
+        long neededSeconds = READ_BACK_SECONDS + Math.max(oldSeconds, newSeconds);
+        long retentionSeconds = neededSeconds + random.nextInt(-25, 25);
+        startJob(oldSeconds, retentionSeconds);
+
+        if (!tryUpdate(createJob(newSeconds))) {
+            assertThat(retentionSeconds).isLessThan(neededSeconds);
+        } else {
+            sendEvents(2);
+            // At the boundary the undo may fall within the check's margin, but it must still have its input.
+            fixture.updateJobDiscardingState(createJob(oldSeconds));
+        }
+        sendEvents(5);
+        fixture.stopSending("job");
+
+        List<String> rows = fixture.readRows("cards");
+        assertThat(rows).hasSameSizeAs(fixture.recountRows("card", oldSeconds, EARLIEST));
+        assertThat(rows.stream().filter(row -> row.contains("count_" + oldSeconds + "s")))
+                .isSubsetOf(fixture.recountRows("card", oldSeconds, EARLIEST));
+        assertThat(base.getJob("job").coverage()).isEmpty();
+    }
+
+    @Test
+    void consentDiscardsTheStateAndThePlanNamesTheGap() {
+        startJob(600, 5);
+        assertThat(readRefusal(createJob(601)))
+                .contains("state of the window stage cards", "new output", "--discard-state");
+        var request = new AdminRequest.UpdateJob("plan", createJob(601), List.of(), true);
+
+        assertThat(base.callAdmin((service, requestId) -> service.planUpdate(request))
+                        .changes())
+                .singleElement()
+                .asString()
+                .contains("emits only the windows that end after", "discarded for good");
+        fixture.updateJobDiscardingState(createJob(601));
+        fixture.stopSending("job");
+        assertThat(base.getJob("job").coverage()).isNotEmpty();
+    }
+
+    @Test
+    void addedStageNeedsNoConsentAndThePlanNamesItsGap() {
+        startJob(0, 5);
+
+        assertThat(fixture.planUpdate(createJob(600)))
+                .singleElement()
+                .asString()
+                .contains("emits only the windows that end after");
+    }
+
+    /** The window exceeds the topic's retention, but the topic is younger. */
+    @Test
+    void updateWaitsForTheLogInsteadOfAssumingADeletion() {
+        fixture.submitJob(createJob(200_000));
+        sendEvents(2);
+        SimulatedHost logNode = base.getLogNode(0);
+        logNode.killProcess();
+        base.runForSeconds(3);
+        assertThat(readRefusal(createJob(200_001))).contains("has not reported which input");
+
+        logNode.restartProcess();
+        assertThat(fixture.planUpdate(createJob(200_001)))
+                .singleElement()
+                .asString()
+                .contains("computed from retained input");
+    }
+}
