@@ -15,9 +15,11 @@ import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.ByteBuf;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -260,8 +262,65 @@ class ProducerFailoverTest {
 
         assertThat(isSilentAt(40_000)).isTrue();
         producer.sendBatch(MOVED_PARTITION, failureMs + 10_000);
+        producer.sendBatch(MOVED_PARTITION, failureMs + 10_000);
+        assertThat(isSilentAt(42_000))
+                .as("a batch for the other partition may wait")
+                .isTrue();
+        producer.sendBatch(MOVED_PARTITION + 1);
 
-        assertThat(isSilentAt(40_600)).isFalse();
+        assertThat(isSilentAt(42_600)).isFalse();
+    }
+
+    @Test
+    void javaProducerWithAMissingBatchHasNotLeft() {
+        Producer producer = startProducer(1, JAVA, true, MOVED_PARTITION, MOVED_PARTITION + 1);
+        cutPower();
+        assertThat(isSilentAt(20_000)).isTrue();
+        producer.sequencesByPartition.merge(MOVED_PARTITION + 1, 1, Integer::sum);
+        for (int partition : new int[] {MOVED_PARTITION, MOVED_PARTITION, MOVED_PARTITION + 1}) {
+            producer.sendBatch(partition);
+        }
+
+        assertThat(isSilentAt(49_500)).isTrue();
+    }
+
+    /** The batch precedes the refusals, and needs only metadata from before the failure. */
+    @Test
+    void batchForAShardThatMovedEarlierShowsNoRefresh() {
+        for (String leader : List.of("log1", "log0")) {
+            cluster.getCoordinator().appointLeader(1, leader);
+            cluster.runForMs(1_000);
+        }
+        Producer producer = startProducer(1, JAVA, true, LIVE_PARTITION, MOVED_PARTITION);
+        failureMs = getTimeMs();
+        cluster.getHost("log1").cutPower();
+        cluster.getCoordinator().appointLeader(2, successor);
+        cluster.getCoordinator().listAsDead("log1");
+        assertThat(isSilentAt(1_800)).isTrue();
+        assertThat(producer.sendBatch(LIVE_PARTITION)).isEqualTo(Status.OK);
+
+        assertThat(isSilentAt(54_500)).isTrue();
+    }
+
+    /**
+     * The producer sends a request to log1, learns the new leader from a periodic refresh, and uses it for another
+     * partition. The seed draws those times, its timestamps and the clock of the new leader.
+     */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+    void javaProducerIsAwaitedUntilItsRequestTimesOutWhateverTheClocksShow(long seed) {
+        Random random = new Random(seed);
+        long[] offsetsMs = {0, 15_000, -15_000, 3_600_000, -3_600_000};
+        long timestampOffsetMs = offsetsMs[random.nextInt(offsetsMs.length)];
+        cluster.getHost(successor).setClockOffset(Duration.ofMillis(offsetsMs[random.nextInt(offsetsMs.length)]));
+        Producer producer = startProducer(1, JAVA, true, MOVED_PARTITION);
+        cutPower();
+        long requestMs = random.nextLong(4_000, 40_000);
+        assertThat(isSilentAt(requestMs)).isTrue();
+        producer.sendBatch(MOVED_PARTITION + 1, getTimeMs() + timestampOffsetMs);
+
+        assertThat(isSilentAt(requestMs + JAVA.requestTimeoutMs() - 100)).isTrue();
+        assertThat(isSilentAt(requestMs + JAVA.requestTimeoutMs() + 1_000)).isFalse();
     }
 
     @Test

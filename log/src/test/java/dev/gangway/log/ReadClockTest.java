@@ -13,6 +13,7 @@ import dev.gangway.protocol.log.RecordBatches;
 import dev.gangway.testsupport.KnownIssue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -141,6 +142,42 @@ class ReadClockTest {
         long laterCreationMs = getTimeMs();
         producer.sendRequests(1, 1);
         assertThat(readStoredClockMs(2)).isGreaterThan(laterCreationMs - 15);
+    }
+
+    /** An application that replays history may set timestamps that advance faster than the clock. */
+    @ParameterizedTest
+    @ValueSource(longs = {10, 50, 60_000})
+    void timestampsThatOutrunTheClockDoNotHideAQueue(long timestampStepMs) {
+        assertQueueHoldsReadClock(timestampStepMs);
+    }
+
+    /** The requests are those of {@link #partitionWithoutRecordsDoesNotHoldTheReadClockOfASaturatedProducer}. */
+    @Test
+    void timestampsThatGainAsFastAsAQueueGrowsDoNotHideIt() throws Exception {
+        KnownIssue.expectFailure("saturated-producer", "to be between", () -> assertQueueHoldsReadClock(5));
+    }
+
+    private void assertQueueHoldsReadClock(long timestampStepMs) {
+        LimitedProducer producer = new LimitedProducer(cluster);
+        long creationMs = queueBatchBehindOtherPartition(producer, 0);
+        for (int index = 1; index <= 60; index++) {
+            producer.setTimestampOffsetMs(index * timestampStepMs);
+            producer.sendRequests(1, index == 60 ? 1 : 0);
+        }
+        awaitResponses(producer);
+
+        assertThat(readStoredClockMs(2)).isBetween(creationMs - 15, creationMs + 5);
+    }
+
+    @Test
+    void stepOfTheLeadersClockDoesNotHideAQueue() {
+        LimitedProducer producer = new LimitedProducer(cluster);
+        long creationMs = queueBatchBehindOtherPartition(producer, 60);
+        cluster.runForMs(5);
+        cluster.getHost("log0").setClockOffset(Duration.ofMinutes(-1));
+        awaitResponses(producer);
+
+        assertThat(readStoredClockMs(1)).isBetween(creationMs - 15, creationMs + 5);
     }
 
     private ByteBuf readAfterClock(long minClockMs) {

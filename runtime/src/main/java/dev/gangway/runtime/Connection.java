@@ -66,5 +66,10 @@ public interface Connection {
         default void onRefusal() {
             onClose();
         }
+
+        /** Replaces {@link #onClose} if this side has closed the connection, because incomplete frames exceed their limit. */
+        default void onEviction() {
+            onClose();
+        }
     }
 }

@@ -1,7 +1,6 @@
 package dev.gangway.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gangway.simulatedruntime.Simulator;
 import java.util.stream.LongStream;
@@ -45,10 +44,10 @@ class ClusterSimulationTest {
         assertThat(runSeed(1_001_275).faultCount()).isPositive();
     }
 
-    /** An expected failure. The log's clocks step back while an isolated log node is replaced. */
+    /** The log's clocks step back while an isolated log node is replaced. */
     @Test
-    void seed4002827HasUnexplainedLateRecords() {
-        assertThatThrownBy(() -> runSeed(4_002_827)).hasMessageContaining("late records that no exception allows");
+    void makesNoRecordLateWhileAnIsolatedLogNodeIsReplaced() {
+        assertThat(runSeed(4_002_827).faultCount()).isPositive();
     }
 
     private static ClusterSimulation.Summary runSeed(long seed) {

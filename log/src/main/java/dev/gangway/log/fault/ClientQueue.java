@@ -13,7 +13,8 @@ import java.util.concurrent.TimeUnit;
  * <p>The connection is <em>saturated</em> from reaching the limit until it has sent {@link #DRAINED_BATCH_COUNT} prompt batches
  * below it, or no old one for as long as its records may have waited. A queued record is younger than the saturation, and than
  * the last batch of its partition. A partition may simply have no record, but one that has is served like any other. So the
- * bound is at most three times the longest wait of the recent batches. Only differences of the client's timestamps count, not their offset.
+ * bound is at most three times the longest wait of the recent batches. Only differences of the client's timestamps count, not their offset,
+ * and none while they outrun the monotonic clock.
  */
 public final class ClientQueue {
     /** The Java client's default, and the maximum of every idempotent producer. */
@@ -89,10 +90,19 @@ public final class ClientQueue {
         if (!saturated || nowNs - saturationStartNs > MEMORY_NS) {
             removeOldBatches(batchTimesNs, nowNs);
         }
-        long ageMs = monitor.getCurrentTimeMs() - Math.max(0, timestampMs);
+        long ageMs = TimeUnit.NANOSECONDS.toMillis(nowNs) - Math.max(0, timestampMs);
         if (!saturated) {
             promptAgeMs = ageMs;
             minAgeMs = ageMs;
+            return;
+        }
+        if (ageMs < promptAgeMs - AGE_TOLERANCE_MS) {
+            // The timestamps outrun the monotonic clock, so they bound no wait.
+            promptAgeMs = ageMs;
+            minAgeMs = ageMs;
+            remainingBatchCount = DRAINED_BATCH_COUNT;
+            recordWait(nowNs - saturationStartNs, nowNs);
+            extendSaturation(nowNs);
             return;
         }
         minAgeMs = Math.min(minAgeMs, ageMs);

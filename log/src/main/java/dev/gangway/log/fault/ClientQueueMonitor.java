@@ -72,10 +72,6 @@ public final class ClientQueueMonitor {
         queues.remove(queue);
     }
 
-    long getCurrentTimeMs() {
-        return loop.getCurrentTimeMs();
-    }
-
     long getNanoTime() {
         return loop.getNanoTime();
     }

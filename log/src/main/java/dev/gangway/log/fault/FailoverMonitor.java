@@ -36,11 +36,12 @@ public final class FailoverMonitor {
     private final Map<String, PeerPresence> peersById;
     private final Map<Integer, Topic> topicsById = new TreeMap<>();
     private final Map<Integer, String> leadersByShardId = new HashMap<>();
-    private final Map<Integer, String> formerLeadersByShardId = new HashMap<>();
+    /** When each node that has led a shard was last replaced, by its id. */
+    private final Map<Integer, Map<String, Long>> leaderEndsByShardIdMs = new HashMap<>();
 
     private static final class Topic {
         final ProducerRoster roster;
-        final List<Integer> shardIds;
+        final TopicInfo info;
 
         @Nullable
         ProducerFailover failover;
@@ -52,7 +53,7 @@ public final class FailoverMonitor {
 
         Topic(TopicInfo info) {
             roster = new ProducerRoster(info);
-            shardIds = info.shardIds();
+            this.info = info;
         }
     }
 
@@ -77,10 +78,12 @@ public final class FailoverMonitor {
             leadersByShardId.put(shard.id(), shard.leader());
             String previous = previousLeaders.getOrDefault(shard.id(), "");
             if (!previous.isEmpty() && !previous.equals(shard.leader())) {
-                formerLeadersByShardId.put(shard.id(), previous);
+                leaderEndsByShardIdMs
+                        .computeIfAbsent(shard.id(), unused -> new HashMap<>())
+                        .put(previous, clockMs.getAsLong());
             }
         }
-        formerLeadersByShardId.keySet().retainAll(leadersByShardId.keySet());
+        leaderEndsByShardIdMs.keySet().retainAll(leadersByShardId.keySet());
     }
 
     /** {@code isRefreshRequested} tells whether the batch is refused so that its client refreshes its metadata. */
@@ -88,7 +91,6 @@ public final class FailoverMonitor {
             long connectionId,
             ProducerClient client,
             int topicId,
-            int shardId,
             int partition,
             ByteBuf batch,
             boolean isRefreshRequested) {
@@ -103,11 +105,21 @@ public final class FailoverMonitor {
                 : ProducerRoster.ANONYMOUS;
         topic.roster.recordBatch(connectionId, client, producerId, partition, nowMs);
         if (topic.failover != null) {
-            long createdMs = batch.getLong(index + RecordBatches.BASE_TIMESTAMP_OFFSET);
-            long ageMs = createdMs <= 0 ? 0 : Math.max(0, node.getLoop().getCurrentTimeMs() - createdMs);
-            topic.failover.recordBatch(
-                    connectionId, client, producerId, shardId, nowMs - ageMs, isRefreshRequested, nowMs);
+            topic.failover.recordBatch(connectionId, client, producerId, partition, isRefreshRequested, nowMs);
         }
+    }
+
+    /** Records a batch whose sequence follows that of its producer's last one in the partition. */
+    void recordNextBatch(int topicId, ProducerClient client, long producerId, int partition) {
+        Topic topic = topicsById.get(topicId);
+        if (topic != null && topic.failover != null) {
+            topic.failover.recordNextBatch(client, producerId, partition, clockMs.getAsLong());
+        }
+    }
+
+    boolean hasProduced(int topicId, long connectionId) {
+        Topic topic = topicsById.get(topicId);
+        return topic != null && topic.roster.containsConnection(connectionId);
     }
 
     public void removeConnection(long connectionId) {
@@ -208,11 +220,23 @@ public final class FailoverMonitor {
                 failover.addRoster(roster, isSilent);
                 rosterTimeMs = Math.min(rosterTimeMs, peer.rosterTimeMs);
             }
-            topic.shardIds.stream()
-                    .filter(shardId -> isSilent && info.id().equals(formerLeadersByShardId.get(shardId)))
-                    .forEach(failover::addMovedShard);
+            if (isSilent) {
+                addFormerPartitions(failover, topic.info, info.id());
+            }
         }
         topic.roster.findSpreadConnectionIds(rosterTimeMs).forEach(failover::addSpreadConnection);
         return failover;
+    }
+
+    /** Adds the partitions for which the metadata of a client may name the node as the leader. */
+    private void addFormerPartitions(ProducerFailover failover, TopicInfo topic, String nodeId) {
+        for (int partition = 0; partition < topic.partitionCount(); partition++) {
+            Long endMs = leaderEndsByShardIdMs
+                    .getOrDefault(topic.findShardId(partition), Map.of())
+                    .get(nodeId);
+            if (endMs != null && failover.getStartMs() - endMs < TopicFaults.MAX_METADATA_AGE_MS) {
+                failover.addMovedPartition(partition, endMs >= failover.getStartMs());
+            }
+        }
     }
 }

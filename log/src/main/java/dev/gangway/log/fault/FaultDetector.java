@@ -16,6 +16,7 @@ import dev.gangway.protocol.log.Fault;
 import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.runtime.Disk;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,6 +40,11 @@ public final class FaultDetector {
 
     /** For how long slow producers are expected to find out, one by one, that a former leader has ended. */
     static final long UNSEEN_REFUSAL_PERIOD_MS = 10_000;
+
+    /** The defaults of a job's {@code failover_timeout} and {@code reconnect_timeout}. */
+    static final long FAILOVER_TIMEOUT_MS = 75_000;
+
+    static final long RECONNECT_TIMEOUT_MS = 12_000;
 
     private static final long UNSEEN_REFUSAL_INTERVAL_MS = 500;
     private static final long LEADER_RECORD_INTERVAL_MS = 1_000;
@@ -74,6 +80,7 @@ public final class FaultDetector {
     private Runnable rejoinListener = () -> {};
     private long rejoinDeadlineMs = Long.MIN_VALUE;
     private long leadersRecordedMs;
+    private long recordedPauseMs;
     private long producerStartMs = Long.MIN_VALUE;
 
     private static final class InputShard {
@@ -218,10 +225,23 @@ public final class FaultDetector {
                 !blockedTopicIds.contains(topicId)
                         && failovers.filterSilenceMs(topicId, findAnyFormerSilenceMs(topic)) == NO_SILENCE));
         topicsById.forEach(this::updateMetadataRefresh);
+        recordPause();
+        for (TopicFaults topic : topicsById.values()) {
+            topic.refusalAges.removeExpiredWaits(getTimeMs());
+            topic.updateSilence(findSilenceMs(topic), getTimeMs());
+        }
         // A Java client whose connections close while a node is silent may then retry only that node.
         if (findPeerSilenceMs() == NO_SILENCE && runningMs <= rejoinDeadlineMs) {
             rejoinDeadlineMs = Long.MIN_VALUE;
             rejoinListener.run();
+        }
+    }
+
+    private void recordPause() {
+        long pauseMs = getTotalPauseMs() - recordedPauseMs;
+        if (pauseMs > 0) {
+            recordedPauseMs += pauseMs;
+            topicsById.values().forEach(topic -> topic.refusalAges.recordDelay(pauseMs, getTimeMs()));
         }
     }
 
@@ -401,12 +421,13 @@ public final class FaultDetector {
     private void recordContact(PeerPresence peer, Contact contact, boolean relayed) {
         boolean wasSilent = peer.silence.isSilent();
         boolean isSameProcess = peer.silence.isSameProcess(contact);
-        if (peer.silence.recordContact(contact, relayed) <= RECONNECT_THRESHOLD_MS) {
+        long unreachableMs = peer.silence.recordContact(contact, relayed);
+        if (unreachableMs <= RECONNECT_THRESHOLD_MS) {
             return;
         }
         topicsById.forEach((topicId, topic) -> {
             if (wasSilent || getUnavailableMs(topicId) > 0) {
-                topic.recordFault(Fault.RECONNECT, getTimeMs());
+                topic.recordReconnect(unreachableMs, getTimeMs());
             }
         });
         if (isSameProcess && !isAnyPeerAnswering()) {
@@ -470,7 +491,7 @@ public final class FaultDetector {
         }
         for (TopicFaults topic : topicsById.values()) {
             if (end.reachesClients()) {
-                topic.recordFault(Fault.RECONNECT, getTimeMs());
+                topic.recordReconnect(getTimeMs() - end.getSilenceStartMs(), getTimeMs());
             } else {
                 topic.recordUnreachability(end.getSilenceStartMs());
             }
@@ -486,6 +507,35 @@ public final class FaultDetector {
         if (clockAgeMs > networkUptime.getUptimeMs()) {
             continueSilence(topic, clockAgeMs);
         }
+    }
+
+    /** Records a batch that this node refuses, and returns for how long the log may have kept it waiting. */
+    public long recordRefusedBatch(int topicId, long connectionId, int partition) {
+        recordPause();
+        return getTopic(topicId).refusalAges.recordRefusal(connectionId, partition, getTimeMs());
+    }
+
+    /** This node has closed a connection at one of its limits. No reader may know its producer. */
+    public void recordOverload(int topicId) {
+        getTopic(topicId).overload.recordClose(getTimeMs());
+    }
+
+    /** The refusals that are due for {@link #recordOverload}. */
+    public List<NodeReport.Refusal> pollOverloadRefusals() {
+        long nowMs = getTimeMs();
+        List<NodeReport.Refusal> refusals = new ArrayList<>();
+        for (TopicFaults topic : topicsById.values()) {
+            long ageMs = topic.overload.pollAgeMs(nowMs);
+            if (ageMs >= 0) {
+                topic.extendIrregularPeriod(nowMs + ProducerMonitor.MIN_IRREGULAR_MEMORY_MS);
+                refusals.add(new NodeReport.Refusal(topic.id, false, ageMs));
+            }
+        }
+        return refusals;
+    }
+
+    public boolean hasProduced(int topicId, long connectionId) {
+        return failovers.hasProduced(topicId, connectionId);
     }
 
     /** Returns false if an earlier refusal stands for this one. */
@@ -516,6 +566,7 @@ public final class FaultDetector {
         if (nowMs - shard.availableMs > SILENCE_THRESHOLD_MS) {
             getTopic(shard.topicId).recordFault(Fault.UNAVAILABLE, nowMs);
             getTopic(shard.topicId).unavailableMs = nowMs - shard.availableMs;
+            getTopic(shard.topicId).refusalAges.recordDelay(nowMs - shard.availableMs, nowMs);
         }
         shard.availableMs = nowMs;
     }

@@ -58,6 +58,7 @@ public final class FaultReporter {
             detector.checkForReboot(topic, clockAgeMs);
             if (restarted) {
                 continueStoredSilence(clockAgeMs);
+                topic.refusalAges.recordFault(clockAgeMs, FaultDetector.RECONNECT_TIMEOUT_MS, detector.getTimeMs());
             }
             // A restarted node does not know which producers the topic had.
             wasIrregular = restarted || topic.getIrregularForMs(lastEntryMs) > 0;
@@ -79,6 +80,16 @@ public final class FaultReporter {
 
     public void recordAppend() {
         topic.written = true;
+    }
+
+    /** Ends the connection's consecutive refusals in the partition. */
+    public void recordAcceptedBatch(long connectionId, int partition) {
+        topic.refusalAges.recordAppend(connectionId, partition);
+    }
+
+    /** See {@link FailoverMonitor#recordNextBatch}. */
+    public void recordNextBatch(ProducerClient client, long producerId, int partition) {
+        detector.getFailovers().recordNextBatch(topicId, client, producerId, partition);
     }
 
     public void extendIrregularPeriod(long durationMs) {

@@ -4,6 +4,7 @@ import static dev.gangway.log.fault.ProducerRoster.ANONYMOUS;
 
 import dev.gangway.log.fault.ProducerClient.Kind;
 import dev.gangway.log.replication.NodeReport;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -18,8 +19,9 @@ import java.util.Set;
  *       connection counts only if its producer is among those that the silent nodes reported: it wrote steadily to this
  *       node before the silence, and now writes steadily to their shards. If others are not idle, all
  *       connections of the silent nodes are counted, and one also matches if it has long spread its batches over this node.
- *   <li>A Java producer has left one request timeout after it began to refresh its metadata, since by then it has closed any
- *       connection with an unanswered request.
+ *   <li>A Java producer has left one request timeout after a refusal, or after the arrival of a batch for a moved shard. It
+ *       has refreshed its metadata by then, and later closed any connection with an unanswered request. It has also left once it
+ *       has continued its sequence in every moved partition. A batch's timestamp is no evidence, since applications set it.
  *   <li>Nothing shows that another client has left, or that no client is bootstrapping from a silent node. So a new
  *       producer that follows no redirect prevents the end, like its unseen successors.
  * </ul>
@@ -31,7 +33,12 @@ final class ProducerFailover {
     private static final int MAX_EVIDENCE_COUNT = 2 * ProducerRoster.MAX_PRODUCER_COUNT;
 
     private final long startMs;
-    private final Set<Integer> movedShardIds = new HashSet<>();
+    /** Those for which a client may take a silent node for the leader. */
+    private final BitSet movedPartitions = new BitSet();
+    /** Those that moved during the silence, so that a batch for one shows a refresh of its client's metadata. */
+    private final BitSet failedOverPartitions = new BitSet();
+    /** The moved partitions in which a Java producer may still have a batch waiting, by its id. */
+    private final Map<Long, BitSet> pendingPartitionsByProducerId = new HashMap<>();
     /** The waits without evidence, by producer id. */
     private final Map<Long, Long> expectedWaitsMs = new HashMap<>();
 
@@ -57,8 +64,11 @@ final class ProducerFailover {
         return startMs;
     }
 
-    void addMovedShard(int shardId) {
-        movedShardIds.add(shardId);
+    void addMovedPartition(int partition, boolean isDuringSilence) {
+        movedPartitions.set(partition);
+        if (isDuringSilence) {
+            failedOverPartitions.set(partition);
+        }
     }
 
     void addSteadyConnection(long connectionId) {
@@ -75,27 +85,33 @@ final class ProducerFailover {
         expectedTotalCount += isSilent ? roster.totalAnonymousCount() : 0;
     }
 
-    /** {@code sentMs} is when the client created the batch, and {@code isRefused} whether it must refresh its metadata. */
+    /** {@code isRefused} is whether the client must refresh its metadata. */
     void recordBatch(
-            long connectionId,
-            ProducerClient client,
-            long producerId,
-            int shardId,
-            long sentMs,
-            boolean isRefused,
-            long nowMs) {
-        boolean isMoved = movedShardIds.contains(shardId);
-        long refreshMs = isMoved ? sentMs : isRefused ? nowMs : NEVER;
+            long connectionId, ProducerClient client, long producerId, int partition, boolean isRefused, long nowMs) {
         if (client.kind() == Kind.REDIRECTED) {
             if (producerId != ANONYMOUS) {
                 recordWait(producerId, 0);
-            } else if (isMoved) {
+            } else if (movedPartitions.get(partition)) {
                 recordMovedBatch(connectionId, nowMs);
             }
         } else if (client.kind() != Kind.JAVA || producerId == ANONYMOUS || !expectedWaitsMs.containsKey(producerId)) {
             recordWait(ANONYMOUS, NEVER);
-        } else if (refreshMs != NEVER) {
-            recordWait(producerId, refreshMs - startMs + client.requestTimeoutMs());
+        } else if (failedOverPartitions.get(partition) || isRefused) {
+            recordWait(producerId, nowMs - startMs + client.requestTimeoutMs());
+        }
+    }
+
+    /** The batch's sequence proves that no earlier one of its producer is missing in the partition. */
+    void recordNextBatch(ProducerClient client, long producerId, int partition, long nowMs) {
+        if (client.kind() != Kind.JAVA || !movedPartitions.get(partition) || !expectedWaitsMs.containsKey(producerId)) {
+            return;
+        }
+        BitSet pendingPartitions =
+                pendingPartitionsByProducerId.computeIfAbsent(producerId, unused -> (BitSet) movedPartitions.clone());
+        pendingPartitions.clear(partition);
+        if (pendingPartitions.isEmpty()) {
+            // A request that the silent node has stored leaves no gap, and can block a retry until its timeout.
+            recordWait(producerId, Math.max(nowMs - startMs, client.requestTimeoutMs()));
         }
     }
 

@@ -74,6 +74,10 @@ final class ProducerRoster {
         }
     }
 
+    boolean containsConnection(long connectionId) {
+        return producersByConnectionId.containsKey(connectionId);
+    }
+
     boolean isEmpty(long nowMs) {
         return producersByConnectionId.isEmpty() && nowMs >= replacementDeadlineMs;
     }

@@ -12,10 +12,10 @@ import org.jspecify.annotations.Nullable;
 /** What this node remembers about one input topic. It outlives the terms of the topic's shards. Times are monotonic. */
 final class TopicFaults {
     /** Bounds the rate of log events. The hold of one refusal covers those that follow it this closely. */
-    private static final long REFUSAL_INTERVAL_MS = 100;
+    static final long REFUSAL_INTERVAL_MS = 100;
 
-    /** Above the largest retry backoff of stock clients, so that a lack of space is one fault while they retry. */
-    private static final long NO_SPACE_MEMORY_MS = 1_500;
+    /** A lack of space is one fault while clients retry. */
+    private static final long NO_SPACE_MEMORY_MS = RefusalAges.RETRY_INTERVAL_MS;
 
     /** By then, producers that use all partitions know a new leader, and no refusals by the former one's host are assumed. */
     private static final long LEADER_DISCOVERY_MS = FaultDetector.UNSEEN_REFUSAL_PERIOD_MS + 1_000;
@@ -23,9 +23,11 @@ final class TopicFaults {
     private static final long LEADER_REFRESH_DURATION_MS = 2_000;
 
     /** The default of stock clients. */
-    private static final long MAX_METADATA_AGE_MS = 300_000;
+    static final long MAX_METADATA_AGE_MS = 300_000;
 
     final int id;
+    final RefusalAges refusalAges = new RefusalAges();
+    final OverloadPeriod overload = new OverloadPeriod();
 
     /** When a former process or address fell silent, by the peer that reports it. The silence continues if that peer ends. */
     final Map<String, Long> formerSilenceStartsByReporterMs = new HashMap<>();
@@ -46,6 +48,7 @@ final class TopicFaults {
 
     private final Map<Fault, Long> lastTimesMs = new EnumMap<>(Fault.class);
     private long irregularUntilMs = Long.MIN_VALUE;
+    private long longestSilenceMs;
     private long leaderRefreshEndMs = Long.MIN_VALUE;
 
     /** Null unless the metadata of the topic's producers may name a silent node. */
@@ -80,6 +83,24 @@ final class TopicFaults {
 
     void recordFault(Fault fault, long nowMs) {
         lastTimesMs.put(fault, nowMs);
+    }
+
+    /** Call in each tick. Beyond the default {@code failover_timeout}, no reader waits for a silence. */
+    void updateSilence(long silenceMs, long nowMs) {
+        if (silenceMs != FaultDetector.NO_SILENCE) {
+            longestSilenceMs = Math.max(longestSilenceMs, silenceMs);
+        } else if (longestSilenceMs > 0) {
+            if (longestSilenceMs < FaultDetector.FAILOVER_TIMEOUT_MS) {
+                refusalAges.recordDelay(longestSilenceMs, nowMs);
+            }
+            longestSilenceMs = 0;
+        }
+    }
+
+    /** Clients could not reach a node for {@code durationMs}, and may be backing off. */
+    void recordReconnect(long durationMs, long nowMs) {
+        recordFault(Fault.RECONNECT, nowMs);
+        refusalAges.recordFault(durationMs, FaultDetector.RECONNECT_TIMEOUT_MS, nowMs);
     }
 
     void recordUnreachability(long silenceStartMs) {

@@ -134,14 +134,14 @@ public final class InputWriter {
             int ordinal = state.getPartitions().findOrdinal(topicId, batch.partition());
             ProducerTable.SequenceCheck check = checkSequence(connectionId, batch, ordinal, timeMs);
             if (missingSequences.requiresRetry(connectionId, batch.partition(), batch.data(), check.verdict())) {
-                answers.add(requestRetry(batch, check.verdict(), Status.NOT_LEADER));
+                answers.add(requestRetry(connectionId, batch, check.verdict(), Status.NOT_LEADER));
                 continue;
             }
             // The producer may have sent its earlier batches to a deleted topic of the same name.
             boolean continuesFormerTopic =
                     check.verdict() == ProducerTable.Verdict.UNKNOWN_PRODUCER && followsDeletedTopic();
             switch (continuesFormerTopic ? ProducerTable.Verdict.NEXT : check.verdict()) {
-                case TABLE_FULL -> answers.add(requestRetry(batch, check.verdict(), Status.NO_SPACE));
+                case TABLE_FULL -> answers.add(requestRetry(connectionId, batch, check.verdict(), Status.NO_SPACE));
                 case OUT_OF_ORDER, UNKNOWN_PRODUCER ->
                     answers.add(new Answer(batch.callback(), createRefusal(Status.OUT_OF_ORDER_SEQUENCE)));
                 case OLD_DUPLICATE ->
@@ -157,7 +157,12 @@ public final class InputWriter {
                     if (expectsOtherOffset(batch.data(), endOffset)) {
                         answers.add(new Answer(batch.callback(), createRefusal(Status.OFFSET_OUT_OF_RANGE)));
                     } else {
+                        faults.recordAcceptedBatch(connectionId, batch.partition());
                         int index = writeBatch(entry, connectionId, batch, baseOffset, timeMs);
+                        if (check.verdict() == ProducerTable.Verdict.NEXT) {
+                            long producerId = entry.getLong(index + RecordBatches.PRODUCER_ID_OFFSET);
+                            faults.recordNextBatch(client, producerId, batch.partition());
+                        }
                         // After the first batch, which ends its producer's silence.
                         readClockMs = readClockMs < 0 ? readClock.updateTimeMs(timeMs) : readClockMs;
                         sealBatch(entry, index, readClockMs);
@@ -208,17 +213,16 @@ public final class InputWriter {
     }
 
     /** The watermark waits for the retry as after any {@code REFUSAL}, since the disks have space. */
-    private Answer requestRetry(ProducedBatch batch, ProducerTable.Verdict verdict, Status status) {
+    private Answer requestRetry(long connectionId, ProducedBatch batch, ProducerTable.Verdict verdict, Status status) {
         if (!missingSequences.followsFinalGap(batch.partition(), batch.data())) {
             if (verdict != ProducerTable.Verdict.OUT_OF_ORDER) {
                 // No reader knows the refused producer.
                 faults.extendIrregularPeriod(ProducerMonitor.MIN_IRREGULAR_MEMORY_MS);
             }
-            // With MAX_DELAY_MS, each hold would inherit the previous start, and the watermark would stop.
             long maxAgeMs = verdict == ProducerTable.Verdict.TABLE_FULL
                     ? FaultReport.MAX_REFUSED_AGE_MS
                     : FaultReport.MAX_DELAY_MS - 1;
-            services.reportRefusal(topicId, List.of(batch), Status.NOT_LEADER, maxAgeMs);
+            services.reportRefusal(connectionId, topicId, List.of(batch), Status.NOT_LEADER, maxAgeMs);
         }
         return new Answer(batch.callback(), createRefusal(status));
     }

@@ -75,8 +75,8 @@ public final class KafkaEndpoint {
     /** Call on the event loop. */
     public void start() {
         service.setShardListener(fetchHandler::onShardChanged);
-        service.setRejoinListener(server::closeConnections);
-        service.setIsolationListener(server::closeConnections);
+        service.setRejoinListener(server::closeConnectionsAfterPartition);
+        service.setIsolationListener(server::closeConnectionsForIsolation);
         server.startListener(listenAddress);
     }
 }

@@ -2,6 +2,7 @@ package dev.gangway.log.node;
 
 import dev.gangway.log.clock.LogClock;
 import dev.gangway.log.fault.FaultDetector;
+import dev.gangway.log.node.PartitionService.AbortReason;
 import dev.gangway.log.node.PartitionService.ProducedBatch;
 import dev.gangway.log.node.PartitionService.Status;
 import dev.gangway.log.replication.LocalNode;
@@ -10,8 +11,11 @@ import dev.gangway.log.replication.PeerMonitor;
 import dev.gangway.log.replication.SpaceReport;
 import dev.gangway.log.space.DiskBudget;
 import dev.gangway.protocol.cluster.ShardInfo;
+import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.runtime.Disk;
+import dev.gangway.runtime.Permissions;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
@@ -47,17 +51,53 @@ public record NodeServices(
     }
 
     /** Tells every leader of the topic at once, since their watermarks are about to pass the refused records. */
-    public void reportRefusal(int topicId, List<ProducedBatch> batches, Status status) {
-        reportRefusal(topicId, batches, status, FaultReport.MAX_DELAY_MS);
+    public void reportRefusal(long connectionId, int topicId, List<ProducedBatch> batches, Status status) {
+        reportRefusal(connectionId, topicId, batches, status, FaultReport.MAX_REFUSED_AGE_MS);
     }
 
-    public void reportRefusal(int topicId, List<ProducedBatch> batches, Status status, long maxAgeMs) {
-        long nowMs = node.getLoop().getCurrentTimeMs();
-        long createdMs =
-                batches.stream().mapToLong(ProducedBatch::getCreationTimeMs).reduce(nowMs, Math::min);
-        long ageMs = Math.min(nowMs - Math.max(0, createdMs), maxAgeMs);
-        NodeReport.Refusal refusal = new NodeReport.Refusal(topicId, status == Status.NO_SPACE, ageMs);
-        if (faults.recordRefusal(refusal)) {
+    /** A batch's timestamp can only raise the age that the monotonic clock gives, and at most to {@code maxAgeMs}. */
+    public void reportRefusal(
+            long connectionId, int topicId, List<ProducedBatch> batches, Status status, long maxAgeMs) {
+        long nowMs = clock.getTimeMs();
+        long ageMs = 0;
+        for (ProducedBatch batch : batches) {
+            ageMs = Math.max(ageMs, faults.recordRefusedBatch(topicId, connectionId, batch.partition()));
+            ageMs = Math.max(ageMs, nowMs - Math.max(0, batch.getCreationTimeMs()));
+        }
+        sendRefusal(new NodeReport.Refusal(topicId, status == Status.NO_SPACE, Math.min(ageMs, maxAgeMs)));
+    }
+
+    /** See {@link PartitionService#reportRetry}. Its timestamp may be damaged. */
+    public void reportRetry(long connectionId, int topicId, int partition) {
+        long ageMs = faults.recordRefusedBatch(topicId, connectionId, partition);
+        sendRefusal(new NodeReport.Refusal(topicId, false, Math.min(ageMs, FaultReport.MAX_DELAY_MS - 1)));
+    }
+
+    /** See {@link PartitionService#reportAbort}. */
+    public void reportAbort(long connectionId, Permissions permissions, AbortReason reason) {
+        for (TopicInfo topic : node.getTopology().topics()) {
+            if (topic.kind() != TopicKind.INPUT || !permissions.canProduce(topic.name())) {
+                continue;
+            }
+            if (reason == AbortReason.OVERLOAD) {
+                faults.recordOverload(topic.id());
+            } else if (reason == AbortReason.STALE_METADATA || faults.hasProduced(topic.id(), connectionId)) {
+                sendRefusal(new NodeReport.Refusal(topic.id(), false, 0));
+            }
+        }
+        reportOverloads();
+    }
+
+    /** Call in each tick. */
+    public void reportOverloads() {
+        faults.pollOverloadRefusals().forEach(this::sendRefusal);
+    }
+
+    /** A reader gives a refusal with the age {@code MAX_DELAY_MS} the start of all earlier holds, without a bound. */
+    private void sendRefusal(NodeReport.Refusal refusal) {
+        if (refusal.ageMs() == FaultReport.MAX_DELAY_MS) {
+            sendRefusal(new NodeReport.Refusal(refusal.topicId(), refusal.noSpace(), refusal.ageMs() + 1));
+        } else if (faults.recordRefusal(refusal)) {
             peers.pingPeers(refusal);
         }
     }

@@ -6,6 +6,7 @@ import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.log.RecordBatches;
+import dev.gangway.runtime.Permissions;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.function.Consumer;
@@ -37,6 +38,12 @@ public interface PartitionService {
 
     /** Reports a batch that was refused before {@link #appendBatches}. Its producer may retry or split it. */
     default void recordInvalidBatch(long connectionId, int shardId, int partition) {}
+
+    /** Reports that such a batch got an error that clients retry. Watermarks wait for that. */
+    void reportRetry(long connectionId, int topicId, int partition);
+
+    /** Reports that this node is about to close the connection of a client that may be a producer. Watermarks wait for its return. */
+    void reportAbort(long connectionId, Permissions permissions, AbortReason reason);
 
     /** Reports a producer that cannot send before its next response. Watermarks wait until the returned action has run. */
     Runnable addBlockedProducer();
@@ -102,6 +109,15 @@ public interface PartitionService {
     /** Sends a request with a new request id to the coordinator; replies {@code UNAVAILABLE} after a timeout. */
     void requestCoordinator(LongFunction<NodeMessage> requestFactory, Consumer<CoordinatorMessage.Reply> callback);
 
+    enum AbortReason {
+        /** The node is at a limit, so the client's next connection may fail too. Concerns every topic that it may write. */
+        OVERLOAD,
+        /** The client must get metadata, perhaps from another node. Concerns every topic that it may write. */
+        STALE_METADATA,
+        /** Concerns the topics that the connection has written. */
+        REQUEST_ERROR
+    }
+
     enum Status {
         OK,
         UNKNOWN_PARTITION,
@@ -117,7 +133,7 @@ public interface PartitionService {
     }
 
     record ProducedBatch(int partition, ByteBuf data, Consumer<ProduceResult> callback) {
-        /** The client's timestamp of the first record. */
+        /** The timestamp of the first record. An application may set it to any value. */
         public long getCreationTimeMs() {
             return data.getLong(data.readerIndex() + RecordBatches.BASE_TIMESTAMP_OFFSET);
         }

@@ -80,7 +80,7 @@ public record NodeReport(
     /**
      * A node has refused a batch, because it lacks space or else because it is not the serving leader.
      *
-     * @param ageMs for how long the batch has existed, by its producer's timestamp
+     * @param ageMs for how long the log may have kept the batch waiting
      */
     public record Refusal(int topicId, boolean noSpace, long ageMs) {}
 }

@@ -17,6 +17,7 @@ import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.runtime.Permissions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
@@ -115,14 +116,7 @@ final class LocalPartitionService implements PartitionService {
             for (ProducedBatch batch : shardBatches) {
                 services.faults()
                         .getFailovers()
-                        .recordBatch(
-                                connectionId,
-                                client,
-                                topicId,
-                                shardId,
-                                batch.partition(),
-                                batch.data(),
-                                requestsRefresh);
+                        .recordBatch(connectionId, client, topicId, batch.partition(), batch.data(), requestsRefresh);
             }
             produceToShard(connectionId, client, topicId, shardId, shardBatches, requestsRefresh);
         });
@@ -137,6 +131,16 @@ final class LocalPartitionService implements PartitionService {
         }
     }
 
+    @Override
+    public void reportRetry(long connectionId, int topicId, int partition) {
+        services.reportRetry(connectionId, topicId, partition);
+    }
+
+    @Override
+    public void reportAbort(long connectionId, Permissions permissions, AbortReason reason) {
+        services.reportAbort(connectionId, permissions, reason);
+    }
+
     private void produceToShard(
             long connectionId,
             ProducerClient client,
@@ -147,7 +151,7 @@ final class LocalPartitionService implements PartitionService {
         Shard shard = shards.findShard(shardId);
         if (shard != null && shard.isBecomingLeader()) {
             // The producer's other batches wait behind these, as they would after a refusal.
-            services.reportRefusal(topicId, batches, Status.NOT_LEADER);
+            services.reportRefusal(connectionId, topicId, batches, Status.NOT_LEADER);
             shard.submitRequest(new QueuedProduce(
                     node,
                     shard,
@@ -173,9 +177,9 @@ final class LocalPartitionService implements PartitionService {
                 || !leader.hasCapacity()
                 || !shard.admitTimestamp(leader, batches.get(0).data())
                 || requestsRefresh) {
-            refuseBatches(topicId, batches, Status.NOT_LEADER);
+            refuseBatches(connectionId, topicId, batches, Status.NOT_LEADER);
         } else if (!shard.hasSpace()) {
-            refuseBatches(topicId, batches, Status.NO_SPACE);
+            refuseBatches(connectionId, topicId, batches, Status.NO_SPACE);
         } else {
             writer.appendBatches(connectionId, client, batches);
             return;
@@ -191,8 +195,8 @@ final class LocalPartitionService implements PartitionService {
         return ProducerTable.hasSequence(data, data.readerIndex());
     }
 
-    private void refuseBatches(int topicId, List<ProducedBatch> batches, Status status) {
-        services.reportRefusal(topicId, batches, status);
+    private void refuseBatches(long connectionId, int topicId, List<ProducedBatch> batches, Status status) {
+        services.reportRefusal(connectionId, topicId, batches, status);
         batches.forEach(batch -> batch.callback().accept(InputWriter.createRefusal(status)));
     }
 

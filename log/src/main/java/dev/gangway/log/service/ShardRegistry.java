@@ -183,6 +183,7 @@ final class ShardRegistry implements PeerHandler.Node {
         }
         node.setCopiesSuspended(services.budget().getReport().availableBytes() <= 0);
         services.faults().handleTick(tickSchedule.findAvailableShardIds());
+        services.reportOverloads();
         tickSchedule.tickShards();
     }
 

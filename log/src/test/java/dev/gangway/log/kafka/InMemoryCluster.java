@@ -17,6 +17,7 @@ import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.log.RecordBatches;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.EventLoop;
+import dev.gangway.runtime.Permissions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -50,6 +51,7 @@ final class InMemoryCluster {
     volatile long backlogEndOffset;
 
     volatile long appendBytesPerSecond;
+    private final List<PartitionService.AbortReason> abortReasons = new ArrayList<>();
     private final AtomicInteger clientCloseCount = new AtomicInteger();
     private final List<Boolean> producerCloses = new ArrayList<>();
     private LogTopology topology;
@@ -88,6 +90,10 @@ final class InMemoryCluster {
 
     int getClientCloseCount() {
         return clientCloseCount.get();
+    }
+
+    synchronized List<PartitionService.AbortReason> getAbortReasons() {
+        return List.copyOf(abortReasons);
     }
 
     /** The argument {@code orderly} of each {@code closeProducerConnection}. */
@@ -246,6 +252,16 @@ final class InMemoryCluster {
         @Override
         public ClientQueue createClientQueue() {
             return new ClientQueueMonitor(loop).createQueue();
+        }
+
+        @Override
+        public void reportRetry(long connectionId, int topicId, int partition) {}
+
+        @Override
+        public void reportAbort(long connectionId, Permissions permissions, AbortReason reason) {
+            synchronized (InMemoryCluster.this) {
+                abortReasons.add(reason);
+            }
         }
 
         @Override

@@ -3,6 +3,7 @@ package dev.gangway.log.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.log.kafka.topology.ClusterView;
+import dev.gangway.log.node.PartitionService;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Environment;
@@ -69,6 +70,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ordering, waiting, limits and garbage, in the simulation. An exception that escapes the endpoint fails the test. */
 class WireProtocolTest {
@@ -254,6 +256,7 @@ class WireProtocolTest {
         simulator.runUntil(producer::isClosed, Duration.ofSeconds(1));
         assertThat(producer.getResponseCount()).isZero();
         assertThat(cluster.getStoredCodecIds()).isEmpty();
+        assertThat(cluster.getAbortReasons()).containsExactly(PartitionService.AbortReason.STALE_METADATA);
     }
 
     @Test
@@ -363,6 +366,27 @@ class WireProtocolTest {
                         .partitions())
                 .filteredOn(partition -> partition.records().sizeInBytes() > 0)
                 .isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsTheCloseOfAStalledConsumerOnlyIfItHasProduced(boolean hasProduced) {
+        RawClient producer = connectClient();
+        sendAndReceive(producer, createProduce(-1, 0, 10), 8, ProduceResponseData.class);
+        for (int index = 0; index < 40; index++) {
+            cluster.addTopic("large-" + index, TopicKind.INPUT, 4096, 1000);
+        }
+        for (int count = 0; count < 41; count++) {
+            RawClient client = count == 0 && hasProduced ? producer : connectClient();
+            sendAndReceive(client, createFetch(), 11, FetchResponseData.class);
+            client.connection.setReadEnabled(false);
+            client.sendRequest(new MetadataRequestData().setTopics(null), 8);
+        }
+        simulator.runFor(Duration.ofSeconds(3));
+
+        assertThat(cluster.getClientCloseCount()).isGreaterThan(1);
+        assertThat(cluster.getAbortReasons())
+                .isEqualTo(hasProduced ? List.of(PartitionService.AbortReason.OVERLOAD) : List.of());
     }
 
     @Test

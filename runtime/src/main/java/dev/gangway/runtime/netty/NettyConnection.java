@@ -200,6 +200,10 @@ final class NettyConnection implements Connection {
         closeAndNotify(Listener::onClose);
     }
 
+    void onChannelEvicted() {
+        closeAndNotify(Listener::onEviction);
+    }
+
     void onConnectionRefused() {
         closeAndNotify(Listener::onRefusal);
     }

@@ -172,6 +172,7 @@ final class NettyNetwork implements Network {
             Channel channel, @Nullable SslHandler sslHandler, FrameLimits limits, NettyConnection connection) {
         FrameDecoder decoder = new FrameDecoder(allocator, limits.maxFrameBytes(), limits.openAccount(() -> {
             LOG.warn("Closing the connection with {}: incomplete frames exceed their limit", channel.remoteAddress());
+            loop.executeTask(connection::onChannelEvicted);
             channel.eventLoop().execute(channel::close);
         }));
         transport.configureSocket(channel.config());

@@ -322,6 +322,7 @@ class NettyRuntimeTest {
                 socket.getOutputStream().write(new byte[Network.MAX_CLIENT_FRAME_BYTES - 1]);
             }
             server.closed.get();
+            assertThat(server.evicted).isDone();
             sockets.get(sockets.size() - 1).getOutputStream().write(0);
             assertThat(server.frames.take()).hasSize(Network.MAX_CLIENT_FRAME_BYTES);
         } finally {
@@ -426,6 +427,13 @@ class NettyRuntimeTest {
     private static class RecordingListener implements Connection.Listener {
         final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
         final CompletableFuture<Void> closed = new CompletableFuture<>();
+        final CompletableFuture<Void> evicted = new CompletableFuture<>();
+
+        @Override
+        public void onEviction() {
+            evicted.complete(null);
+            onClose();
+        }
 
         @Override
         public void onFrame(ByteBuf frame) {

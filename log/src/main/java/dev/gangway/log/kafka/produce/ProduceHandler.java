@@ -11,6 +11,7 @@ import dev.gangway.log.kafka.wire.ErrorCodes;
 import dev.gangway.log.kafka.wire.KafkaRequest;
 import dev.gangway.log.kafka.wire.LegacyProduce;
 import dev.gangway.log.node.PartitionService;
+import dev.gangway.log.node.PartitionService.AbortReason;
 import dev.gangway.log.node.PartitionService.ProduceResult;
 import dev.gangway.log.node.PartitionService.ProducedBatch;
 import dev.gangway.log.node.PartitionService.Status;
@@ -26,6 +27,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -76,7 +78,7 @@ public final class ProduceHandler {
 
     public void handleProduce(KafkaRequest<ProduceRequestData> request) {
         if (lacksTopicId(request)) {
-            request.closeConnection();
+            request.closeConnection(AbortReason.STALE_METADATA);
             return;
         }
         ProduceResponseData response = new ProduceResponseData();
@@ -115,6 +117,9 @@ public final class ProduceHandler {
                     countdown.addPart();
                 } catch (ApiException e) {
                     result.setErrorCode(Errors.forException(e).code()).setErrorMessage(e.getMessage());
+                    if (e instanceof RetriableException && info != null && info.hasPartition(partition.index())) {
+                        service.reportRetry(request.getConnectionId(), info.id(), partition.index());
+                    }
                 }
             }
             if (info != null) {
@@ -250,7 +255,7 @@ public final class ProduceHandler {
                     .forEach(partition -> partition.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code()));
         }
         if (!request.expectsResponse() && hasError(response)) {
-            request.closeConnection();
+            request.closeConnection(AbortReason.REQUEST_ERROR);
         }
         request.sendResponse(response);
     }

@@ -3,6 +3,7 @@ package dev.gangway.log.kafka.wire;
 import dev.gangway.log.fault.ClientQueue;
 import dev.gangway.log.kafka.topology.ClientView;
 import dev.gangway.log.memory.ResponseBudget;
+import dev.gangway.log.node.PartitionService.AbortReason;
 import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.ConnectionBudget;
 import dev.gangway.runtime.Environment;
@@ -12,6 +13,7 @@ import dev.gangway.runtime.Permissions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -51,6 +53,7 @@ final class KafkaConnection implements Connection.Listener {
     private final ResponseBudget.Account responseAccount;
     private final Supplier<Runnable> blockListener;
     private final ClientQueue clientQueue;
+    private final Consumer<AbortReason> abortListener;
     private final CloseListener closeListener;
     private final ArrayDeque<ByteBuf> waitingFrames = new ArrayDeque<>();
     private final ArrayDeque<KafkaRequest<?>> runningRequests = new ArrayDeque<>();
@@ -65,6 +68,7 @@ final class KafkaConnection implements Connection.Listener {
     private boolean processing;
     private boolean pollScheduled;
     private boolean produced;
+    private boolean fetched;
     private boolean closed;
     private boolean closedOrderly;
     private boolean closeReported;
@@ -79,25 +83,32 @@ final class KafkaConnection implements Connection.Listener {
             Supplier<Runnable> blockListener,
             ClientQueue clientQueue,
             ChangeSender changeSender,
+            Consumer<AbortReason> abortListener,
             CloseListener closeListener) {
         this.id = id;
         this.connection = connection;
         this.environment = environment;
         this.apis = apis;
-        responseAccount = responses.openAccount(this::getUnsentBytes, this::abortConnection);
+        responseAccount = responses.openAccount(this::getUnsentBytes, () -> abortConnection(AbortReason.OVERLOAD));
         this.blockListener = blockListener;
         this.clientQueue = clientQueue;
+        this.abortListener = abortListener;
         this.closeListener = closeListener;
         this.changeSender = changeSender;
         requestAccount = requests.openAccount(() -> {
             LOG.warn("Closing the connection of a Kafka client: the requests of all clients exceed their limit");
-            environment.loop().executeTask(this::abortConnection);
+            environment.loop().executeTask(() -> abortConnection(AbortReason.OVERLOAD));
         });
     }
 
     @Override
     public void onFrame(ByteBuf frame) {
-        RequestReader.checkSize(frame);
+        try {
+            RequestReader.checkSize(frame);
+        } catch (MalformedFrameException e) {
+            reportAbort(AbortReason.REQUEST_ERROR);
+            throw e;
+        }
         releaseProducer();
         waitingFrames.add(frame.retain());
         waitingBytes += frame.readableBytes();
@@ -118,8 +129,27 @@ final class KafkaConnection implements Connection.Listener {
         processRequests();
     }
 
-    /** Closes the connection and drops the waiting requests. */
-    void abortConnection() {
+    @Override
+    public void onEviction() {
+        reportAbort(AbortReason.OVERLOAD);
+        onClose();
+    }
+
+    /** Any client but a mere consumer may have records queued. */
+    private void reportAbort(AbortReason reason) {
+        if (!closed
+                && (produced || !fetched || waitingFrames.stream().anyMatch(frame -> isApi(frame, ApiKeys.PRODUCE)))) {
+            abortListener.accept(reason);
+        }
+    }
+
+    /** Closes the connection and drops the waiting requests. Watermarks wait for the client's return. */
+    void abortConnection(AbortReason reason) {
+        reportAbort(reason);
+        abortWithoutHold();
+    }
+
+    void abortWithoutHold() {
         connection.close();
         closed = true;
         while (!waitingFrames.isEmpty()) {
@@ -228,7 +258,7 @@ final class KafkaConnection implements Connection.Listener {
             }
             changeSender.recordResponse(request.getBody(), !waitingFrames.isEmpty());
             if (changeSender.mustClose()) {
-                abortConnection();
+                abortConnection(AbortReason.REQUEST_ERROR);
             }
         }
     }
@@ -266,7 +296,7 @@ final class KafkaConnection implements Connection.Listener {
             }
         } catch (MalformedFrameException e) {
             LOG.warn("Closing the connection of a Kafka client: {}", e.getMessage());
-            abortConnection();
+            abortConnection(AbortReason.REQUEST_ERROR);
         } finally {
             frame.release();
         }
@@ -291,6 +321,7 @@ final class KafkaConnection implements Connection.Listener {
                 : reader.readMessage(key.messageType.newRequest(), version);
         KafkaRequest<?> request = new KafkaRequest<>(this, header, body, reader);
         produced |= key == ApiKeys.PRODUCE;
+        fetched |= key == ApiKeys.FETCH;
         runningRequests.add(request);
         runningBytes += request.getSizeInBytes();
         if (key == ApiKeys.PRODUCE) {

@@ -3,6 +3,7 @@ package dev.gangway.log.kafka.wire;
 import dev.gangway.log.fault.ClientQueue;
 import dev.gangway.log.kafka.topology.ClientView;
 import dev.gangway.log.memory.ResponseBudget;
+import dev.gangway.log.node.PartitionService.AbortReason;
 import dev.gangway.runtime.Permissions;
 import dev.gangway.runtime.Role;
 import io.netty.buffer.ByteBuf;
@@ -113,15 +114,15 @@ public final class KafkaRequest<T extends ApiMessage> {
                         getApiKey(),
                         getVersion(),
                         e.toString());
-                connection.abortConnection();
+                connection.abortConnection(AbortReason.REQUEST_ERROR);
             }
         }
         connection.processRequests();
     }
 
     /** Also drops the client's later requests. It is the only way to report an error to a client that expects no response. */
-    public void closeConnection() {
-        connection.abortConnection();
+    public void closeConnection(AbortReason reason) {
+        connection.abortConnection(reason);
     }
 
     ApiKeys getApiKey() {

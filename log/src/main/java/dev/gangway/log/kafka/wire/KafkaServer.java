@@ -2,6 +2,7 @@ package dev.gangway.log.kafka.wire;
 
 import dev.gangway.log.memory.ResponseBudget;
 import dev.gangway.log.node.PartitionService;
+import dev.gangway.log.node.PartitionService.AbortReason;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.ConnectionBudget;
@@ -39,9 +40,13 @@ public final class KafkaServer {
         environment.network().listenForClients(address, this::acceptConnection);
     }
 
-    /** After a network partition, clients reconnect sooner than TCP retransmits on their old connections. */
-    public void closeConnections() {
-        List.copyOf(connectionsById.values()).forEach(KafkaConnection::abortConnection);
+    /** After a network partition, clients reconnect sooner than TCP retransmits on their old connections. The {@code RECONNECT} fault covers that. */
+    public void closeConnectionsAfterPartition() {
+        List.copyOf(connectionsById.values()).forEach(KafkaConnection::abortWithoutHold);
+    }
+
+    public void closeConnectionsForIsolation() {
+        List.copyOf(connectionsById.values()).forEach(client -> client.abortConnection(AbortReason.STALE_METADATA));
     }
 
     private Connection.Listener acceptConnection(Connection connection) {
@@ -57,6 +62,8 @@ public final class KafkaServer {
                 service::addBlockedProducer,
                 service.createClientQueue(),
                 new ChangeSender(connectionId, connection, service, environment.loop()),
+                reason -> service.reportAbort(
+                        connectionId, connection.getPeerIdentity().permissions(), reason),
                 (produced, orderly) -> {
                     connectionsById.remove(connectionId);
                     service.recordClientClose();
@@ -68,13 +75,13 @@ public final class KafkaServer {
         if (service.getTopology() == null || service.isIsolated()) {
             // This node could only answer that no topic exists, or name former leaders. The client tries another node
             // instead.
-            client.abortConnection();
+            client.abortConnection(AbortReason.STALE_METADATA);
         } else if (connectionsById.size() > MAX_CONNECTIONS) {
             LOG.warn("Refusing a Kafka client: the limit of {} connections is reached", MAX_CONNECTIONS);
-            client.abortConnection();
+            client.abortConnection(AbortReason.OVERLOAD);
         } else if (client.getPermissions().roles().isEmpty()) {
             LOG.warn("Refusing a Kafka client whose certificate grants no role");
-            client.abortConnection();
+            client.abortWithoutHold();
         }
         return client;
     }
