@@ -4,6 +4,7 @@ import static dev.gangway.simulation.RecoveryFixture.TOPIC;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
@@ -81,6 +82,7 @@ class RandomRangesTest {
 
         private final long startMs;
         private final boolean isFinalized;
+        private final int replicaCount;
         private final long maxLatenessMs;
         private final boolean deduplicatesInReader;
         private final boolean requestsLookups;
@@ -93,14 +95,16 @@ class RandomRangesTest {
         /** The last time at which a job has begun to read its input. */
         private long lastStartMs;
 
+        private boolean hasRestartedWorker;
         private boolean isPaused;
         private boolean losesInput;
 
         RangeScenario(long seed) {
             random = new SplittableRandom(seed);
             isFinalized = seed % 5 != 0;
-            base = isFinalized ? new RecoveryFixture(1, seed, 8) : RecoveryFixture.createBeforeFinalization(1, seed);
+            base = isFinalized ? new RecoveryFixture(1, seed, 16) : RecoveryFixture.createBeforeFinalization(1, seed);
             fixture = new CountingFixture(base);
+            replicaCount = isFinalized && seed % 6 == 0 ? 2 : 1;
             startMs = fixture.getTimeMs();
             maxLatenessMs = random.nextInt(4) == 0 ? 100_000 : 12_000;
             deduplicatesInReader = random.nextBoolean();
@@ -139,6 +143,7 @@ class RandomRangesTest {
                             .setTopic(job.equals(WRITER) ? TOPIC : WRITER + "-unique")
                             .buildSource())
                     .replaceCorrections(new Corrections(job + "-corrections", false, maxLatenessMs))
+                    .replaceReplicas(replicaCount)
                     .replaceNames(findCurrentName(job), this::findCurrentName);
         }
 
@@ -241,17 +246,29 @@ class RandomRangesTest {
         private void changeJobs() {
             for (int remainingCount = random.nextInt(4); remainingCount > 0; remainingCount--) {
                 String job = JOBS.get(random.nextInt(2));
-                switch (random.nextInt(5)) {
+                switch (random.nextInt(6)) {
                     case 0 -> {
                         recordAction("suspend " + job);
                         base.callAdmin((service, id) ->
                                 service.suspendJob(new AdminRequest.ChangeJob(id, findCurrentName(job))));
                     }
                     case 1 -> resumeJob(job);
+                    case 2 -> restartNode();
                     default -> updateJob(job);
                 }
                 runForMs(random.nextInt(random.nextBoolean() ? 200 : 8_000));
             }
+        }
+
+        /** A worker that restarts often is excluded, so only the second one does, and once. */
+        private void restartNode() {
+            SimulatedHost host = hasRestartedWorker || random.nextBoolean()
+                    ? base.cluster.getCoordinators().get(random.nextInt(3))
+                    : base.cluster.getWorkers().get(1);
+            hasRestartedWorker |= base.cluster.getWorkers().contains(host);
+            recordAction("restart " + host.getName());
+            host.restartProcess();
+            runForMs(2_000);
         }
 
         private void resumeJob(String job) {
