@@ -149,11 +149,15 @@ public final class Successors {
      */
     public List<Succession> replaceJobs(long timeMs) {
         Map<Long, Long> startsByJobId = new HashMap<>();
+        // A reader that lags has not counted the rows from this time on.
+        Map<Long, Long> unreadTimesByJobId = new HashMap<>();
         replacementsByJobId.descendingMap().forEach((jobId, replacement) -> {
             Job job = metadata.getJob(jobId);
             long startMs = replacement.startMs();
             long originalStartMs = findFirstStartMs(metadata.findOriginalJob(job));
+            long unreadFromMs = replacement.maxStartMs();
             for (Job reader : listReaders(metadata, job)) {
+                unreadFromMs = Math.min(unreadFromMs, Math.max(originalStartMs, unreadTimesByJobId.getOrDefault(reader.id(), Watermarks.MAX) - 1));
                 long readFromMs = new SuccessorStart(metadata, reader)
                         .planDefinition(startsByJobId.getOrDefault(reader.id(), Watermarks.MIN))
                         .findReadFromMs();
@@ -169,6 +173,7 @@ public final class Successors {
                 startMs = Math.min(startMs, originalStartMs);
             }
             startsByJobId.put(jobId, Watermarks.toReported(startMs));
+            unreadTimesByJobId.put(jobId, unreadFromMs);
         });
         List<Succession> successions = new ArrayList<>();
         replacementsByJobId.forEach((jobId, replacement) -> {
@@ -177,26 +182,35 @@ public final class Successors {
                 JobTransitions.stopJob(transaction, job, JobState.CANCELED, replacement.cause());
                 transaction.addChange(new Change.FenceJob(jobId, null));
             } else if (job != null) {
-                long startMs = new SuccessorStart(metadata, job)
-                        .findExactStartMs(
-                                startsByJobId.getOrDefault(jobId, Watermarks.MIN),
-                                Watermarks.toReported(replacement.maxStartMs()),
-                                estimateMissingThroughMs(job));
+                long startMs = chooseStartMs(
+                        job,
+                        startsByJobId.getOrDefault(jobId, Watermarks.MIN),
+                        unreadTimesByJobId.getOrDefault(jobId, Watermarks.MIN),
+                        replacement.maxStartMs());
                 successions.add(replaceJob(job, startMs, replacement.cause(), timeMs));
             }
         });
         return successions;
     }
 
-    /** The time through which the input of the successor of {@code job} will lack records. Its writer has been replaced. */
-    private long estimateMissingThroughMs(Job job) {
+    /**
+     * The first start from {@code startMs} on at which the successor is exact. Even an inexact one starts at {@code unreadFromMs} if it
+     * has the records, since its readers would never get them. The job's writer has been replaced.
+     */
+    private long chooseStartMs(Job job, long startMs, long unreadFromMs, long maxStartMs) {
         String name = job.spec().source().topic();
-        TopicInfo input = requireNonNull(metadata.findTopic(newTopicNames.getOrDefault(name, name)))
-                .info();
+        TopicInfo input = requireNonNull(metadata.findTopic(newTopicNames.getOrDefault(name, name))).info();
         long deletedThroughMs = estimateDeletedThroughMs(input);
-        return Math.max(
+        Job writer = metadata.findWriter(input.id());
+        Succession succession = writer == null ? null : writer.lineage().predecessor();
+        boolean hasUnreadRecords =
+                unreadFromMs > Math.max(deletedThroughMs, succession == null ? Watermarks.MIN : succession.overlapFromMs());
+        long missingThroughMs = Math.max(
                 deletedThroughMs == Watermarks.MIN ? Watermarks.MIN : deletedThroughMs + DELETION_MARGIN_MS,
                 InputRange.findWriterGapMs(metadata, input.id(), this::getDeletedThroughMs));
+        return new SuccessorStart(metadata, job)
+                .findExactStartMs(
+                        startMs, Watermarks.toReported(hasUnreadRecords ? unreadFromMs : maxStartMs), missingThroughMs);
     }
 
     private long estimateDeletedThroughMs(TopicInfo input) {
