@@ -307,6 +307,9 @@ class RandomRangesTest {
             runForMs(random.nextInt(2_000, random.nextBoolean() ? 4_000 : 20_000));
             pauseInput();
             losesInput = false;
+            // The loss of a shard's last 100 ms can go unnoticed. Meanwhile the workers report what they have seen.
+            base.getLogNode(0).pauseProcess();
+            runForMs(1_000);
             restore.run();
             runForMs(5_000);
             if (base.getStatus().shards().stream()

@@ -1,5 +1,7 @@
 package dev.gangway.coordinator.metadata;
 
+import java.util.stream.Stream;
+import java.util.stream.LongStream;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.UpdateHistory;
 import dev.gangway.protocol.job.Watermarks;
@@ -40,12 +42,16 @@ public final class LatestStart {
         return Math.max(MIN_START_MS, Math.min(startMs, watermark));
     }
 
-    /** The start of {@code job}, which is no successor. Once it has computed lost state again, that of {@code latest} is an upper bound. */
+    /** The start of {@code job}, which is no successor. If it has computed lost state again before version 8, that of {@code latest} is an upper bound. */
     public static long findSubmittedStartMs(Job job) {
-        long startMs = findUnheldStartMs(job.spec().source(), job.submittedAtMs());
-        return job.definition().startMs() == Watermarks.MIN
-                ? startMs
-                : Math.min(startMs, job.definition().startMs());
+        JobDefinition definition = job.definition();
+        return LongStream.concat(
+                        LongStream.of(definition.startMs()),
+                        definition.stages().stream()
+                                .flatMap(stage -> Stream.ofNullable(stage.formerRows()))
+                                .mapToLong(JobDefinition.FormerRows::startMs))
+                .filter(startMs -> startMs != Watermarks.MIN)
+                .reduce(findUnheldStartMs(job.spec().source(), job.submittedAtMs()), Math::min);
     }
 
     private static long findUnheldStartMs(JobSpec.Source source, long timeMs) {
