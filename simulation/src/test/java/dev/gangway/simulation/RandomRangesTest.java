@@ -4,7 +4,6 @@ import static dev.gangway.simulation.RecoveryFixture.TOPIC;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
@@ -15,6 +14,7 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.JobSpec.Mode;
 import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulation.RangeModel.SentEvent;
 import dev.gangway.simulation.client.History;
 import dev.gangway.verifier.recount.LogRecord;
@@ -339,12 +339,14 @@ class RandomRangesTest {
             long endMs = fixture.getTimeMs() - 2_000;
             List<JobStatus> jobs = base.callAdmin((service, id) -> service.listJobs());
             History history = base.readSplicedTopics(name -> !name.equals(TOPIC));
+            // Before version 8 the watermark has no reset points. The recount applies all the same.
+            boolean mayBeAmbiguous = hasRecurringId || !isFinalized;
             for (String job : JOBS) {
                 List<JobStatus.Coverage> coverage = jobs.stream()
                         .filter(status -> status.name().startsWith(job))
                         .flatMap(status -> status.coverage().stream())
                         .filter(limit -> !limit.detail().contains("ended before that stage had caught up"))
-                        .filter(limit -> !(hasRecurringId
+                        .filter(limit -> !(mayBeAmbiguous
                                 && retentionMs < AMPLE_RETENTION_MS
                                 && limit.detail().contains("may differ")))
                         .toList();

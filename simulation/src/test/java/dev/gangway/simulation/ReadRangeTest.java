@@ -216,6 +216,69 @@ class ReadRangeTest {
         assertThat(lookUpCard("cards.successor-1", 1)).contains(isFinalized ? "\"count_600s\":4}" : "missing input");
     }
 
+    /** The writer's successor is inexact at any start, since the input is retained for less than its read-back. */
+    @Test
+    void suspendedReaderGetsTheRowsThatItHasNotCounted() {
+        setInputRetention(45_000);
+        fixture.submitJob(createJob(Mode.LIVE));
+        fixture.submitJob(createReader(Mode.LIVE, CARDS));
+        fixture.startTraffic();
+        base.runForSeconds(50);
+        suspendJob("reader");
+        base.runForSeconds(20);
+        fixture.stopSending("job");
+
+        DataLossReport report = loseShardEnds(TopicKind.INPUT, () -> fixture.appendValue(0, "lost".getBytes(UTF_8)));
+        resumeJob("reader.successor-1");
+        fixture.stopSending("reader");
+
+        assertThat(report.jobs())
+                .map(DataLossReport.AffectedJob::name)
+                .contains("job.successor-1", "reader.successor-1");
+        assertThat(listSplicedRows("reader-unique"))
+                .hasSize(fixture.getLastEvent().id() + 1)
+                .doesNotHaveDuplicates();
+        assertThat(listSplicedRows("job-unique")).isEqualTo(listSplicedRows("reader-unique"));
+    }
+
+    private List<String> listSplicedRows(String topic) {
+        return base.readSplicedTopics(name -> name.startsWith(topic)).listRecords(topic).stream()
+                .map(row -> new String(row.value(), UTF_8))
+                .sorted()
+                .toList();
+    }
+
+    /** The reader counts the count rows of the last 100 s, whose timestamps are 1 ms after their times. */
+    @Test
+    void successorsOfAChainOfThreeJobsAreExact() {
+        fixture.submitJob(createJob(Mode.LIVE));
+        fixture.submitJob(createReader(Mode.LIVE, CARDS));
+        JobSpec last =
+                CountingFixture.createJob("last", null, Mode.LIVE, EARLIEST, createWindow("card", 100, "totals"));
+        fixture.submitJob(last.replaceStages("last", null, last.windows())
+                .replaceSource(new SourceBuilder(last.source())
+                        .setTopic("cards")
+                        .setEventTimeField("window_end")
+                        .buildSource()));
+        for (int eventCount = 0; eventCount < 40; eventCount++) {
+            fixture.sendEvent(1, fixture.getTimeMs());
+            base.runForSeconds(10);
+        }
+
+        DataLossReport report = loseShardEnds(TopicKind.INPUT, () -> fixture.appendValue(0, "lost".getBytes(UTF_8)));
+        fixture.stopSending("last");
+
+        assertThat(report.jobs()).isEmpty();
+        assertThat(report.successions()).hasSize(3).allMatch(succession -> succession.overlapFromMs() > Watermarks.MIN);
+        String answer = lookUpCard("totals.successor-1", 1);
+        long windowEnd = RangeModel.parseJson(answer.getBytes(UTF_8))
+                .required("window_end")
+                .asLong();
+        assertThat(answer)
+                .endsWith(":" + fixture.recountRows("card", windowEnd - 100_001).size() + "}");
+        assertThat(base.getCurrentJob("last").coverage()).isEmpty();
+    }
+
     @Test
     void successorOfAContinuedBackfillReportsItsExceptions() {
         fixture.appendValue(0, "malformed".getBytes(UTF_8));

@@ -1,11 +1,11 @@
 package dev.gangway.coordinator.metadata;
 
-import java.util.stream.Stream;
-import java.util.stream.LongStream;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.UpdateHistory;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.wire.VersionRange;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * The start of a job with {@code start_from: latest}. Invariant: no record that is sent after {@code job submit} has returned

@@ -157,7 +157,9 @@ public final class Successors {
             long originalStartMs = findFirstStartMs(metadata.findOriginalJob(job));
             long unreadFromMs = replacement.maxStartMs();
             for (Job reader : listReaders(metadata, job)) {
-                unreadFromMs = Math.min(unreadFromMs, Math.max(originalStartMs, unreadTimesByJobId.getOrDefault(reader.id(), Watermarks.MAX) - 1));
+                unreadFromMs = Math.min(
+                        unreadFromMs,
+                        Math.max(originalStartMs, unreadTimesByJobId.getOrDefault(reader.id(), Watermarks.MAX) - 1));
                 long readFromMs = new SuccessorStart(metadata, reader)
                         .planDefinition(startsByJobId.getOrDefault(reader.id(), Watermarks.MIN))
                         .findReadFromMs();
@@ -199,12 +201,13 @@ public final class Successors {
      */
     private long chooseStartMs(Job job, long startMs, long unreadFromMs, long maxStartMs) {
         String name = job.spec().source().topic();
-        TopicInfo input = requireNonNull(metadata.findTopic(newTopicNames.getOrDefault(name, name))).info();
+        TopicInfo input = requireNonNull(metadata.findTopic(newTopicNames.getOrDefault(name, name)))
+                .info();
         long deletedThroughMs = estimateDeletedThroughMs(input);
         Job writer = metadata.findWriter(input.id());
         Succession succession = writer == null ? null : writer.lineage().predecessor();
-        boolean hasUnreadRecords =
-                unreadFromMs > Math.max(deletedThroughMs, succession == null ? Watermarks.MIN : succession.overlapFromMs());
+        boolean hasUnreadRecords = unreadFromMs
+                > Math.max(deletedThroughMs, succession == null ? Watermarks.MIN : succession.overlapFromMs());
         long missingThroughMs = Math.max(
                 deletedThroughMs == Watermarks.MIN ? Watermarks.MIN : deletedThroughMs + DELETION_MARGIN_MS,
                 InputRange.findWriterGapMs(metadata, input.id(), this::getDeletedThroughMs));
