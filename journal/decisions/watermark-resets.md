@@ -66,12 +66,17 @@ A quarter of the jobs with resets were upgraded within the history. A reader tha
 - **One watermark for both states.** The rules ask whether a record is late, so a state that is classified by the reported watermark inherits the past through it. Each state has its own (`BatchSummary.addMirror`).
 - **The largest value so far.** Between batches it depends on the read clocks that a reader happens to fetch. The replaced state's value is kept without that limit.
 - **Asking the active state for old holds.** Its holds depend on earlier resets. `FaultHistory` is a function of the reports alone.
+- **A hold begins at the shard's previous entry.** An idle shard without a job stores only its leader's pauses, so each 30 ms pause prevented all resets since the previous one, and a new job read all input.
+  The hold of a delay now begins at most 5 s before that delay.
 - **A candidate needs 2 s to find a steady producer.** A lingering one takes 7 s, so a long fault early in a period lost its hold: 8,210 late records instead of 229 in 40 seeds. It is 12 s now.
 
 ## Input from before the finalization
 
 An upgraded job keeps the rules of 0.6.0 for that input, and has no reset point in it. Its read-back there never passes the check. So an added stage, a rebuild or a successor reads all retained input: it is exact if
 nothing is deleted, and has a `Coverage` line otherwise. That needs no new format, and acts as soon as a worker of this release reads a partition. A job that is submitted afterwards has reset points in all input.
+
+A job that 0.6.0 started with `start_from` may itself differ from a reader of all input. So it gets the line too, once a stage or a rebuild has read all input (`InputRange.hasUncheckedStart`).
+The metadata does not show the same of a job whose state 0.6.0 has rebuilt, after it has been rebuilt again.
 
 ## Deleted input
 

@@ -184,4 +184,41 @@ class ReadBackTest {
         assertThat(saysThatRowsMayDiffer("other")).isTrue();
         assertThat(fixture.base.getJob("other").committedWatermark()).isGreaterThan(fixture.getTimeMs() - 2_000);
     }
+
+    /** Without a job, an idle shard stores no clock between the reports of its leader's pauses. */
+    @Test
+    void pausesOfAnIdleShardLeaveItsResetPoints() {
+        fixture.sendEventToAllPartitions(fixture.getTimeMs());
+        for (int count = 0; count < 3; count++) {
+            fixture.base.runForSeconds(50);
+            fixture.base.getLogNode(0).pauseProcess();
+            fixture.base.simulator.runFor(Duration.ofMillis(100));
+            fixture.base.getLogNode(0).resumeProcess();
+        }
+        fixture.base.runForSeconds(1);
+        fixture.submitJob(createJob("job", fixture.getTimeMs(), CARDS));
+        fixture.base.runForSeconds(3);
+
+        assertThat(fixture.base.getJob("job").recentRestarts()).isEmpty();
+    }
+
+    /** Release 0.6.0 did not check such a start, so the job may have another watermark than a reader of all input. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readerOfAllInputSaysThatItMayDifferFromAnUncheckedStart(boolean losesState) {
+        fixture = new CountingFixture(RecoveryFixture.createBeforeFinalization(1, 1));
+        long startMs = fixture.getTimeMs();
+        fixture.submitJob(createJob("job", startMs, CARDS));
+        fixture.startTraffic();
+        fixture.base.runForSeconds(100);
+        assertThat(saysThatRowsMayDiffer("job")).isFalse();
+        if (losesState) {
+            fixture.loseChangelogs("cards");
+        } else {
+            fixture.updateJob(createJob("job", startMs, CARDS, ADDED));
+        }
+        fixture.base.runForSeconds(15);
+
+        assertThat(saysThatRowsMayDiffer("job")).isTrue();
+    }
 }

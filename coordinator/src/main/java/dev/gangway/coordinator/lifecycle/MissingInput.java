@@ -25,12 +25,12 @@ public final class MissingInput {
         Job job = range.job();
         long untilMs = findIncompleteUntilMs(range);
         if (mayDiffer(metadata, range)) {
-            limits.add(
-                    new Coverage(
-                            null,
-                            Math.max(job.findCommittedEpoch().watermark(), untilMs),
-                            "rows may differ from those of a job that ran all along: the job, an added stage or its writer started amid"
-                                    + " copies with new event times or a producer's backlog, and retention had deleted earlier input"));
+            limits.add(new Coverage(
+                    null,
+                    Math.max(job.findCommittedEpoch().watermark(), untilMs),
+                    "rows may differ from those of a job that ran all along: the job, an added stage or its writer started amid"
+                            + " copies with new event times or input without a reset point of the watermark, and retention had deleted"
+                            + " earlier input, or the job began amid its input before cluster version 8"));
         }
         if (untilMs != Watermarks.MIN) {
             limits.add(new Coverage(
@@ -52,12 +52,15 @@ public final class MissingInput {
         return limits;
     }
 
-    /** Whether the job or its writer has found its read-back ambiguous, and lacks the earlier input. */
+    /** Whether the job or its writer has found its read-back ambiguous, and lacks the earlier input or cannot repeat its first reading. */
     private static boolean mayDiffer(Metadata metadata, InputRange range) {
         JobDefinition definition = range.job().definition();
         Job writer = metadata.findWriter(definition.inputTopicId());
+        boolean continuesUncheckedRows = definition.startMs() > InputRange.findRequestedStartMs(metadata, range.job())
+                && InputRange.hasUncheckedStart(metadata, range.job());
         return definition.readBack() == JobDefinition.ReadBack.INCOMPLETE
-                || (definition.readBack() == JobDefinition.ReadBack.ALL && range.missingThroughMs() != Watermarks.MIN)
+                || (definition.readBack() == JobDefinition.ReadBack.ALL
+                        && (range.missingThroughMs() != Watermarks.MIN || continuesUncheckedRows))
                 || (writer != null && mayDiffer(metadata, InputRange.findRange(metadata, writer)));
     }
 

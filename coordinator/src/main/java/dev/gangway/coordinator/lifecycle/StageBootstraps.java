@@ -235,7 +235,7 @@ public final class StageBootstraps {
             if (job.id() == parent.id()
                     && !parent.checksStart()
                     && bootstrap.definition().readBack() == JobDefinition.ReadBack.ALL
-                    && missingThroughMs != Watermarks.MIN) {
+                    && (missingThroughMs != Watermarks.MIN || InputRange.mayDifferFromAllInput(parent))) {
                 definition = definition.replaceReadBack(JobDefinition.ReadBack.INCOMPLETE);
             }
             transaction.addChange(new Change.DefineJob(job.id(), definition, timeMs));

@@ -75,6 +75,30 @@ public record InputRange(Job job, long missingThroughMs, Cause cause) {
         return original.lineage().predecessor() == null ? original.submittedAtMs() : Watermarks.MIN;
     }
 
+    /**
+     * Whether the job or its first predecessor began amid input without reset points. Release 0.6.0 did not check its watermark
+     * there, so it may differ from that of a reader of all input.
+     */
+    public static boolean hasUncheckedStart(JobView metadata, Job job) {
+        return lacksResetPoints(job.definition(), findRequestedStartMs(metadata, job));
+    }
+
+    /** Like {@link #hasUncheckedStart}, for the job's current state, which a rebuild may have started elsewhere. */
+    public static boolean mayDifferFromAllInput(Job job) {
+        JobDefinition definition = job.definition();
+        return definition.readBack() != JobDefinition.ReadBack.ALL
+                && lacksResetPoints(definition, definition.startMs());
+    }
+
+    private static boolean lacksResetPoints(JobDefinition definition, long startMs) {
+        JobSpec.Source source = definition.spec().source();
+        return startMs != Watermarks.MIN
+                && source.hasProducerHolds()
+                && !source.decoding()
+                        .rules()
+                        .hasVersion8Rules(Math.max(Watermarks.MIN, definition.findReadFromMs(startMs)));
+    }
+
     /** See {@link Cause#BACKFILL}. {@link Watermarks#MIN} for any other job. */
     public static long findUnknownBackfillEndMs(Job job) {
         UpdateHistory updates = job.spec().source().decoding().updates();

@@ -5,9 +5,11 @@ import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.UpdatedDuration;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.log.Fault;
 import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.protocol.log.WatermarkHold;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,11 @@ import org.jspecify.annotations.Nullable;
  * journal/decisions/watermark-resets.md compares the alternatives.
  */
 public final class ResettingWatermark implements PartitionWatermark {
+    private static final Set<Fault> DELAY_ONLY = Set.of(Fault.DELAY);
+
+    /** Idle shards take turns to store their reports. */
+    private static final long MAX_REPORT_DELAY_MS = 5_000;
+
     private final JobSpec.Source source;
     private final UpdatedDuration outOfOrderness;
     private final long periodMs;
@@ -175,13 +182,14 @@ public final class ResettingWatermark implements PartitionWatermark {
 
     /** A reset point after {@code sinceMs} follows the event, since no reader has seen a clock in between. */
     @Override
-    public void observeLogEvent(LogEvent event) {
+    public void observeLogEvent(LogEvent storedEvent) {
+        FaultReport report = LiveWatermark.decodeFaults(storedEvent);
+        LogEvent event = report == null || storedEvent.sinceMs() < resetsFromMs ? storedEvent : shortenIdleGap(storedEvent, report);
         passResetPoints(event.sinceMs());
         active.observeLogEvent(event);
         if (candidate != null) {
             candidate.getWatermark().observeLogEvent(event);
         }
-        FaultReport report = LiveWatermark.decodeFaults(event);
         if (faults != null && report != null) {
             long suspendedMs = faults.observeReport(report, event.sinceMs(), event.timeMs());
             if (check != null) {
@@ -189,6 +197,19 @@ public final class ResettingWatermark implements PartitionWatermark {
             }
         }
         updateWatermark();
+    }
+
+    /**
+     * A shard without batches and jobs stores no clock, so a short delay would hold from its previous entry and prevent all resets
+     * in between. A report that names no other fault is of a leader that has accepted batches until that delay.
+     */
+    private static LogEvent shortenIdleGap(LogEvent event, FaultReport report) {
+        long sinceMs = event.timeMs() - report.delayMs() - MAX_REPORT_DELAY_MS;
+        boolean isIdleGap = sinceMs > event.sinceMs()
+                && report.delayMs() < FaultReport.MAX_DELAY_MS
+                && DELAY_ONLY.containsAll(report.ongoing())
+                && DELAY_ONLY.containsAll(report.occurred());
+        return isIdleGap ? new LogEvent(event.kind(), event.timeMs(), sinceMs, event.value()) : event;
     }
 
     @Override

@@ -295,10 +295,7 @@ public record JobSpec(
     /** An upper bound of a live job's watermark while the log's clock is about {@code timeMs}. */
     public long findMaxWatermark(long timeMs) {
         long clockMs = timeMs + UpdateHistory.CLOCK_MARGIN_MS;
-        boolean trailsClock = source.mode() == Mode.LIVE
-                && source.eventTimeField() != null
-                && !source.decoding().readsOutput();
-        return trailsClock ? source.buildOutOfOrderness().subtractFrom(clockMs) : clockMs;
+        return source.hasProducerHolds() ? source.buildOutOfOrderness().subtractFrom(clockMs) : clockMs;
     }
 
     public JobSpec replaceSource(Source newSource) {
@@ -437,6 +434,11 @@ public record JobSpec(
         public Source {
             // A request may omit the field.
             decoding = Objects.requireNonNullElse(decoding, Decoding.CURRENT);
+        }
+
+        /** Whether the watermark trails the log's clock, and producers and faults can hold it. */
+        public boolean hasProducerHolds() {
+            return mode == Mode.LIVE && eventTimeField != null && !decoding.readsOutput();
         }
 
         /**
