@@ -47,7 +47,7 @@ With faults, the first phase has 2,915 instead of 2,600. On histories of only th
 
 - A producer that was steady, and then sends in a way that would not make it so, loses its hold after 24 to 48 s. That is the last row, and gaps above both 200 ms and `max_out_of_orderness`.
 - Rows wait for a lingering producer's next batch, by at most the larger of those two, and up to `producer_timeout` when it stops without closing.
-- Each batch is observed twice, and a checkpoint has each producer twice.
+- Each batch is observed twice, and a checkpoint has each producer twice. `DecodingBenchmark` (`STANDARD`, three alternating runs on a busy machine) took 141, 127 and 124 ns per event, against 112, 106 and 115.
 
 ## Agreement
 

@@ -12,4 +12,4 @@ Found by model testers, without a fault. A producer sent every 10 ms, then a bat
 
 **Fix.** [Reset points](../../decisions/watermark-resets.md), and a check that a reader has passed one. That entry also has what failed, and what holds for input of 0.6.0.
 
-**Tests.** `ReadBackPropertyTest` (99 of 900 readers differ with the former rules), `ReadBackTest`.
+**Tests.** `ReadBackPropertyTest` (99 of 900 readers differ with the former rules), `ReadBackTest` (an added stage, `start_from` and a successor; also before the finalization, and with deleted input).

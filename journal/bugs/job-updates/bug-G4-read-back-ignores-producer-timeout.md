@@ -5,5 +5,6 @@ Found by a model tester. With `producer_timeout: 110s` and a pause of 105 s, a c
 **Cause.** The watermark's history was `failover_timeout` plus 60 s, whatever the other timeouts were. The detector of backlogs looked only that far beyond the first record, which preceded the pause.
 
 **Fix.** The period of the [reset points](../../decisions/watermark-resets.md) contains `producer_timeout`, and the history covers all four timeouts. A reader no longer relies on that duration, but on its check.
+`verify` had the same omission, and required exceptions from before the start.
 
-**Tests.** `ReadBackTest.readBackCoversAPauseWithinALongProducerTimeout`, `ReadBackPropertyTest`. The first passed without the fix until its pause outlasted the cold start's hold, which every reader knows.
+**Tests.** `ReadBackTest.readBackCoversAPauseWithinALongProducerTimeout`, `ReadBackPropertyTest`, `JobOptionsRecountTest`. The first passed without the fix until its pause outlasted the cold start's hold, which every reader knows.

@@ -5,6 +5,7 @@ import static dev.gangway.simulation.CountingFixture.createWindow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.protocol.admin.AdminRequest;
+import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.simulation.CountingFixture.Event;
@@ -124,6 +125,33 @@ class ReadBackTest {
         assertRowsOfReference("other", startMs);
         assertThat(saysThatRowsMayDiffer("job") || saysThatRowsMayDiffer("other"))
                 .isFalse();
+    }
+
+    @Test
+    void successorHoldsForAPauseOfALingeringProducer() {
+        startLingeringProducer(true);
+        fixture.submitJob(createJob("other", EARLIEST, createWindow("card", WINDOW_SECONDS, "other")));
+        fixture.base.runForSeconds(3);
+        long startMs = fixture.getTimeMs();
+        long jobId = fixture.base
+                .cluster
+                .getShard(fixture.base.cluster.getTopic("other"), 0)
+                .jobId();
+        Runnable loseRows = fixture.base.saveDirectories(fixture.base.cluster.refreshTopology().shards().stream()
+                .filter(shard -> shard.kind() == TopicKind.OUTPUT && shard.jobId() == jobId)
+                .map(shard -> "shards/" + shard.id())
+                .toList());
+        pauseProducer(1_800);
+        fixture.base.runForSeconds(3);
+        pausedUntilMs = Long.MAX_VALUE;
+        fixture.base.runForSeconds(3);
+        loseRows.run();
+        fixture.base.runForSeconds(5);
+        assertThat(fixture.base.acceptDataLoss().successions()).hasSize(1);
+        fixture.stopSending("job");
+        fixture.stopSending("other");
+
+        assertRowsOfReference("other.successor-1", startMs);
     }
 
     /** Only input with reset points is exact without the partition's beginning. */

@@ -184,7 +184,9 @@ public final class ResettingWatermark implements PartitionWatermark {
     @Override
     public void observeLogEvent(LogEvent storedEvent) {
         FaultReport report = LiveWatermark.decodeFaults(storedEvent);
-        LogEvent event = report == null || storedEvent.sinceMs() < resetsFromMs ? storedEvent : shortenIdleGap(storedEvent, report);
+        LogEvent event = report == null || storedEvent.sinceMs() < resetsFromMs
+                ? storedEvent
+                : shortenIdleGap(storedEvent, report);
         passResetPoints(event.sinceMs());
         active.observeLogEvent(event);
         if (candidate != null) {

@@ -191,7 +191,7 @@ final class InputClassifier {
 
     /** Whether the watermark at {@code record} has certainly reached the job's start, before which nothing is reported. */
     private boolean isAfterStart(LogRecord record, long minWatermarkMs) {
-        long maxLagMs = source.maxOutOfOrdernessMs() + source.failoverTimeoutMs();
+        long maxLagMs = source.maxOutOfOrdernessMs() + Math.max(source.failoverTimeoutMs(), source.producerTimeoutMs());
         return Math.max(minWatermarkMs, record.timestampMs() - maxLagMs) >= source.startFromMs();
     }
 

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
@@ -177,6 +178,20 @@ class JobOptionsRecountTest {
 
         assertThat(listViolations(createJob("time", 1000))).isEmpty();
         assertThat(listViolations(createJob("time", 1001))).containsOnly(Violation.UNEXPECTED_ROW);
+    }
+
+    /** A steady producer may have held the watermark before the start, where the job reports nothing. */
+    @Test
+    void exceptionIsRequiredOnlyOnceTheProducerTimeoutHasPassedTheStart() {
+        addRecord("input", 5000, null, "not JSON");
+        LongFunction<Job> createWithTimeout = timeoutMs -> new Job(
+                new Job.Source("input", null, "time", 0, 10, timeoutMs, 1000, false, 1000),
+                null,
+                List.of(),
+                "exceptions");
+
+        assertThat(listViolations(createWithTimeout.apply(10_000))).isEmpty();
+        assertThat(listViolations(createWithTimeout.apply(2_000))).containsOnly(Violation.MISSING_EXCEPTION);
     }
 
     @Test
