@@ -104,6 +104,7 @@ The [manual](../README.md) describes the present.
 - [coordinator-rejoin](decisions/coordinator-rejoin.md): Every start of a coordinator is a new incarnation, with new Ratis storage. **Partly superseded** by [coordinator-damage](decisions/coordinator-damage.md): a new group starts from the union of the stored logs.
 - [coordinator-damage](decisions/coordinator-damage.md): A commit record distinguishes damage from a torn write, and recovery merges the stored logs.
 - [ratis-append-window](decisions/ratis-append-window.md): A lock closes the race between Ratis's check of an append and the append.
+- [confirmed-metadata](decisions/confirmed-metadata.md): A shard gets no leader before a quorum of its replicas has compared its copies with the metadata.
 - [log-as-witness](decisions/log-as-witness.md): Log nodes and coordinators store each other's positions, so that either detects a rollback of the other.
 - [forked-histories](decisions/forked-histories.md): A restore takes a new cluster id, and the operator decides a fork.
 - [read-ranges](decisions/read-ranges.md): One function says which input a result needs, and one range which input a job has.

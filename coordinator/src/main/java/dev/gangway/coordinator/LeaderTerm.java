@@ -88,7 +88,7 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
         leaderSupervisor = new ShardLeaderSupervisor(clock, store, membership);
         new ReplicaPlanner(clock, store, membership, config.replicaRebuildDelayMs()).start();
         new ReplicaMover(store, membership).start(clock);
-        positions = new PositionRecorder(store, membership.getRollbackDetector());
+        positions = new PositionRecorder(store, membership.getConfirmation());
         positions.start(clock, membership);
         kafkaRequests = new KafkaRequestHandler(clock, store, loop.getRandom(), config.topicLimit());
         adminService = new LeaderAdminService(

@@ -48,6 +48,12 @@ public final class LogSession extends Session {
         return reports.get(shardId);
     }
 
+    public boolean hasHealthyReplica(int shardId) {
+        ShardReport report = findReport(shardId);
+        return report != null
+                && (report.state() == ShardReport.State.FOLLOWING || report.state() == ShardReport.State.LEADING);
+    }
+
     /** When a healthy replica's operation, or a heartbeat, was last slow; a time of the leader's clock. */
     public long getLastSlowMs() {
         return lastSlowMs;

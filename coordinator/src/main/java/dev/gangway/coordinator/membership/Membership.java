@@ -73,6 +73,7 @@ public final class Membership {
     private final AwaitedNodes awaited;
     private final IsolationDetector isolation;
     private final MetadataRollbackDetector rollbackDetector;
+    private final MetadataConfirmation confirmation;
     private final RegistrationValidator validator;
     private final Map<String, Session> sessions = new TreeMap<>();
     private final Map<String, WorkerSession> workers = new TreeMap<>();
@@ -99,6 +100,7 @@ public final class Membership {
         awaited = new AwaitedNodes(clock, environment, store.getCommitted());
         isolation = new IsolationDetector(clock, listener::onIsolation);
         rollbackDetector = new MetadataRollbackDetector(clock, store);
+        confirmation = new MetadataConfirmation(store, rollbackDetector, this::findLiveLogNode);
         validator = new RegistrationValidator(clock, store, rollbackDetector);
         clock.schedulePeriodicTask(LeaderClock.TICK_MS, this::detectFailures);
         clock.schedulePeriodicTask(
@@ -111,6 +113,10 @@ public final class Membership {
 
     public MetadataRollbackDetector getRollbackDetector() {
         return rollbackDetector;
+    }
+
+    public MetadataConfirmation getConfirmation() {
+        return confirmation;
     }
 
     /** One sentence for each node that was refused in the last seconds. */

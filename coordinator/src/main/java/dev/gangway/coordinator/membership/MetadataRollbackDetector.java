@@ -3,12 +3,14 @@ package dev.gangway.coordinator.membership;
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.JobBackup;
+import dev.gangway.coordinator.metadata.LossRecords;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataHistory;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.Rollback;
 import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.protocol.cluster.MetadataExcerpt;
+import dev.gangway.protocol.cluster.MetadataPosition;
 import dev.gangway.protocol.cluster.ShardDeletions;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.control.NodeMessage;
@@ -59,8 +61,6 @@ public final class MetadataRollbackDetector {
     /** The nodes whose copy precedes the recorded terms, and has data that the metadata would change. */
     private final Set<String> unverifiedNodeIds = new TreeSet<>();
 
-    private boolean confirmed;
-
     MetadataRollbackDetector(LeaderClock clock, MetadataStore store) {
         this.clock = clock;
         this.store = store;
@@ -76,26 +76,6 @@ public final class MetadataRollbackDetector {
         return proposed != null
                 ? proposed
                 : store.getCommitted().getLossRecords().getRollback();
-    }
-
-    /**
-     * Whether ids may be allocated: a majority of some shard's replicas has registered and not contradicted the
-     * metadata. Before that no shard can work, so waiting costs nothing.
-     */
-    public boolean isConfirmed() {
-        Collection<ShardInfo> shards = store.getCommitted().getShards();
-        confirmed =
-                confirmed || shards.isEmpty() || shards.stream().anyMatch(shard -> hasRegisteredMajority(shard, shard));
-        return confirmed && findRollback() == null;
-    }
-
-    /** Like {@link #isConfirmed()}, but does not wait for the replicas that the uncommitted {@code next} abandons. */
-    public boolean isConfirmed(Metadata next) {
-        return isConfirmed()
-                || (findRollback() == null
-                        && store.getCommitted().getShards().stream()
-                                .anyMatch(shard -> hasRegisteredMajority(
-                                        shard, Objects.requireNonNullElse(next.findShard(shard.id()), shard))));
     }
 
     /** Whether running log nodes may not yet have presented their copies. */
@@ -147,10 +127,21 @@ public final class MetadataRollbackDetector {
         }
         return listHistories().stream()
                 .filter(this::containsServedMetadata)
-                .filter(history ->
-                        listSummaries().stream().allMatch(copy -> history.containsPosition(copy.servedPosition())))
+                .filter(history -> listSummaries().stream()
+                        .map(MetadataExcerpt::servedPosition)
+                        .allMatch(position -> isInUnservedTerm(position) || history.containsPosition(position)))
                 .max(Comparator.comparingLong(history ->
                         history.copy() == null ? -1 : history.copy().topology().version()));
+    }
+
+    /**
+     * Whether {@code position} is in a term of the coordinators' history after the last one in which it has served. A node may have
+     * followed a leader with other metadata while it received such a position.
+     */
+    private boolean isInUnservedTerm(MetadataPosition position) {
+        LossRecords records = store.getCommitted().getLossRecords();
+        return position.termNumber() > records.getServedPosition().termNumber()
+                && records.getHistory().recordsPosition(position);
     }
 
     /** Whether the metadata's consumer offsets count the records of {@code history}. */
@@ -237,7 +228,7 @@ public final class MetadataRollbackDetector {
         return null;
     }
 
-    /** Whether the directories of the coordinators' history include a majority of some shard's replicas. */
+    /** Whether the directories of the coordinators' history include a majority of some shard's replicas, without those that were empty. */
     private boolean canServeOwnHistory() {
         List<String> nodeIds = listNodeIds(getOwnHistory());
         Collection<ShardInfo> shards = store.getCommitted().getShards();
@@ -246,8 +237,14 @@ public final class MetadataRollbackDetector {
                 : shards.stream()
                         .anyMatch(shard -> nodeIds.stream()
                                         .filter(shard.replicas()::contains)
+                                        .filter(this::hasServedDirectory)
                                         .count()
                                 >= shard.countMajority());
+    }
+
+    private boolean hasServedDirectory(String nodeId) {
+        MetadataExcerpt copy = Objects.requireNonNull(findRegistration(nodeId)).metadata();
+        return copy != null && !isInUnservedTerm(copy.firstPosition());
     }
 
     private static boolean hasTopicIdConflict(Metadata metadata, MetadataExcerpt copy) {
@@ -266,12 +263,5 @@ public final class MetadataRollbackDetector {
                     Topic known = metadata.findTopic(topic.id());
                     return known == null || !known.info().equals(topic);
                 });
-    }
-
-    private boolean hasRegisteredMajority(ShardInfo shard, ShardInfo next) {
-        return shard.replicas().stream().filter(this::hasRegistered).count()
-                >= Math.min(
-                        shard.countMajority(),
-                        shard.replicas().size() - next.abandonedReplicas().size());
     }
 }

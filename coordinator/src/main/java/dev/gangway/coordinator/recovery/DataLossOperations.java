@@ -2,6 +2,7 @@ package dev.gangway.coordinator.recovery;
 
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.membership.Membership;
+import dev.gangway.coordinator.membership.MetadataConfirmation;
 import dev.gangway.coordinator.membership.MetadataRollbackDetector;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Rollback;
@@ -76,10 +77,15 @@ public final class DataLossOperations {
         recordReport(transaction, recovery.recoverJobs(clock.getWallClockMs()));
     }
 
-    /** Refuses a command that allocates ids, until the log has confirmed that they are unused. */
+    /** Refuses a command that allocates ids, until the log has confirmed that they are unused. No shard may be able to
+     * serve before a loss is accepted, so one quorum suffices for that command. */
     public void requireConfirmedMetadata(Transaction transaction) {
-        if (!rollbackDetector.isConfirmed(transaction.getMetadata())) {
-            throw new AdminException(Kind.UNAVAILABLE, "no shard has a majority of its log nodes registered");
+        MetadataConfirmation confirmation = membership.getConfirmation();
+        boolean isConfirmed = confirmation.isConfirmed()
+                || (transaction.getChanges().stream().anyMatch(Change.RecordDataLoss.class::isInstance)
+                        && confirmation.hasAnyRegisteredQuorum(transaction.getMetadata()));
+        if (!isConfirmed) {
+            throw new AdminException(Kind.UNAVAILABLE, "no shard has a quorum of its log nodes registered");
         }
     }
 

@@ -321,8 +321,7 @@ final class RollbackRecovery {
     private void adoptOffsetFloor(int shardId, long offsetFloor) {
         RecordedPosition recorded = metadata.getLossRecords().getShardPosition(shardId);
         if (offsetFloor > recorded.offsetFloor()) {
-            transaction.addChange(new Change.PutShardPositions(List.of(
-                    new RecordedPosition(shardId, recorded.position(), recorded.lossAcceptedEpoch(), offsetFloor))));
+            transaction.addChange(new Change.PutShardPositions(List.of(recorded.withOffsetFloor(offsetFloor))));
         }
     }
 

@@ -17,6 +17,7 @@ import dev.gangway.protocol.admin.DataLossReport;
 import dev.gangway.protocol.admin.DataLossReport.AffectedJob;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.Succession;
+import dev.gangway.protocol.cluster.AcceptedLoss;
 import dev.gangway.protocol.cluster.InputEnd;
 import dev.gangway.protocol.cluster.RecordedPosition;
 import dev.gangway.protocol.cluster.RecoveryReport;
@@ -31,6 +32,7 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.LogPosition;
 import dev.gangway.protocol.log.LostOffsets;
+import dev.gangway.protocol.wire.VersionRange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -45,6 +47,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the command with which shards continue from what their replicas still hold. A shard that has lost its end
@@ -169,9 +172,10 @@ final class ShardLossRecovery {
         // A writer that knows of no lost row sends the unconfirmed ones again, at the same offsets.
         boolean hasGap = !sealed && (shard.kind() == TopicKind.INPUT || (known && shard.kind() == TopicKind.OUTPUT));
         long offsetFloor = hasGap ? computeOffsetFloor(shard, recorded) : recorded.offsetFloor();
-        transaction.addChange(new Change.PutShard(shard.withLeaderEpoch(leaderEpoch)));
-        transaction.addChange(new Change.PutShardPositions(
-                List.of(new RecordedPosition(shard.id(), recorded.position(), leaderEpoch, offsetFloor))));
+        // A leader drops lost segments only in the epoch of the approval, so that of a lost end skips this epoch.
+        transaction.addChange(new Change.PutShard(shard.withLeaderEpoch(sealed ? leaderEpoch : leaderEpoch + 1)));
+        transaction.addChange(new Change.PutShardPositions(List.of(new RecordedPosition(
+                shard.id(), recorded.position(), leaderEpoch, offsetFloor, findAcceptedLoss(shard, sealed)))));
         if (hasGap) {
             rewindConsumerGroups(shard, topics);
         }
@@ -184,6 +188,22 @@ final class ShardLossRecovery {
         } else if (writer != null && known) {
             recoverWriter(writer, shard, sealed);
         }
+    }
+
+    /** The extent from which the report, the successors and the rewinds are derived; null before cluster version 8. */
+    private @Nullable AcceptedLoss findAcceptedLoss(ShardInfo shard, boolean sealed) {
+        if (metadata.getClusterVersion() < VersionRange.VERSION_8) {
+            return null;
+        } else if (!sealed) {
+            return new AcceptedLoss(findReportedEnd(shard).position(), 0);
+        }
+        long endPosition = readEnd(shard, shard.leader()).lostSegmentsEndPosition();
+        if (endPosition == 0) {
+            throw new AdminException(
+                    Kind.UNAVAILABLE,
+                    "log node " + shard.leader() + " has not reported the lost segments of shard " + shard.id());
+        }
+        return new AcceptedLoss(null, endPosition);
     }
 
     /** Each commit records the positions that it needs. Those of earlier releases did not, and have no field values either. */
@@ -286,10 +306,7 @@ final class ShardLossRecovery {
 
     /** A record takes at least one byte of the log. The former floor counts too, since the records above it may be lost. */
     private long computeOffsetFloor(ShardInfo shard, RecordedPosition recorded) {
-        InputEnd end = listRemainingReplicas(shard).stream()
-                .flatMap(nodeId -> findReplicaEnd(shard, nodeId).stream())
-                .max(Comparator.comparing(InputEnd::position))
-                .orElse(new InputEnd(shard.id(), LogPosition.NONE, 0, Map.of(), Map.of()));
+        InputEnd end = findReportedEnd(shard);
         long endOffset = end.endOffsets().values().stream()
                 .flatMap(offsets -> offsets.values().stream())
                 .reduce(recorded.offsetFloor(), Math::max);
@@ -338,6 +355,14 @@ final class ShardLossRecovery {
                 .map(nodeId -> readEnd(shard, nodeId))
                 .max(Comparator.comparing(InputEnd::position))
                 .orElseThrow();
+    }
+
+    /** Like {@link #findEnd}, but ignores the replicas that have reported none. */
+    private InputEnd findReportedEnd(ShardInfo shard) {
+        return listRemainingReplicas(shard).stream()
+                .flatMap(nodeId -> findReplicaEnd(shard, nodeId).stream())
+                .max(Comparator.comparing(InputEnd::position))
+                .orElse(new InputEnd(shard.id(), LogPosition.NONE, 0, Map.of(), Map.of(), 0));
     }
 
     private InputEnd readEnd(ShardInfo shard, String nodeId) {

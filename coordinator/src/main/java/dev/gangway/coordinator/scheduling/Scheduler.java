@@ -110,7 +110,7 @@ public final class Scheduler {
         }
         if ((triggers.isEmpty() && waitingJobs.isEmpty())
                 || membership.isAwaitingWorkers()
-                || !membership.getRollbackDetector().isConfirmed()) {
+                || !membership.getConfirmation().isConfirmed()) {
             return;
         }
         Map<Long, Integer> allocation =

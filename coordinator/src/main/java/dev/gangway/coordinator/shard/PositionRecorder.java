@@ -3,7 +3,7 @@ package dev.gangway.coordinator.shard;
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.membership.LogSession;
 import dev.gangway.coordinator.membership.Membership;
-import dev.gangway.coordinator.membership.MetadataRollbackDetector;
+import dev.gangway.coordinator.membership.MetadataConfirmation;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.protocol.cluster.RecordedPosition;
@@ -27,15 +27,15 @@ public final class PositionRecorder {
     private static final long INTERVAL_MS = 500;
 
     private final MetadataStore store;
-    private final MetadataRollbackDetector rollbackDetector;
+    private final MetadataConfirmation confirmation;
 
     /** By shard id, since the last command. A report counts also if its node has been lost since. */
     private final Map<Integer, LogPosition> reportedPositions = new TreeMap<>();
 
     private boolean hasServingLeader;
 
-    public PositionRecorder(MetadataStore store, MetadataRollbackDetector rollbackDetector) {
-        this.rollbackDetector = rollbackDetector;
+    public PositionRecorder(MetadataStore store, MetadataConfirmation confirmation) {
+        this.confirmation = confirmation;
         this.store = store;
     }
 
@@ -58,7 +58,8 @@ public final class PositionRecorder {
             ShardInfo shard = store.getProposed().findShard(report.shardId());
             if (shard != null && shard.replicas().contains(session.getNodeId())) {
                 // A stale node can lead running peers that have not registered, and that have newer metadata.
-                hasServingLeader |= report.state() == ShardReport.State.LEADING && rollbackDetector.isConfirmed();
+                hasServingLeader |=
+                        report.state() == ShardReport.State.LEADING && confirmation.isShardConfirmed(shard.id());
                 reportedPositions.merge(
                         shard.id(), report.recovery().committed(), BinaryOperator.maxBy(Comparator.naturalOrder()));
             }

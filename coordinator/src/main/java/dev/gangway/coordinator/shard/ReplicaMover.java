@@ -48,7 +48,9 @@ public final class ReplicaMover {
         List<Change> changes = new ArrayList<>();
         for (ShardInfo shard : store.getProposed().getShards()) {
             ShardInfo next = findNextStep(shard);
-            if (next != null) {
+            if (next != null
+                    && (membership.getConfirmation().isShardConfirmed(shard.id())
+                            || membership.getConfirmation().hasRegisteredQuorum(next))) {
                 LOG.info("Shard {} has voters={} learners={}", shard.id(), next.replicas(), next.learners());
                 changes.add(new Change.PutShard(next));
             }

@@ -67,10 +67,18 @@ public final class ShardHealth {
                 : Math.max(Watermarks.MIN, Math.min(reportedMs, maxDeletedMs));
     }
 
-    /** What the appointed leader has found out about missing replicas and lost data. */
+    /** What the appointed leader has found out about missing replicas and lost data. An unconfirmed shard gets no leader, and waits for replicas. */
     public RecoveryReport getRecoveryReport(ShardInfo shard) {
         ShardReport report = findReport(shard, shard.leader());
-        return report == null ? RecoveryReport.NONE : report.recovery();
+        RecoveryReport recovery = report == null ? RecoveryReport.NONE : report.recovery();
+        boolean awaitsConfirmation = recovery.waitsFor() == RecoveryReport.Wait.NONE
+                && (report == null || report.state() != State.LEADING)
+                && !membership.getConfirmation().isShardConfirmed(shard.id())
+                && membership.getRollbackDetector().findRollback() == null
+                && shard.replicas().stream().noneMatch(membership::isAwaited);
+        return awaitsConfirmation
+                ? new RecoveryReport(recovery.committed(), RecoveryReport.Wait.REPLICAS, 0)
+                : recovery;
     }
 
     public boolean isServing(ShardInfo shard) {
@@ -99,8 +107,8 @@ public final class ShardHealth {
 
     /** Whether the replica is alive and has lost nothing that it acknowledged. It may be far behind. */
     public boolean isHealthy(ShardInfo shard, String nodeId) {
-        ShardReport report = findReport(shard, nodeId);
-        return report != null && (report.state() == State.FOLLOWING || report.state() == State.LEADING);
+        LogSession session = membership.findLiveLogNode(nodeId);
+        return session != null && session.hasHealthyReplica(shard.id());
     }
 
     public List<String> listHealthyReplicas(ShardInfo shard) {

@@ -27,8 +27,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Appoints shard leaders. Any appointment is safe, because a new leader fences a majority and adopts the most complete
- * log; the rules here only decide availability and balance.
+ * Appoints shard leaders. Any appointment for a {@linkplain dev.gangway.coordinator.membership.MetadataConfirmation confirmed} shard is safe, because a new
+ * leader fences a majority and adopts the most complete log; the rules here only decide availability and balance.
  *
  * <p>A shard gets a new leader when its leader is lost, has restarted, has a failed disk, is recovering while another
  * replica is healthy, reaches no majority, is far behind, lacks older segments, stalls, is slow, is drained, is excluded or leaves the shard. It returns to its preferred leader once it has been
@@ -115,7 +115,7 @@ public final class ShardLeaderSupervisor {
     /** Returns the replicas that should replace the shard's leader; none if it stays. */
     private List<LogSession> listSuccessors(ShardInfo shard) {
         ShardTimes times = trackShard(shard);
-        if (membership.isAwaited(shard.leader())) {
+        if (!membership.getConfirmation().isShardConfirmed(shard.id()) || membership.isAwaited(shard.leader())) {
             return List.of();
         }
         LogSession leader = membership.findLiveLogNode(shard.leader());

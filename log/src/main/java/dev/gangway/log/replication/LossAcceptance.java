@@ -19,9 +19,9 @@ final class LossAcceptance {
 
     /**
      * Takes one step towards a log start after the lost entry, because readers would otherwise skip it unawares. The approval covers only
-     * entries from before the leader's term.
+     * entries from before the leader's term, in the segments up to {@code acceptedEndPosition}.
      */
-    static void trimLostEntries(Leader leader, SegmentRepair.Failure failure) {
+    static void trimLostEntries(Leader leader, SegmentRepair.Failure failure, long acceptedEndPosition) {
         ShardStore store = leader.getStore();
         if (store.getState().getTerms().findTermAt(failure.position()) == leader.getTerm()
                 || store.getState().getLogStart().indexPosition()
@@ -29,7 +29,11 @@ final class LossAcceptance {
             return;
         }
         List<SegmentIndex> segments = store.getIndex().getSegments();
-        int index = findLastLostSegment(segments, failure) + 1;
+        int index = findLastLostSegment(segments, failure.end()) + 1;
+        if (failure.position() >= acceptedEndPosition
+                || index > findLastLostSegment(segments, acceptedEndPosition) + 1) {
+            return;
+        }
         if (index < segments.size()) {
             SegmentIndex first = segments.get(index);
             LOGGER.warn(
@@ -52,10 +56,10 @@ final class LossAcceptance {
         }
     }
 
-    /** The index of the last segment that the trim for {@code failure} drops. */
-    static int findLastLostSegment(List<SegmentIndex> segments, SegmentRepair.Failure failure) {
+    /** The index of the last segment that the trim of a loss up to {@code endPosition} drops. */
+    static int findLastLostSegment(List<SegmentIndex> segments, long endPosition) {
         int index = 0;
-        while (index + 1 < segments.size() && segments.get(index + 1).getDataPosition() < failure.end()) {
+        while (index + 1 < segments.size() && segments.get(index + 1).getDataPosition() < endPosition) {
             index++;
         }
         return index;

@@ -2,6 +2,7 @@ package dev.gangway.log.replication;
 
 import dev.gangway.log.partition.PartitionTable;
 import dev.gangway.log.partition.ShardStore;
+import dev.gangway.protocol.cluster.AcceptedLoss;
 import dev.gangway.protocol.cluster.RecordedPosition;
 import dev.gangway.protocol.cluster.RecoveryReport.Wait;
 import dev.gangway.protocol.cluster.ShardInfo;
@@ -35,6 +36,15 @@ final class LossCheck {
         return null;
     }
 
+    private static boolean isEndAccepted(RecordedPosition recorded, LogSummary bestLog) {
+        AcceptedLoss accepted = recorded.acceptedLoss();
+        return recorded.lossAcceptedEpoch()
+                        > Replica.toLeaderEpoch(recorded.position().term())
+                && (accepted == null
+                        || (accepted.endPosition() != null
+                                && bestLog.toEndPosition().compareTo(accepted.endPosition()) >= 0));
+    }
+
     /** Returns null if the leader may continue from {@code bestLog}. */
     static @Nullable RecoveryWait findLoss(
             ShardInfo shard,
@@ -43,7 +53,7 @@ final class LossCheck {
             Map<String, LogSummary> logsByNodeId,
             LogSummary bestLog) {
         LogPosition recordedPosition = recorded.position();
-        if (recorded.lossAcceptedEpoch() > Replica.toLeaderEpoch(recordedPosition.term())) {
+        if (isEndAccepted(recorded, bestLog)) {
             return null;
         }
         boolean contradicted = bestLog.toEndPosition().compareTo(recordedPosition) < 0;

@@ -8,6 +8,7 @@ import dev.gangway.log.partition.ShardLoader;
 import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.storage.ShardFiles;
 import dev.gangway.log.storage.ShardLog;
+import dev.gangway.protocol.cluster.AcceptedLoss;
 import dev.gangway.protocol.cluster.RecordedPosition;
 import dev.gangway.protocol.cluster.RecoveryReport;
 import dev.gangway.protocol.cluster.ReplicaProgress;
@@ -44,6 +45,7 @@ public final class Replica implements ShardLog.Listener {
     private final Runnable changeListener;
     private ShardInfo shard;
     private RecordedPosition recordedPosition;
+    private long acceptedSegmentsEndPosition;
     private List<ReadOffset> readOffsets = List.of();
     private long segmentBytes;
     private boolean healthy;
@@ -95,6 +97,13 @@ public final class Replica implements ShardLog.Listener {
 
     /** Precedes the assignment that it arrived with. */
     public void setRecordedPosition(RecordedPosition position) {
+        AcceptedLoss accepted = position.acceptedLoss();
+        if (accepted != null) {
+            acceptedSegmentsEndPosition = accepted.segmentsEndPosition();
+        } else if (position.lossAcceptedEpoch() != recordedPosition.lossAcceptedEpoch()) {
+            // An approval of cluster version 7 states no extent, so it covers what this replica has reported.
+            acceptedSegmentsEndPosition = findLostSegmentsEndPosition();
+        }
         recordedPosition = position;
     }
 
@@ -191,13 +200,19 @@ public final class Replica implements ShardLog.Listener {
 
     /** Where the log would start after the approval of the loss of its damaged segments; null if it has none. */
     public @Nullable PartitionBounds findLostBounds() {
-        List<SegmentRepair.Failure> failures = repairs == null ? List.of() : repairs.listFailures();
-        if (store == null || failures.isEmpty()) {
+        long endPosition = findLostSegmentsEndPosition();
+        if (store == null || endPosition == 0) {
             return null;
         }
         List<SegmentIndex> segments = store.getIndex().getSegments();
-        return segments.get(LossAcceptance.findLastLostSegment(segments, failures.get(0)))
+        return segments.get(LossAcceptance.findLastLostSegment(segments, endPosition))
                 .getEndBounds();
+    }
+
+    /** The end of the newest segment that could not be repaired; 0 if there is none. */
+    public long findLostSegmentsEndPosition() {
+        List<SegmentRepair.Failure> failures = repairs == null ? List.of() : repairs.listFailures();
+        return failures.isEmpty() ? 0 : failures.get(0).end();
     }
 
     private void maintainStore(ShardStore loadedStore, RepairScheduler scheduler) {
@@ -218,7 +233,7 @@ public final class Replica implements ShardLog.Listener {
                     // Once the segment is sealed, a reload or a follower no longer needs the lost entry.
                     leader.rollSegment();
                 } else if (recordedPosition.lossAcceptedEpoch() == shard.leaderEpoch()) {
-                    LossAcceptance.trimLostEntries(leader, failure);
+                    LossAcceptance.trimLostEntries(leader, failure, acceptedSegmentsEndPosition);
                 }
                 return;
             }

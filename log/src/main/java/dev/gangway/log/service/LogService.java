@@ -8,6 +8,7 @@ import dev.gangway.log.replication.Replica;
 import dev.gangway.log.storage.NodeMetadata;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.MetadataExcerpt;
+import dev.gangway.protocol.cluster.MetadataPosition;
 import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.protocol.control.CoordinatorClient;
 import dev.gangway.protocol.control.CoordinatorMessage;
@@ -44,6 +45,7 @@ public final class LogService implements CoordinatorSession.Listener {
     /** Waits for the upgrade of the data directory, before which no entry may be written. */
     private CoordinatorMessage.@Nullable LogAssignment deferredAssignment;
 
+    private @Nullable MetadataPosition startPosition;
     private boolean assigned;
     private boolean heartbeatScheduled;
     private long tickCount;
@@ -128,7 +130,8 @@ public final class LogService implements CoordinatorSession.Listener {
                 metadataStore.getCopy(),
                 shards.listStoredShardIds(),
                 !shards.getShards().isEmpty(),
-                VersionRange.SUPPORTED));
+                VersionRange.SUPPORTED,
+                node.getTopology().supportsVersion(VersionRange.VERSION_8) ? startPosition : null));
         sendHeartbeat();
         coordinatorRequests.repeatRequests();
     }
@@ -165,6 +168,7 @@ public final class LogService implements CoordinatorSession.Listener {
             deferredAssignment = assignment;
             return;
         }
+        startPosition = Objects.requireNonNullElse(startPosition, assignment.metadataPosition());
         node.setTopology(topology);
         services.clock().updateTopology();
         services.peers().updatePeers();

@@ -20,6 +20,7 @@ import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.log.LogPosition;
+import dev.gangway.protocol.wire.VersionRange;
 import dev.gangway.runtime.Disk;
 import io.netty.util.collection.IntObjectHashMap;
 import java.io.IOException;
@@ -251,7 +252,10 @@ final class ShardRegistry implements PeerHandler.Node {
                         store.getLog().getEndPosition()),
                 store.getState().getClockMs(),
                 collectOffsets(shard, partitions, ordinal -> lostBounds == null ? 0 : lostBounds.getEndOffset(ordinal)),
-                collectOffsets(shard, partitions, partitions::getNextOffset));
+                collectOffsets(shard, partitions, partitions::getNextOffset),
+                node.getTopology().supportsVersion(VersionRange.VERSION_8)
+                        ? shard.getReplica().findLostSegmentsEndPosition()
+                        : 0);
     }
 
     private static Map<Integer, Map<Integer, Long>> collectOffsets(

@@ -1,6 +1,8 @@
 package dev.gangway.protocol.cluster;
 
 import dev.gangway.protocol.log.LogPosition;
+import dev.gangway.protocol.wire.Since;
+import dev.gangway.protocol.wire.VersionRange;
 import java.util.Map;
 
 /**
@@ -9,10 +11,12 @@ import java.util.Map;
  * @param clockMs the log's clock at its last entry
  * @param startOffsets where the partitions begin if the loss of a sealed segment is accepted; otherwise 0
  * @param endOffsets by topic id and partition, without the partitions that have had no batch
+ * @param lostSegmentsEndPosition the end of the newest lost segment, which {@code startOffsets} follow; otherwise 0
  */
 public record InputEnd(
         int shardId,
         LogPosition position,
         long clockMs,
         Map<Integer, Map<Integer, Long>> startOffsets,
-        Map<Integer, Map<Integer, Long>> endOffsets) {}
+        Map<Integer, Map<Integer, Long>> endOffsets,
+        @Since(VersionRange.VERSION_8) long lostSegmentsEndPosition) {}

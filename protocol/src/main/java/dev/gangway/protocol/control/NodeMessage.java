@@ -98,6 +98,7 @@ public sealed interface NodeMessage {
      * @param metadata null if the data directory is empty. A different cluster refuses the node
      * @param storedShardIds the shards that have files in the data directory
      * @param hasOpenShards whether this process runs replicas
+     * @param startPosition of the first assignment that this process has received; null without one
      */
     record RegisterLogNode(
             String nodeId,
@@ -109,7 +110,8 @@ public sealed interface NodeMessage {
             @Nullable MetadataExcerpt metadata,
             List<Integer> storedShardIds,
             boolean hasOpenShards,
-            VersionRange versions)
+            VersionRange versions,
+            @Since(VersionRange.VERSION_8) @Nullable MetadataPosition startPosition)
             implements Registration {
         /** Returns this registration with the {@linkplain MetadataExcerpt#createSummary summary} of {@code metadata}. */
         public RegisterLogNode createSummary() {
@@ -123,7 +125,8 @@ public sealed interface NodeMessage {
                     metadata == null ? null : metadata.createSummary(),
                     storedShardIds,
                     hasOpenShards,
-                    versions);
+                    versions,
+                    startPosition);
         }
     }
 
