@@ -22,9 +22,10 @@ The rules change at an append time, but `having` runs in the window stage, which
 
 The byte does not depend on `having`, since an update changes that without changing the changelog. A `having` that reads no included field has no event. Only a literal beside a previous `uuid` could change its result, so the validator refuses one that can never match.
 
-## Not reported
+## Results
 
-A `having` that reads a result as another type has no record to report: `HOUR(max_created_1h)` of seconds is an hour of 1970, and `SUBSTRING(previous_code_1h, 1, 2) > 5` of letters is unknown.
+A `having` may read a result as another type, as in `HOUR(max_created_1h)` or `SUBSTRING(previous_code_1h, 1, 2) > 5`, and a row has no record to report. So the source evaluates such a test with the event's own values as
+the results (`ResultCheck`). That only reports: seconds there still give an hour of 1970. Refusing these forms was rejected, since they work for usable values.
 
 ## Checks
 

@@ -186,6 +186,27 @@ class ValueMeaningTest {
                 .hasSize(1);
     }
 
+    /** No exception can describe a row, so the event is reported whose value may become the result. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        max                | HOUR(p_1d) < 6             | 1772413200000 | 1772413200
+        previous, scale: 0 | DAY(p_1d * 1000) <> DAY(time) | 1772413200 | 1772413200000
+        previous           | SUBSTRING(p_1d FROM 2) > 5 | x12           | xy
+        previous           | p_1d AND time > 0          | true          | Y
+        """)
+    void reportsAValueThatHavingCannotUseAsAResult(String function, String having, String usable, String unusable)
+            throws IOException {
+        String rule = "key: card, aggregates: [{name: p, field: a, function: %s}], having: %s%s"
+                .formatted(function, having, having.contains("time") ? ", include: time" : "");
+        List<String> values = List.of(usable, "", unusable, usable);
+
+        assertThat(runRule(null, rule, formatCsv(values, values)).stdout().lines())
+                .filteredOn(row -> row.contains("invalid_value"))
+                .singleElement()
+                .asString()
+                .contains("\"offset\":4", "field p_1d: a condition expected");
+    }
+
     private CommandResult runTimes(String format, String rule, List<Long> timesMs, LongFunction<String> formatter)
             throws IOException {
         List<String> values = timesMs.stream().map(formatter::apply).toList();

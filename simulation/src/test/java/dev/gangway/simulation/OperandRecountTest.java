@@ -131,7 +131,13 @@ class OperandRecountTest {
             "a = SUBSTRING(q_9ms, 1, 5)",
             "SUBSTRING(a, 1, 3) <> SUBSTRING(p_9ms, 1, 3)",
             "p_9ms LIKE 'E6%' OR a IS NULL",
-            "p_9ms LIKE '%6%'");
+            "p_9ms LIKE '%6%'",
+            "p_9ms OR a IS NULL",
+            "SUBSTRING(p_9ms, 2) > 5",
+            "SUBSTRING(p_9ms, 2) > n + 1",
+            "HOUR(p_9ms) < 12",
+            "HOUR(m_9ms * 1000) <> HOUR(n)",
+            "DAY(m_9ms) > 1");
 
     private final Random random = new Random(1);
 
@@ -180,7 +186,7 @@ class OperandRecountTest {
 
     private static Stream<String> listRules() {
         String previous = "key: k, include: [a, s, n], aggregates: [{name: p, function: previous, field: a},"
-                + " {name: q, function: previous, field: s}, {name: c, function: count}], having: \"%s\"";
+                + " {name: q, function: previous, field: s}, {name: m, function: max, field: n, where: s < 'A'}], having: \"%s\"";
         return Stream.of(
                         Stream.of("key: a", "key: [k, a]", "key: k, include: a"),
                         OPERANDS.stream().skip(1).map("key: \"%s AS v\""::formatted),

@@ -145,7 +145,7 @@ public final class Condition {
     }
 
     /** The syntax tree has {@code TRUE} and {@code FALSE} as strings. */
-    private static boolean isBooleanLiteral(Expression node) {
+    public static boolean isBooleanLiteral(Expression node) {
         return node.kind() == Expression.Kind.STRING
                 && (node.text().equals("true") || node.text().equals("false"));
     }

@@ -38,6 +38,7 @@ final class RuleProjection implements EventProjection {
     private final AggregateInput[] keyInputs;
     private final AggregateInput[] numberInputs;
     private final HavingCheck havingCheck;
+    private final @Nullable ResultCheck resultCheck;
     private final boolean writesTuples;
     private final boolean writesVersionMark;
     private final ByteWriter compositeContent = new ByteWriter(32);
@@ -79,7 +80,14 @@ final class RuleProjection implements EventProjection {
 
         RowLayout layout = RowLayout.createLayout(job, window);
         havingCheck = new HavingCheck(
-                job, window, layout, hasVersion8Rules ? layout.havingTypes() : OperandTypes.NONE, includedIndexes);
+                job,
+                window,
+                layout,
+                hasVersion8Rules ? layout.havingTypes() : OperandTypes.NONE,
+                includedIndexes,
+                HavingCheck.createResults(layout, hasVersion8Rules),
+                (definition, test) -> definition.selectsEvents());
+        resultCheck = hasVersion8Rules ? new ResultCheck(job, window, layout, types, includedIndexes) : null;
         List<AggregateInput> keys = new ArrayList<>();
         List<AggregateInput> numbers = new ArrayList<>();
         for (int index = 0; index < rules.aggregates().size(); index++) {
@@ -125,6 +133,9 @@ final class RuleProjection implements EventProjection {
             record.writeByte(TupleLayout.VERSION_MARK);
         }
         havingCheck.reportProblems(event, problems);
+        if (resultCheck != null) {
+            resultCheck.reportProblems(event, problems);
+        }
         for (AggregateInput input : numberInputs) {
             long number = applyFilter(input.filter, values, problems)
                     ? readNumber(input, event, problems)

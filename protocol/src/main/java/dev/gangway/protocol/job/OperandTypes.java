@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,16 @@ public record OperandTypes(Set<String> uuidNames, Set<String> textResultNames, S
                         .filter(path -> !path.equals(job.source().eventTimeField())
                                 && !hasType(input, path, type -> AvroUnits.findTimeResolution(type) != null))
                         .collect(Collectors.toSet()));
+    }
+
+    /** These types, in which the results {@code names} of an aggregate have no unit of time if its {@code value} has none in {@code input}. */
+    public OperandTypes addResults(List<String> names, Expression value, OperandTypes input) {
+        return input.lacksTimeUnit(value)
+                ? new OperandTypes(
+                        uuidNames,
+                        textResultNames,
+                        Stream.concat(unitlessNames.stream(), names.stream()).collect(Collectors.toSet()))
+                : this;
     }
 
     private static boolean hasType(@Nullable Schema input, String path, Predicate<Schema> test) {

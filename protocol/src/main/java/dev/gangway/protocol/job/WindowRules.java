@@ -65,6 +65,11 @@ public record WindowRules(
             return this == AVG || this == STDDEV;
         }
 
+        /** Whether its result has the type and the unit of its values. */
+        public boolean preservesValue() {
+            return this == MIN || this == MAX || this == AVG || this == PREVIOUS;
+        }
+
         public boolean readsLatestEvent() {
             return this == PREVIOUS || this == TIME_SINCE_PREVIOUS;
         }

@@ -39,6 +39,23 @@ public record FieldTypes(Set<String> uuidNames, Set<String> textResultNames, Set
         return types;
     }
 
+    /** The types of a row whose results are the values of one event. They have a unit only if those do. */
+    public static FieldTypes describeEventRow(Job.Source source, Job.Window window) {
+        FieldTypes types = describeRow(source, window);
+        Set<String> unitlessFields = describeInput(source, window).unitlessNames;
+        List<String> names = RowFormat.createFormat(source.schema(), window).aggregateNames();
+        for (int index = 0; index < names.size(); index++) {
+            Rules.Aggregate aggregate =
+                    window.rules().aggregates().get(index / window.sizesMs().size());
+            if (aggregate.yieldsValue()
+                    && aggregate.value() != null
+                    && unitlessFields.containsAll(aggregate.value().getFieldNames())) {
+                types.unitlessNames.add(names.get(index));
+            }
+        }
+        return types;
+    }
+
     private static FieldTypes describeFields(Job.Source source, List<String> fields) {
         FieldTypes types = new FieldTypes(new HashSet<>(), new HashSet<>(), new HashSet<>());
         for (String field : fields) {

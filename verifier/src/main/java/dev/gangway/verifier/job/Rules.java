@@ -70,6 +70,12 @@ public record Rules(
             return value == null ? null : value.findField();
         }
 
+        /** Whether the value of one event can be its result, in the same unit. */
+        public boolean yieldsValue() {
+            return List.of(Operation.MIN, Operation.MAX, Operation.AVG, Operation.PREVIOUS)
+                    .contains(operation);
+        }
+
         public boolean isText() {
             return operation == Operation.PREVIOUS && scale == null;
         }

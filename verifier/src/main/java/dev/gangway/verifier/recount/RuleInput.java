@@ -7,6 +7,7 @@ import dev.gangway.verifier.format.RecordDecoder;
 import dev.gangway.verifier.format.Scalars;
 import dev.gangway.verifier.job.FieldTypes;
 import dev.gangway.verifier.job.Job;
+import dev.gangway.verifier.job.RowFormat;
 import dev.gangway.verifier.job.Rules;
 import dev.gangway.verifier.job.SqlExpression;
 import java.math.BigDecimal;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,8 @@ final class RuleInput {
     private final long version8FromMs;
     private final FieldTypes inputTypes;
     private final FieldTypes rowTypes;
+    private final FieldTypes eventRowTypes;
+    private final List<String> aggregateNames;
     private final boolean hasRules;
     private final long conditionBit;
 
@@ -56,6 +60,8 @@ final class RuleInput {
         version8FromMs = job.history().version8FromMs();
         inputTypes = FieldTypes.describeInput(job.source(), window);
         rowTypes = FieldTypes.describeRow(job.source(), window);
+        eventRowTypes = FieldTypes.describeEventRow(job.source(), window);
+        aggregateNames = RowFormat.createFormat(job.source().schema(), window).aggregateNames();
         window.rules().aggregates().stream()
                 .filter(Rules.Aggregate::isText)
                 .flatMap(aggregate -> Stream.ofNullable(aggregate.findField()))
@@ -169,15 +175,42 @@ final class RuleInput {
             List<@Nullable Object> values = new ArrayList<>(readIncludedFields(decoder, havingFields));
             values.add(hasTypes);
             entry[start + HAVING_HASH] = valueTable.addValues(values, timeMs);
-            SqlExpression.Result result = rules.having()
-                    .evaluateExpression(
-                            name -> havingFields.contains(name)
-                                    ? values.get(havingFields.indexOf(name))
-                                    : rowTypes.textResultNames().contains(name) ? "1" : BigDecimal.ONE,
-                            hasTypes ? rowTypes : FieldTypes.NONE);
-            entry[start + PROBLEMS] |= result.readsUnusableValue() ? conditionBit : 0;
+            checkHaving(
+                    name -> !rowTypes.textResultNames().contains(name) ? BigDecimal.ONE : hasTypes ? null : "1",
+                    hasTypes ? rowTypes : FieldTypes.NONE,
+                    entry,
+                    start);
+        }
+        if (hasTypes && !rules.aggregates().isEmpty()) {
+            checkHaving(name -> readOwnResult(name, entry, start), eventRowTypes, entry, start);
         }
         return hashKey(keyParts);
+    }
+
+    /** {@code results} gives what stands for each result of a row. */
+    private void checkHaving(Function<String, @Nullable Object> results, FieldTypes types, long[] entry, int start) {
+        SqlExpression.Result result = window.rules()
+                .having()
+                .evaluateExpression(
+                        name -> havingFields.contains(name)
+                                ? readIncludedFields(decoder, List.of(name)).get(0)
+                                : results.apply(name),
+                        types);
+        entry[start + PROBLEMS] |= result.readsUnusableValue() ? conditionBit : 0;
+    }
+
+    /** The event's own value for a result that can be one, and otherwise 1. */
+    private @Nullable Object readOwnResult(String name, long[] entry, int start) {
+        int index = Math.floorDiv(aggregateNames.indexOf(name), window.sizesMs().size());
+        if (index < 0 || !window.rules().aggregates().get(index).yieldsValue()) {
+            return BigDecimal.ONE;
+        }
+        long value = entry[start + VALUES + index];
+        Integer scale = window.rules().aggregates().get(index).scale();
+        if (value == NO_VALUE) {
+            return null;
+        }
+        return scale == null ? valueTable.getValues(value).get(0) : BigDecimal.valueOf(value, scale);
     }
 
     private boolean applyCondition(SqlExpression condition, long[] entry, int start) {
