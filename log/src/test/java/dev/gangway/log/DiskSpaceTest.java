@@ -15,6 +15,9 @@ import dev.gangway.protocol.cluster.DiskForecast;
 import dev.gangway.protocol.cluster.RetentionPin;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.log.LogRequest;
+import dev.gangway.protocol.log.LogResponse;
+import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
@@ -69,6 +72,28 @@ class DiskSpaceTest {
         for (int index = 0; index < 50; index++) {
             assertThat(produceBatch(OTHER_TOPIC, 2)).isEqualTo(Status.OK);
         }
+    }
+
+    @Test
+    void readerOfARefusedTopicMakesItsShardGrowOnlyAsAnIdleOneDoes() {
+        int batchCount = produceUntilRefused();
+        // The next heartbeat reports the last accepted batches.
+        cluster.runForMs(500);
+        long startBytes = cluster.getCoordinator().findReport("log0", 1).sizeBytes();
+        long endMs = cluster.getSimulator().getCurrentTimeMs() + 10_000;
+
+        while (cluster.getSimulator().getCurrentTimeMs() < endMs) {
+            assertThat(produceBatch(INPUT_TOPIC, 1)).isEqualTo(Status.NO_SPACE);
+            LogRequest.FetchInput fetch = cluster.createFetch(0, batchCount, 0, 1_000);
+            assertThat(cluster.sendRequest(1, fetch, Unpooled.EMPTY_BUFFER).response())
+                    .isInstanceOfSatisfying(
+                            LogResponse.Input.class,
+                            input -> assertThat(input.partitions().get(0).clockMs())
+                                    .isGreaterThanOrEqualTo(fetch.minClockMs()));
+        }
+
+        assertThat(cluster.getCoordinator().findReport("log0", 1).sizeBytes() - startBytes)
+                .isLessThan(5_000);
     }
 
     @Test

@@ -19,6 +19,7 @@ import dev.gangway.log.replication.LocalNode;
 import dev.gangway.log.storage.Buffers;
 import dev.gangway.log.storage.EntryType;
 import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.log.Fault;
 import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.ByteBuf;
@@ -35,6 +36,8 @@ import java.util.stream.IntStream;
  * event's time is above that of every earlier entry, and no reader sees a time inside a fault before its event.
  */
 public final class InputWriter {
+    /** The watermark of a topic without space is held, so frequent clock entries would only use up the disk's reserve. */
+    private static final long NO_SPACE_CLOCK_INTERVAL_MS = 250;
 
     private final NodeServices services;
     private final LocalNode node;
@@ -329,6 +332,11 @@ public final class InputWriter {
             return state.getClockMs();
         }
         if (state.getClockMs() < readMs) {
+            if (repeater.isOngoing(Fault.NO_SPACE)
+                    && clock.getTimeMs() - state.getClockMs() < NO_SPACE_CLOCK_INTERVAL_MS) {
+                // The fetch repeats its request with each tick.
+                return state.getClockMs();
+            }
             long timeMs = advanceClock();
             if (timeMs > state.getClockMs()) {
                 leader.appendEntry(leader.allocateEntry(EntryType.CLOCK, 0), timeMs, InputCadence.READ_GRACE_NS);

@@ -21,6 +21,11 @@ final class ReportRepeater {
         this.store = store;
     }
 
+    /** Whether the term's last report has {@code fault} as ongoing. */
+    boolean isOngoing(Fault fault) {
+        return lastReport != null && lastReport.ongoing().contains(fault);
+    }
+
     /** Returns whether the last report is deleted. Searches the index only after it has lost a segment. */
     boolean detectDeletion() {
         if (lastReport == null || store.getIndex().getSegments().isEmpty()) {
