@@ -88,9 +88,13 @@ final class PackedRows {
     }
 
     long getValue(int row, int column) {
-        if (row >= packedRowCount) {
-            return plainValues[(row - packedRowCount) * columnCount + column];
-        }
+        return row >= packedRowCount
+                ? plainValues[(row - packedRowCount) * columnCount + column]
+                : decodeValue(row, column);
+    }
+
+    /** A method of its own, so that the reads of a live job, which get plain rows, are inlined. */
+    private long decodeValue(int row, int column) {
         long[] block = blocks[row >> blockShift];
         int startBit = getStartBit(block[0], column);
         int width = getStartBit(block[0], column + 1) - startBit;
