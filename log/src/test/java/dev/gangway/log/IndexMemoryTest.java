@@ -133,6 +133,9 @@ class IndexMemoryTest {
         startCluster(1, "none", LogNodeConfig.DEFAULT_SEGMENT_BYTES);
         cluster.getCoordinator().setPins(new RetentionPin("job", INPUT_TOPIC, new long[endOffsets.length], 0));
         setRetention(limitsSize ? DAY_MS : 1_000, limitsSize ? 100_000 : TopicInfo.UNLIMITED);
+        // The election applies the new segment size to the open segment.
+        cluster.getCoordinator().appointLeader(1, "log0");
+        cluster.awaitHealthy();
 
         // With segments of 64 KiB, or of one second, each batch would get its own.
         for (int round = 0; round < 200; round++) {
@@ -140,7 +143,7 @@ class IndexMemoryTest {
             cluster.runForMs(limitsSize ? 50 : 1_300);
         }
 
-        assertThat(countSegments()).isLessThan(120);
+        assertThat(countSegments()).isBetween(20L, 120L);
         assertAllRecords(0);
     }
 
