@@ -88,6 +88,7 @@ The [manual](../README.md) describes the present.
 - [log-disk](decisions/log-disk.md): What limits the disk, and how segment files are written.
 - [log-cpu](decisions/log-cpu.md): The changes that reduced the CPU time of a log node's loop.
 - [log-bytes](decisions/log-bytes.md): The stored format stays, since headers are only 7% of the bytes.
+- [log-index-budget](decisions/log-index-budget.md): Indexes and producer state are packed, and share pools in which the largest shards stop first.
 - [idle-shards](decisions/idle-shards.md): A shard without activity gets one tick per second.
 - [log-warm-up](decisions/log-warm-up.md): A log node compiles its data path on a scratch cluster.
 - [backlog-reads](decisions/backlog-reads.md): Consumers' reads of a backlog are paced while the node has live traffic.

@@ -93,7 +93,6 @@ final class PackedRows {
                 : decodeValue(row, column);
     }
 
-    /** A method of its own, so that the reads of a live job, which get plain rows, are inlined. */
     private long decodeValue(int row, int column) {
         long[] block = blocks[row >> blockShift];
         int startBit = getStartBit(block[0], column);
