@@ -47,6 +47,8 @@ class ValueMeaningTest {
             "key: card, where: a < b",
             PREVIOUS + "include: a, having: a <> p_1d",
             PREVIOUS + "include: a, having: a > p_1d",
+            PREVIOUS.replace("field: a", "field: SUBSTRING(a FROM 1 FOR 3)")
+                    + "include: a, having: p_1d = 'PREFIX' AND a IS NOT NULL",
             PREVIOUS + "include: b, having: b = p_1d",
             PREVIOUS + "include: a, having: SUBSTRING(a FROM 2) = SUBSTRING(p_1d FROM 2)",
             PREVIOUS + "include: a, having: a = 'VALUE' AND p_1d <> 'VALUE'");
@@ -76,6 +78,9 @@ class ValueMeaningTest {
         String rule = PREVIOUS + "having: p_1d = '" + UUIDS.get(0).toUpperCase(Locale.ROOT) + "'";
 
         assertThat(runRule(UUID_TYPE, rule, "").stderr()).contains("having", "in lower case with hyphens");
+        assertThat(runRule(UUID_TYPE, rule.replace("field: a", "field: SUBSTRING(a FROM 1)"), "")
+                        .stderr())
+                .contains("having", "in lower case with hyphens");
     }
 
     @ParameterizedTest

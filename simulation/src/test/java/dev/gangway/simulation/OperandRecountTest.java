@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.protocol.job.JobFileException;
 import dev.gangway.protocol.job.JobFileParser;
+import dev.gangway.testsupport.KnownIssue;
 import dev.gangway.verifier.job.Job;
 import dev.gangway.verifier.job.JobHistory;
 import dev.gangway.verifier.job.JobReader;
@@ -30,7 +31,9 @@ import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.generic.GenericRecordBuilder;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -184,6 +187,33 @@ class OperandRecountTest {
         }
     }
 
+    @Test
+    void substringOfOneUuidIsOneDistinctValueAcrossTheChangeOfRules() throws Exception {
+        Schema schema = writeSchema("{'type': 'string', 'logicalType': 'uuid'}");
+        Path file = writeJob(
+                schema,
+                List.of(
+                        "key: k, aggregates: [{name: v, function: count_distinct, field: SUBSTRING(a FROM 1 FOR 8)}], having: v_9ms > 1"));
+        GenericRecord event = new GenericRecordBuilder(schema)
+                .set("time", START_MS)
+                .set("k", 1L)
+                .set("s", "")
+                .set("n", 0L)
+                .set("a", UUID_TEXT)
+                .build();
+        List<byte[]> group = List.of(BackfillLog.encodeAvro(event));
+
+        List<LogRecord> log = BackfillLog.runJob(
+                JobFileParser.parseJobFile(file).replaceVersion8Start(VERSION_8_FROM_MS),
+                List.of(group, group),
+                VERSION_8_FROM_MS - 1);
+
+        KnownIssue.expectFailure(
+                "uuid-substring-upgrade",
+                "alerts",
+                () -> assertThat(log).as("alerts").noneMatch(row -> row.topic().equals("rows-0")));
+    }
+
     private static Stream<String> listRules() {
         String previous = "key: k, include: [a, s, n], aggregates: [{name: p, function: previous, field: a},"
                 + " {name: q, function: previous, field: s}, {name: m, function: max, field: n, where: s < 'A'}], having: \"%s\"";
@@ -204,7 +234,9 @@ class OperandRecountTest {
                                                 .formatted(function, operand))),
                         CONDITIONS.stream().map("key: k, where: \"%s\""::formatted),
                         CONDITIONS.stream().map("key: k, include: [a, s, n], having: \"%s\""::formatted),
-                        ROW_CONDITIONS.stream().map(previous::formatted))
+                        ROW_CONDITIONS.stream().map(previous::formatted),
+                        Stream.of("s = p_9ms", "p_9ms LIKE 'E%' OR a IS NULL", "SUBSTRING(s, 1, 3) <> p_9ms")
+                                .map(previous.replace("field: a", "field: SUBSTRING(a FROM 1 FOR 3)")::formatted))
                 .flatMap(rules -> rules);
     }
 

@@ -128,7 +128,7 @@ public final class Condition {
         Operand operand = compileOperand(comparison.operands().get(index));
         List<Expression> uuids =
                 comparison.operands().stream().filter(types::readsUuid).toList();
-        if (uuids.stream().anyMatch(Expression::yieldsText)) {
+        if (uuids.stream().anyMatch(types::readsUuidPart)) {
             return ValueExpression.compileLowerCase(operand);
         }
         return uuids.isEmpty() || types.readsUuid(comparison.operands().get(index))

@@ -12,12 +12,14 @@ import org.jspecify.annotations.Nullable;
  * What a job declares about the fields of an expression, beyond what each value shows.
  *
  * @param uuidNames the Avro {@code uuid} strings, and their previous values
+ * @param uuidPartNames the previous values of a {@code SUBSTRING} of one
  * @param textResultNames the previous values that are keys as text
  * @param unitlessNames the input fields that are neither the event time nor an Avro time
  */
-public record OperandTypes(Set<String> uuidNames, Set<String> textResultNames, Set<String> unitlessNames) {
+public record OperandTypes(
+        Set<String> uuidNames, Set<String> uuidPartNames, Set<String> textResultNames, Set<String> unitlessNames) {
     /** Gives the rules of the input before {@link DecodingRules#version8FromMs}. */
-    public static final OperandTypes NONE = new OperandTypes(Set.of(), Set.of(), Set.of());
+    public static final OperandTypes NONE = new OperandTypes(Set.of(), Set.of(), Set.of(), Set.of());
 
     /** The types of the input fields at {@code paths}. */
     public static OperandTypes describeFields(JobSpec job, List<String> paths) {
@@ -31,6 +33,7 @@ public record OperandTypes(Set<String> uuidNames, Set<String> textResultNames, S
                         .filter(path -> hasType(input, path, AvroSchemas::isUuidText))
                         .collect(Collectors.toSet()),
                 Set.of(),
+                Set.of(),
                 paths.stream()
                         .filter(path -> !path.equals(job.source().eventTimeField())
                                 && !hasType(input, path, type -> AvroUnits.findTimeResolution(type) != null))
@@ -42,6 +45,7 @@ public record OperandTypes(Set<String> uuidNames, Set<String> textResultNames, S
         return input.lacksTimeUnit(value)
                 ? new OperandTypes(
                         uuidNames,
+                        uuidPartNames,
                         textResultNames,
                         Stream.concat(unitlessNames.stream(), names.stream()).collect(Collectors.toSet()))
                 : this;
@@ -54,7 +58,12 @@ public record OperandTypes(Set<String> uuidNames, Set<String> textResultNames, S
 
     /** Whether {@code value} is a {@code uuid}, or a {@code SUBSTRING} of one. */
     public boolean readsUuid(Expression value) {
-        return readsText(value, uuidNames);
+        return readsText(value, uuidNames) || readsUuidPart(value);
+    }
+
+    /** Whether {@code value} is a {@code SUBSTRING} of a {@code uuid}, or the previous value of one. */
+    public boolean readsUuidPart(Expression value) {
+        return (value.yieldsText() && readsText(value, uuidNames)) || readsText(value, uuidPartNames);
     }
 
     /** Whether {@code value} is a previous value as text, or a {@code SUBSTRING} of one. */

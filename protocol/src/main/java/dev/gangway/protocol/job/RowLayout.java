@@ -77,6 +77,7 @@ public record RowLayout(
         OperandTypes included =
                 OperandTypes.describeFields(job, input, window.rules().includedFields());
         Set<String> uuidNames = new HashSet<>(included.uuidNames());
+        Set<String> uuidPartNames = new HashSet<>();
         List<Result> results = new ArrayList<>();
         window.countFields().forEach(name -> results.add(new Result(name, WindowRules.Function.COUNT, 0, false)));
         for (WindowRules.Aggregate aggregate : window.rules().aggregates()) {
@@ -85,11 +86,17 @@ public record RowLayout(
             boolean isText = aggregate.function() == WindowRules.Function.PREVIOUS
                     && aggregate.scale() == null
                     && (type == null || !AvroSchemas.isNumeric(type));
+            Expression value = aggregate.findValue();
+            boolean isUuidText = isText
+                    && value != null
+                    && OperandTypes.describeFields(
+                                    job, input, Expression.streamFields(value).toList())
+                            .readsUuid(value);
             for (String countField : window.countFields()) {
                 String name = buildResultName(aggregate, countField);
                 results.add(new Result(name, aggregate.function(), scale, isText));
-                if (isText && type != null && AvroSchemas.isUuidText(type)) {
-                    uuidNames.add(name);
+                if (isUuidText) {
+                    (aggregate.field() == null ? uuidPartNames : uuidNames).add(name);
                 }
             }
         }
@@ -103,6 +110,7 @@ public record RowLayout(
                         .toList(),
                 new OperandTypes(
                         uuidNames,
+                        uuidPartNames,
                         results.stream()
                                 .filter(Result::isText)
                                 .map(Result::name)

@@ -11,12 +11,14 @@ import org.jspecify.annotations.Nullable;
  * What an expression knows about its names besides their values.
  *
  * @param uuidNames the Avro strings of the logical type {@code uuid}, and their previous values
+ * @param uuidPartNames those of {@code uuidNames} that are the previous value of a {@code SUBSTRING}
  * @param textResultNames the previous values that have no scale
  * @param unitlessNames the input fields whose numbers may be times in any unit
  */
-public record FieldTypes(Set<String> uuidNames, Set<String> textResultNames, Set<String> unitlessNames) {
+public record FieldTypes(
+        Set<String> uuidNames, Set<String> uuidPartNames, Set<String> textResultNames, Set<String> unitlessNames) {
     /** For records that were appended before {@link JobHistory#version8FromMs}. */
-    public static final FieldTypes NONE = new FieldTypes(Set.of(), Set.of(), Set.of());
+    public static final FieldTypes NONE = new FieldTypes(Set.of(), Set.of(), Set.of(), Set.of());
 
     /** The types for every expression of {@code window} but its {@code having}. */
     public static FieldTypes describeInput(Job.Source source, Job.Window window) {
@@ -31,8 +33,11 @@ public record FieldTypes(Set<String> uuidNames, Set<String> textResultNames, Set
                     window.rules().aggregates().get(index / window.sizesMs().size());
             if (aggregate.isText()) {
                 types.textResultNames.add(names.get(index));
-                if (findType(source.schema(), aggregate.findField()).equals("string:uuid")) {
+                if (aggregate.value() != null && aggregate.value().isTextOf(describeInput(source, window).uuidNames)) {
                     types.uuidNames.add(names.get(index));
+                    if (aggregate.findField() == null) {
+                        types.uuidPartNames.add(names.get(index));
+                    }
                 }
             }
         }
@@ -57,7 +62,7 @@ public record FieldTypes(Set<String> uuidNames, Set<String> textResultNames, Set
     }
 
     private static FieldTypes describeFields(Job.Source source, List<String> fields) {
-        FieldTypes types = new FieldTypes(new HashSet<>(), new HashSet<>(), new HashSet<>());
+        FieldTypes types = new FieldTypes(new HashSet<>(), new HashSet<>(), new HashSet<>(), new HashSet<>());
         for (String field : fields) {
             String type = findType(source.schema(), field);
             if (type.equals("string:uuid")) {
@@ -71,9 +76,9 @@ public record FieldTypes(Set<String> uuidNames, Set<String> textResultNames, Set
         return types;
     }
 
-    /** The Avro type and the logical type with a colon between them; empty without a schema or a field. */
-    private static String findType(@Nullable Schema schema, @Nullable String field) {
-        if (schema == null || field == null) {
+    /** The Avro type and the logical type with a colon between them; empty without a schema. */
+    private static String findType(@Nullable Schema schema, String field) {
+        if (schema == null) {
             return "";
         }
         Schema type = Decoders.findFieldType(schema, field);

@@ -178,6 +178,11 @@ public final class SqlExpression {
         return root instanceof Call call && call.name.startsWith("SUBSTR");
     }
 
+    /** Whether it is one of {@code names}, or a part of its text. */
+    boolean isTextOf(Set<String> names) {
+        return root.isTextOf(names);
+    }
+
     public List<String> getFieldNames() {
         return fieldNames;
     }
@@ -326,7 +331,10 @@ public final class SqlExpression {
         }
         boolean isUuid = term.isTextOf(types.uuidNames());
         boolean isBesideUuid = other.isTextOf(types.uuidNames());
-        if ((isUuid && term instanceof Call) || (isBesideUuid && other instanceof Call)) {
+        if ((isUuid && term instanceof Call)
+                || (isBesideUuid && other instanceof Call)
+                || term.isTextOf(types.uuidPartNames())
+                || other.isTextOf(types.uuidPartNames())) {
             return converted instanceof String text ? SqlFunctions.convertToLowerCase(text) : converted;
         }
         return isBesideUuid ? Scalars.normalizeUuid(converted) : converted;
