@@ -280,8 +280,10 @@ class RunCommandTest {
                 .singleElement()
                 .asString()
                 .contains("\"a\":10");
-        assertThat(runJob(file, "time,user,a\n1,u,9\n2,u,10.5\n").stderr())
-                .contains("line 3: field a: a condition orders it against a previous value that is text");
+        for (String cell : List.of("10.5", "0100", "1e2", "10000000000000000")) {
+            assertThat(runJob(file, "time,user,a\n1,u,9\n2,u," + cell).stderr())
+                    .contains("line 3: field a: a condition orders it against a previous value that is text");
+        }
     }
 
     @ParameterizedTest

@@ -2,6 +2,7 @@ package dev.gangway.localrun;
 
 import dev.gangway.localrun.ColumnUses.Comparison;
 import dev.gangway.localrun.ColumnUses.Use;
+import dev.gangway.operators.format.json.JsonText;
 import dev.gangway.protocol.job.Expression;
 import java.math.BigDecimal;
 import java.util.Arrays;
@@ -104,9 +105,7 @@ final class ComparedCells {
         } else if (isNumeric && isComparedWithText(uses)) {
             object.setLiteral(index, '"' + cell + '"');
         }
-        if (uses.hasUse(Use.ORDERED_BY_TEXT_RESULT)
-                && cell.contains(".")
-                && JSON_NUMBER.matcher(cell).matches()) {
+        if (uses.hasUse(Use.ORDERED_BY_TEXT_RESULT) && isNumeric && !isSafeInteger(cell)) {
             return "orders it against a previous value that is text; set the aggregate's scale to compare numbers,"
                     + " or use JSON Lines or an Avro schema to compare text";
         }
@@ -135,6 +134,11 @@ final class ComparedCells {
             }
         }
         return isMisread ? NUMBER_PROBLEM : null;
+    }
+
+    /** Whether {@link CellObjectWriter} writes {@code cell} as a number by itself. */
+    private static boolean isSafeInteger(String cell) {
+        return INTEGER_KEY.matcher(cell).matches() && JsonText.isSafeInteger(Long.parseLong(cell));
     }
 
     private static boolean isOtherSpelling(String cell, String operand, boolean areNumeric) {
