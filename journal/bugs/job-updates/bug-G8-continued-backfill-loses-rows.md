@@ -6,6 +6,12 @@
 
 **Fix.** The continuation suspends `max_lateness` as it suspends the expiry of ids (`Corrections.suspendLimit`). That is a list of former values, which 0.6.0 reads too. The plan of the update prints the end of the rows.
 
+**What the first fix missed.** It suspended the limit from the backfill's submission. A model tester showed that the next events of a bridge, or of a suspended writer, can be far older: 0 of 5 had a row, and the same held for the expiry of ids since 0.5.0.
+For such input, both suspensions now begin at the last event of the partition that is furthest behind.
+
+**Open: upgraded-continuation.** A job that 0.6.0 has continued has no suspension, and its changelogs lack the windows that corrections would need. The upgrade does not repair it, so it loses rows until its wait ends.
+A rebuild as in `ContinuationRepair` could, while that end is minutes ahead and the input is retained; it was not built. `ContinuationRecountTest` has the expected failure.
+
 **Not fixed: the delay.** No stage writes a row until that end.
 
 | option | outcome |

@@ -5,12 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.gangway.coordinator.metadata.FormerRules;
+import dev.gangway.protocol.admin.AdminJson;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.job.Corrections;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.simulatedruntime.SimulatedHost;
+import dev.gangway.simulation.check.JobRun;
+import dev.gangway.testsupport.KnownIssue;
+import dev.gangway.verifier.job.Job;
+import dev.gangway.verifier.job.JobReader;
 import dev.gangway.verifier.recount.LogRecord;
+import dev.gangway.verifier.recount.Recount;
+import dev.gangway.verifier.recount.RecountResult;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -21,6 +29,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -92,6 +101,75 @@ class ContinuationRecountTest {
 
         assertThat(fixture.readRows("job-exceptions")).noneMatch(row -> row.contains("not corrected"));
         assertThat(readCorrectedCounts(job)).isEqualTo(recountEvents(job));
+        assertThat(runVerifier(job).describeMismatches()).isEmpty();
+    }
+
+    private RecountResult runVerifier(JobSpec spec) {
+        JsonNode status = AdminJson.createMapper().valueToTree(base.getJob("job"));
+        Job job = JobReader.addCorrections(
+                JobReader.addHistory(JobRun.createUnchanged(spec).convertJob(), status.path("history")), status);
+        return Recount.checkRecords(
+                job,
+                Stream.concat(Stream.of(RecoveryFixture.TOPIC, job.exceptionsTopic()), job.listResultTopics().stream())
+                        .flatMap(topic -> fixture.readRecords(topic).stream())
+                        .toList());
+    }
+
+    /** The import has reached another time in each partition. Both are further behind the clock than retention and {@code max_lateness}. */
+    @Test
+    void bridgedEventsThatFollowTheBackfillAreCounted() throws IOException {
+        JobSpec job = CountingFixture.createJob(
+                        "job",
+                        null,
+                        JobSpec.Mode.BRIDGED,
+                        EARLIEST,
+                        CARDS,
+                        createCoarseWindow(60, 5, JobSpec.Emit.EVERY_WINDOW))
+                .replaceCorrections(new Corrections("corrections", true, 1_000));
+        long startMs = fixture.getTimeMs() - 600_000;
+        for (int index = 0; index < 24; index++) {
+            long timeMs = startMs + index / 2 * 9_000L + index % 2 * 20_000L;
+            fixture.appendValue(
+                    index % 2, CountingFixture.encodeEvent(new CountingFixture.Event(index, index % 3, 0, timeMs)));
+            base.runForSeconds(1);
+            if (index == 5) {
+                finishBackfill(job);
+                fixture.updateJob(job);
+            }
+        }
+        fixture.sendEventToAllPartitions(fixture.getTimeMs());
+        fixture.waitForJob("job", status -> status.committedWatermark() > startMs + 300_000);
+
+        Map<RowId, Long> expected = recountEvents(job);
+        expected.keySet().removeIf(id -> id.windowEnd() > startMs + 300_000);
+        assertThat(readCorrectedCounts(job)).isEqualTo(expected);
+    }
+
+    /** Release 0.6.0 has stored no suspension of {@code max_lateness}. */
+    @Test
+    void continuationOfAnEarlierReleaseCountsPromptEvents() throws Exception {
+        JobSpec job = CountingFixture.createJob(
+                        "job",
+                        null,
+                        JobSpec.Mode.LIVE,
+                        EARLIEST,
+                        CARDS,
+                        createCoarseWindow(20, 5, JobSpec.Emit.EVERY_WINDOW))
+                .replaceCorrections(new Corrections("corrections", true, 1_000));
+        sendEvents(new Random(1), 1);
+        finishBackfill(job);
+        fixture.updateJob(job);
+        FormerRules.redefineJob(
+                base.cluster.getConsensus(),
+                "job",
+                definition -> definition.replaceSpec(definition.spec().replaceCorrections(job.corrections())));
+        sendEvents(new Random(1), 25);
+        fixture.stopSending("job");
+
+        KnownIssue.expectFailure(
+                "upgraded-continuation",
+                "not corrected",
+                () -> assertThat(fixture.readRows("job-exceptions")).noneMatch(row -> row.contains("not corrected")));
     }
 
     @Test

@@ -38,6 +38,7 @@ class RowSchemaHistoryTest {
                         .fields()
                         .requiredLong("card")
                         .requiredLong("amount")
+                        .requiredBoolean("spent_1s")
                         .endRecord()
                         .toString());
         return JobFileParser.parseJobFile(Files.writeString(directory.resolve("job.yaml"), """
@@ -81,6 +82,15 @@ class RowSchemaHistoryTest {
                 earlierFields.addAll(fields);
             }
         }
+    }
+
+    @Test
+    void includedFieldDoesNotReturnAsAnAggregate() throws Exception {
+        fixture.submitJob(parseJob("1s", "include: [spent_1s],"));
+        fixture.stopSending("job");
+        updateJob(parseJob("1s", ""));
+
+        assertThat(readRefusal(parseJob("1s", SUM))).contains("included field spent_1s");
     }
 
     @Test

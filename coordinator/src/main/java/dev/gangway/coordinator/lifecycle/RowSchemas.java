@@ -77,11 +77,16 @@ public final class RowSchemas {
 
     /** Whether {@link #requireFormerFieldTypes} needs {@code former} for as long as the job exists. */
     static boolean fixesFieldTypes(JobSpec spec, FormerWindow former) {
+        WindowRules rules = former.window().rules();
         return spec.source().decoding().registry() != null
-                && !former.window().rules().aggregates().isEmpty();
+                && !(rules.aggregates().isEmpty() && rules.includedFields().isEmpty());
     }
 
     private static @Nullable String describeFormerConflict(JobSpec spec, JobSpec.Window former, Schema.Field field) {
+        if (former.rules().includedFields().stream()
+                .anyMatch(path -> path.replace('.', '_').equals(field.name()))) {
+            return "earlier rows have the included field " + field.name();
+        }
         Schema input = AvroSchemas.parseSchema(requireNonNull(spec.source().schema()));
         for (WindowRules.Aggregate aggregate : former.rules().aggregates()) {
             if (former.countFields().stream()

@@ -46,7 +46,7 @@ public record JobRun(
         boolean bridged,
         dev.gangway.protocol.job.@Nullable Corrections corrections,
         long committedWatermark) {
-    static JobRun createUnchanged(JobSpec spec) {
+    public static JobRun createUnchanged(JobSpec spec) {
         return new JobRun(
                 spec,
                 spec,
@@ -71,7 +71,7 @@ public record JobRun(
     }
 
     /** Each definition of a topic begins where the previous one ends, whatever else the status says of its start. */
-    Job convertJob() {
+    public Job convertJob() {
         Job job = convertFile(file);
         List<Job.Window> windows = new ArrayList<>();
         List<Job.Window> formerWindows =

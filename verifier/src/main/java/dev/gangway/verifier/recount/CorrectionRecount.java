@@ -72,7 +72,8 @@ final class CorrectionRecount {
         intervalMs = Corrections.computeIntervalMs(window);
         throughMs = corrections.throughMs();
         ruleLength = RuleInput.countLongs(window);
-        mayBeLate = !job.source().isBackfill() && job.source().eventTimeField() != null;
+        mayBeLate = !job.source().isBackfill()
+                && (job.source().eventTimeField() != null || job.history().liveFromMs() != Long.MIN_VALUE);
         matcher = new CorrectionMatcher(corrections.outputTopic(), window, violations);
     }
 

@@ -162,11 +162,13 @@ final class DeduplicationShard {
         return job.getUniqueTopic() != null && timeMs >= job.source().startFromMs();
     }
 
+    /** A unique row without an event time does not show which copy it is. */
     private boolean hasLostToOtherCopy(long[] entries, int start) {
         long eventTimeMs = entries[start + Candidates.EVENT_TIME];
         return exceptions.hasLateCopy(
                         entries[start + Candidates.ID_HIGH], eventTimeMs, entries[start + Candidates.LATEST_TIME])
                 || (hasUniqueRows(eventTimeMs)
+                        && job.source().eventTimeField() != null
                         && !matcher.hasUnmatchedReceivedRow(entries[start + Candidates.VALUE_HASH], eventTimeMs));
     }
 
