@@ -12,3 +12,6 @@ timed-out producers and drop their offsets, and when it is full, new producers a
 
 On real processes with 512 MiB, idempotent producers of ten topics with 4,096 partitions halted all three nodes of 0.6.0 at 2.62 million pairs. Those directories then started in the same heap.
 With the fix, new pairs were refused at 2.47 million. Known producers continued, every retry was recognized, and an unrelated topic accepted records.
+
+**What failed.** The first fix checked the summaries' pool only before a request. A model tester's script wrote to all partitions of 170 new topics, where one request takes a shard far beyond its share, and
+an overdrawn pool refuses unrelated shards too. A partition's first batch is now admitted by itself, and only while the pool is not scarce (`IndexMemoryTest.firstBatchesOfManyPartitionsLeaveMemoryForTheWrittenOnes`).

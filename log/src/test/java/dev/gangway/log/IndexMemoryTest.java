@@ -193,6 +193,36 @@ class IndexMemoryTest {
     }
 
     @Test
+    void firstBatchesOfManyPartitionsLeaveMemoryForTheWrittenOnes() {
+        int partitionCount = 2_000;
+        startCluster(1, "log.", LogNodeConfig.DEFAULT_SEGMENT_BYTES);
+        cluster.getCoordinator()
+                .putTopic(new TopicInfo(
+                        INPUT_TOPIC,
+                        "input",
+                        TopicKind.INPUT,
+                        2 * partitionCount,
+                        List.of(1, 2),
+                        DAY_MS,
+                        TopicInfo.UNLIMITED));
+        cluster.getCoordinator().appointLeader(1, "log0");
+        cluster.awaitHealthy();
+        List<Status> statuses = new ArrayList<>();
+        List<ProducedBatch> batches = IntStream.range(0, partitionCount)
+                .mapToObj(partition -> new ProducedBatch(
+                        partition,
+                        TestBatches.createBatch(-1, -1, -1, 1, 0, 0, 0),
+                        result -> statuses.add(result.status())))
+                .toList();
+
+        cluster.callService("log0", service -> service.appendBatches(1, INPUT_TOPIC, batches));
+        cluster.runForMs(5_000);
+
+        assertThat(statuses).hasSize(partitionCount).containsOnly(Status.OK, Status.NO_SPACE);
+        assertThat(appendBatches(0, 0)).containsExactly(Status.OK);
+    }
+
+    @Test
     void newConnectionsAreRefusedWhileTheActiveOnesFillTheMonitor() {
         startCluster(1, "log.", LogNodeConfig.DEFAULT_SEGMENT_BYTES);
         long connectionId = 1;

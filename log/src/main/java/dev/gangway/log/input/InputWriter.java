@@ -133,9 +133,15 @@ public final class InputWriter {
         ByteBuf entry = leader.allocateEntry(EntryType.INPUT_BATCHES, bodyBytes);
         List<Answer> answers = new ArrayList<>(batches.size());
         long readClockMs = -1;
+        long newPartitionBytes = 0;
         for (ProducedBatch batch : batches) {
             int ordinal = state.getPartitions().findOrdinal(topicId, batch.partition());
-            ProducerTable.SequenceCheck check = checkSequence(connectionId, batch, ordinal, timeMs);
+            newPartitionBytes += ordinal == PartitionTable.NO_ORDINAL ? ShardState.PARTITION_BYTES : 0;
+            // No retention frees a partition, so new ones leave memory for the segments of the existing ones.
+            ProducerTable.SequenceCheck check =
+                    ordinal == PartitionTable.NO_ORDINAL && memory.summaries().isScarceAfter(newPartitionBytes)
+                            ? ProducerTable.SequenceCheck.TABLE_FULL
+                            : checkSequence(connectionId, batch, ordinal, timeMs);
             if (missingSequences.requiresRetry(connectionId, batch.partition(), batch.data(), check.verdict())) {
                 answers.add(requestRetry(connectionId, batch, check.verdict(), Status.NOT_LEADER));
                 continue;

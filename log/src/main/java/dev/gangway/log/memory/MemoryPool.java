@@ -35,16 +35,22 @@ public final class MemoryPool {
 
         /** Whether the owner should free what it can do without. That leaves a quarter of the pool until it takes effect. */
         public boolean isScarce() {
-            return exceedsLimit(capacityBytes - capacityBytes / 4 - usedBytes);
+            return isScarceAfter(0);
+        }
+
+        /** Whether {@link #isScarce} would hold with {@code addedBytes} more. */
+        public boolean isScarceAfter(long addedBytes) {
+            return exceedsLimit(byteCount + addedBytes, capacityBytes - capacityBytes / 4 - usedBytes - addedBytes);
         }
 
         /** Whether the structure must not grow. */
         public boolean isFull() {
-            return exceedsLimit(MAX_FREE_MULTIPLE * (capacityBytes - usedBytes));
+            return exceedsLimit(byteCount, MAX_FREE_MULTIPLE * (capacityBytes - usedBytes));
         }
 
-        private boolean exceedsLimit(long limitBytes) {
-            return byteCount >= limitBytes && byteCount * nonEmptyAccountCount > capacityBytes / GUARANTEED_DIVISOR;
+        private boolean exceedsLimit(long sizeBytes, long limitBytes) {
+            int accountCount = nonEmptyAccountCount + (byteCount == 0 ? 1 : 0);
+            return sizeBytes >= limitBytes && sizeBytes * accountCount > capacityBytes / GUARANTEED_DIVISOR;
         }
     }
 

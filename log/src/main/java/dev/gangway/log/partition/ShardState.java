@@ -16,7 +16,7 @@ import java.util.List;
  */
 public final class ShardState {
     /** The heap for one partition here, in the open segment's summary, and in the leader's samples. */
-    private static final int PARTITION_BYTES = 224;
+    public static final int PARTITION_BYTES = 224;
 
     private TermHistory terms = TermHistory.EMPTY;
     private PartitionTable partitions = new PartitionTable();
