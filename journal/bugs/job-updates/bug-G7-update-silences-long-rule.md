@@ -13,6 +13,9 @@ needs its input. A running backfill computes no stage again, so it always needs 
 | compare with the topic's retention setting | rejected. It refuses every long rule on a young topic. The setting is only the bound while the log does not report, and the update then waits |
 | require consent for a lower `deduplicate.retention` too | rejected. Forgetting ids is that update's stated purpose, and the remedy for a full disk. The plan says that it is final |
 
+**What the first fix missed.** The outputs of a job share their shards, and a shard reported one time for all of them, which was bounded by the topic's current retention. A model tester raised that retention after the refusal,
+and the repeated update of the reader then lost 155 of 420 rows. From cluster version 8 on, an output shard reports the time of each topic. Before the finalization, the bound still applies.
+
 **What remains.** The check allows 5 s for deletions until the log has the update's pin. If a topic's very first deletion falls into that moment, no report shows it. The stage then starts late, with a `Coverage` line.
 
 **Test.** `DiscardedStateTest` draws retentions around the read range. An update must be refused, or else it and its undo must skip no row.

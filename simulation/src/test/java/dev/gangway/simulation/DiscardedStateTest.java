@@ -52,8 +52,7 @@ class DiscardedStateTest {
 
     /** Returns once retention has deleted input. */
     private void startJob(long sizeSeconds, long retentionSeconds) {
-        base.callAdmin((service, requestId) -> service.alterTopic(
-                new AdminRequest.AlterTopic(requestId, RecoveryFixture.TOPIC, retentionSeconds * 1_000, null, null)));
+        setRetention(RecoveryFixture.TOPIC, retentionSeconds * 1_000);
         fixture.submitJob(createJob(sizeSeconds));
         sendEvents(retentionSeconds + 10);
     }
@@ -125,6 +124,31 @@ class DiscardedStateTest {
                 .singleElement()
                 .asString()
                 .contains("emits only the windows that end after");
+    }
+
+    /** The outputs of the writer share their shards. */
+    @Test
+    void readerIsRefusedOnlyForDeletionsInItsOwnInput() {
+        fixture.submitJob(createJob(4));
+        JobSpec reader = ChainedJobsTest.createReader("cards", "window_end", "card");
+        JobSpec update = reader.replaceStages(
+                "reader",
+                null,
+                List.of(CountingFixture.createWindow("card", 5, "chained").replaceStageId(1)));
+        fixture.submitJob(reader);
+        setRetention("merchants", 2_000);
+        sendEvents(10);
+        assertThat(fixture.planUpdate(update)).singleElement().asString().contains("computed from retained input");
+
+        setRetention("cards", 2_000);
+        sendEvents(10);
+        setRetention("cards", 86_400_000);
+        assertThat(readRefusal(update)).contains("--discard-state");
+    }
+
+    private void setRetention(String topic, long retentionMs) {
+        base.callAdmin((service, requestId) ->
+                service.alterTopic(new AdminRequest.AlterTopic(requestId, topic, retentionMs, null, null)));
     }
 
     /** The window exceeds the topic's retention, but the topic is younger. */

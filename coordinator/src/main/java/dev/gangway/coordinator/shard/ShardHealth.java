@@ -52,19 +52,26 @@ public final class ShardHealth {
                 : topic.retentionMs() == TopicInfo.UNLIMITED
                         ? Watermarks.MIN
                         : membership.estimateLogTimeOrWallClockMs() - topic.retentionMs();
-        long reportedMs = topic.shardIds().stream()
+        return topic.shardIds().stream()
                 .flatMap(shardId -> Stream.ofNullable(metadata.findShard(shardId)))
                 .mapToLong(shard -> shard.replicas().stream()
                         .flatMap(nodeId -> Stream.ofNullable(findReport(shard, nodeId)))
-                        .mapToLong(ShardReport::deletedThroughMs)
-                        .filter(timeMs -> timeMs != 0)
+                        .filter(report -> report.deletedThroughMs() != 0)
+                        .mapToLong(report -> readDeletedThroughMs(report, topic, maxDeletedMs))
                         .max()
                         .orElse(maxDeletedMs))
                 .reduce(Watermarks.MIN, Math::max);
-        // The outputs of a job share their shards, so a report may be of another topic.
+    }
+
+    /** Before cluster version 8, the report of an output shard may be of another topic, and {@code maxDeletedMs} bounds it. */
+    private static long readDeletedThroughMs(ShardReport report, TopicInfo topic, long maxDeletedMs) {
+        Map<Integer, Long> timesMs = report.deletedThroughMsByTopicId();
+        if (timesMs != null) {
+            return timesMs.getOrDefault(topic.id(), Watermarks.MIN);
+        }
         return topic.kind() == TopicKind.INPUT
-                ? reportedMs
-                : Math.max(Watermarks.MIN, Math.min(reportedMs, maxDeletedMs));
+                ? report.deletedThroughMs()
+                : Math.min(report.deletedThroughMs(), maxDeletedMs);
     }
 
     /** What the appointed leader has found out about missing replicas and lost data. An unconfirmed shard gets no leader, and waits for replicas. */

@@ -7,6 +7,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.LongObjectHashMap;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The partitions of a shard at the end of its log. Each gets an ordinal, a dense number, with its first batch. A batch is
@@ -68,6 +70,17 @@ public final class PartitionTable {
     public int[] listOrdinals(int topicId) {
         TopicOrdinals topic = ordinalsByTopicId.get(topicId);
         return topic == null ? new int[0] : Arrays.copyOf(topic.ordinals, topic.count);
+    }
+
+    /** The largest timestamp in {@code bounds} of each topic that has had a batch. */
+    public Map<Integer, Long> mapMaxTimestampsMs(PartitionBounds bounds) {
+        Map<Integer, Long> timestampsMs = new TreeMap<>();
+        ordinalsByTopicId.forEach((topicId, topic) -> timestampsMs.put(
+                topicId,
+                Arrays.stream(topic.ordinals, 0, topic.count)
+                        .mapToLong(bounds::getMaxTimestampMs)
+                        .reduce(Long.MIN_VALUE, Math::max)));
+        return timestampsMs;
     }
 
     public int getPartition(int ordinal) {

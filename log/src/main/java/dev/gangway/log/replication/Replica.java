@@ -14,7 +14,9 @@ import dev.gangway.protocol.cluster.RecoveryReport;
 import dev.gangway.protocol.cluster.ReplicaProgress;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.ShardReport;
+import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.log.LogPosition;
+import dev.gangway.protocol.wire.VersionRange;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -500,7 +502,15 @@ public final class Replica implements ShardLog.Listener {
                         findCommittedPosition(),
                         wait == null ? RecoveryReport.Wait.NONE : wait.kind(),
                         wait == null ? 0 : wait.lostBytes()),
-                diskError == null && wait != null ? wait.description() : describeProblem(diskStalledMs));
+                diskError == null && wait != null ? wait.description() : describeProblem(diskStalledMs),
+                store == null
+                                || shard.kind() != TopicKind.OUTPUT
+                                || !node.getTopology().supportsVersion(VersionRange.VERSION_8)
+                        ? null
+                        : store.getState()
+                                .getPartitions()
+                                .mapMaxTimestampsMs(
+                                        store.getState().getLogStart().bounds()));
     }
 
     private @Nullable RecoveryWait findRecoveryWait() {

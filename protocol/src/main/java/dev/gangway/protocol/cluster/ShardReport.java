@@ -1,5 +1,8 @@
 package dev.gangway.protocol.cluster;
 
+import dev.gangway.protocol.wire.Since;
+import dev.gangway.protocol.wire.VersionRange;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param deletedThroughMs the largest timestamp of the records that retention has deleted; 0 if the replica has not loaded
  *     its files. Release 0.6.0 reports it only while it leads
  * @param detail for {@code cluster status}: what the replica waits for, or its error
+ * @param deletedThroughMsByTopicId {@code deletedThroughMs} of each topic that has had a batch, since a job's outputs share their
+ *     shards. Null for any other shard, and before cluster version 8
  */
 public record ShardReport(
         int shardId,
@@ -25,7 +30,8 @@ public record ShardReport(
         long sizeBytes,
         ReplicaProgress progress,
         RecoveryReport recovery,
-        @Nullable String detail) {
+        @Nullable String detail,
+        @Since(VersionRange.VERSION_8) @Nullable Map<Integer, Long> deletedThroughMsByTopicId) {
     public enum State {
         /** May have lost data; does not vote or serve. */
         RECOVERING,
