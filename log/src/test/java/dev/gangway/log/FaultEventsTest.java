@@ -19,6 +19,7 @@ import dev.gangway.protocol.log.Fault;
 import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.simulatedruntime.SimulatedHost;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -611,6 +612,26 @@ class FaultEventsTest {
         cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).deleteNetworkNamespace());
         cluster.runForMs(4_000);
         cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).restartProcess());
+
+        assertThat(findLastSilenceStartMs(poller.pollEvents(3_000))).isBetween(failureMs - 100, failureMs + 10);
+    }
+
+    @Test
+    void clockStepBetweenTwoProcessesDoesNotHideANewNetworkNamespace() {
+        long failureMs = getTimeMs();
+        cluster.getHost("log1").killProcess();
+        cluster.getHost("log0").killProcess();
+        cluster.getHost("log2").deleteNetworkNamespace();
+        cluster.runForMs(1_000);
+        cluster.getHost("log2").restartProcess();
+        cluster.runForMs(1_000);
+        cluster.getHost("log2").killProcess();
+        cluster.getHost("log2").setClockOffset(Duration.ofHours(1));
+        cluster.getHost("log2").restartProcess();
+        cluster.runForMs(300);
+        assertThat(cluster.getLeader(1)).isEqualTo("log2");
+        cluster.getHost("log0").restartProcess();
+        cluster.getHost("log1").restartProcess();
 
         assertThat(findLastSilenceStartMs(poller.pollEvents(3_000))).isBetween(failureMs - 100, failureMs + 10);
     }

@@ -14,6 +14,7 @@ import dev.gangway.protocol.log.Fault;
 import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.protocol.log.RecordBatches;
+import dev.gangway.testsupport.KnownIssue;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.HashMap;
@@ -224,6 +225,24 @@ class ProducerFailoverTest {
         sendSteadily(List.of(resuming), 5_000, LIVE_PARTITION, MOVED_PARTITION);
 
         assertThat(isSilentAt(70_000)).isTrue();
+    }
+
+    /** The nodes receive the same requests as from one producer that uses both, whose hold must end. */
+    @Test
+    void producerThatStartsToUseTheMovedPartitionsIsNotCountedForAQuietOneWithoutAnId() throws Exception {
+        Producer quiet = new Producer(1, REDIRECTED, false);
+        Producer moving = new Producer(2, REDIRECTED, false);
+        for (int round = 0; round < 40; round++) {
+            quiet.sendBatch(MOVED_PARTITION);
+            sendSteadily(List.of(moving), 1, LIVE_PARTITION);
+        }
+        cutPower();
+        sendSteadily(List.of(moving), 5_000, LIVE_PARTITION, MOVED_PARTITION);
+
+        KnownIssue.expectFailure(
+                "anonymous-producers",
+                "awaits the quiet producer",
+                () -> assertThat(isSilentAt(59_000)).as("awaits the quiet producer").isTrue());
     }
 
     @Test

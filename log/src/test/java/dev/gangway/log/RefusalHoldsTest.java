@@ -155,6 +155,37 @@ class RefusalHoldsTest {
         assertReleasedAfter(RETRY_TIMEOUT_MS + 100);
     }
 
+    @Test
+    void refusalReachesALeaderAcrossABrokenLink() {
+        LimitedProducer producer = new LimitedProducer(cluster, "log1");
+        cluster.getSimulator().getNetwork().cutLink(cluster.getHost("log0"), cluster.getHost("log1"));
+        assertReleasedAfter(1_000);
+        long waitStartMs = getTimeMs();
+        producer.sendRequests(1, 0);
+
+        assertHeldAt(waitStartMs, 2_000);
+        assertReleasedAfter(700);
+    }
+
+    /** log3 still reaches log1, so that node is not silent, and only the hold of the leader change covers the request. */
+    @Test
+    void deposedLeaderThatCannotCommitDisconnectsItsProducersWithinTheRetryTimeout() {
+        cluster.addNode();
+        Client client = new Client();
+        Connection connection = cluster.connectKafkaClient("log1", client);
+        cluster.runForMs(1_000);
+        for (String hostName : List.of("coordinator", "log0", "log2")) {
+            cluster.getSimulator().getNetwork().cutLink(cluster.getHost("log1"), cluster.getHost(hostName));
+        }
+        connection.sendFrame(encodeRequest(1, createRecords(Compression.NONE, 10)));
+        cluster.runForMs(RETRY_TIMEOUT_MS - 200);
+
+        assertThat(client.isClosed).isTrue();
+        assertThat(poller.pollEvents(100))
+                .filteredOn(event -> event.kind() == LogEvent.Kind.FAULTS)
+                .anyMatch(event -> FaultReport.decodeReport(event.value()).containsFault(Fault.REFUSAL));
+    }
+
     /** Each producer with stale metadata is refused once, as after a drain. */
     @Test
     void refusalsOfDifferentProducersDoNotStopTheWatermark() {

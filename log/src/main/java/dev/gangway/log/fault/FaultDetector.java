@@ -100,7 +100,7 @@ public final class FaultDetector {
 
     public FaultDetector(LocalNode node, Disk disk) {
         this.node = node;
-        networkUptime = new NetworkUptime(node.getLoop(), disk);
+        networkUptime = new NetworkUptime(node, disk);
         pauses = new PauseDetector(node);
         readBarrier = new ReadBarrier(node.getLoop());
         clientQueues = new ClientQueueMonitor(node.getLoop());

@@ -1,6 +1,8 @@
 package dev.gangway.log.fault;
 
 import dev.gangway.log.storage.Envelope;
+import dev.gangway.log.replication.LocalNode;
+import dev.gangway.protocol.wire.VersionRange;
 import dev.gangway.runtime.Disk;
 import dev.gangway.runtime.EventLoop;
 import io.netty.buffer.ByteBuf;
@@ -13,16 +15,19 @@ import org.slf4j.LoggerFactory;
 /**
  * For how long the node's TCP state has existed. A reboot discards it, and so does a new network namespace, as in a
  * recreated container. The file {@code network} has the namespace's id, the time at which a process found it changed, and
- * the host's uptime when a process last began to run without any peer.
+ * the host's uptime when a process last began to run without any peer. From cluster version 8 on, the host's uptime at that
+ * change follows, since the wall clock may step between two processes.
  */
 final class NetworkUptime {
     private static final Logger LOGGER = LoggerFactory.getLogger(NetworkUptime.class);
     private static final String PATH = "network";
     private static final long NEVER = Long.MIN_VALUE;
 
+    private final LocalNode node;
     private final EventLoop loop;
     private final Disk disk;
     private long changeTimeMs = NEVER;
+    private long changeUptimeMs = NEVER;
 
     /** The same time on the monotonic clock, and at most that of this process's start. */
     private long changeMonotonicMs;
@@ -33,24 +38,29 @@ final class NetworkUptime {
     private boolean stored;
     private boolean writing;
 
-    NetworkUptime(EventLoop loop, Disk disk) {
-        this.loop = loop;
+    NetworkUptime(LocalNode node, Disk disk) {
+        this.node = node;
+        loop = node.getLoop();
         this.disk = disk;
     }
 
     /** Blocks: for startup only. A damaged file counts as a change. */
     void loadNamespace() throws IOException {
         if (disk.listDirectory("").contains(PATH)) {
-            ByteBuf data = disk.readBlocking(PATH, 0, Envelope.HEADER_BYTES + 3 * Long.BYTES);
+            ByteBuf data = disk.readBlocking(PATH, 0, Envelope.HEADER_BYTES + 4 * Long.BYTES);
             stored = Envelope.isIntact(data, 0)
                     && data.skipBytes(Envelope.HEADER_BYTES).readLong() == loop.getNetworkNamespaceId();
             changeTimeMs = stored ? data.readLong() : loop.getCurrentTimeMs();
             formerIsolationMs = stored && data.isReadable() ? data.readLong() : NEVER;
+            changeUptimeMs = !stored ? loop.getHostUptimeMs() : data.isReadable() ? data.readLong() : NEVER;
             isolationMs = formerIsolationMs;
             data.release();
         }
         if (changeTimeMs != NEVER) {
-            changeMonotonicMs = getMonotonicMs() - Math.max(0, loop.getCurrentTimeMs() - changeTimeMs);
+            long hostUptimeMs = loop.getHostUptimeMs();
+            boolean hasUptimes = changeUptimeMs != NEVER && changeUptimeMs <= hostUptimeMs && hostUptimeMs != Long.MAX_VALUE;
+            long elapsedMs = hasUptimes ? hostUptimeMs - changeUptimeMs : loop.getCurrentTimeMs() - changeTimeMs;
+            changeMonotonicMs = getMonotonicMs() - Math.max(0, elapsedMs);
         }
     }
 
@@ -62,9 +72,11 @@ final class NetworkUptime {
         stored = true;
         writing = true;
         ByteBuf data = Unpooled.buffer().writeZero(Envelope.HEADER_BYTES);
-        Envelope.sealBuffer(data.writeLong(loop.getNetworkNamespaceId())
-                .writeLong(changeTimeMs)
-                .writeLong(isolationMs));
+        data.writeLong(loop.getNetworkNamespaceId()).writeLong(changeTimeMs).writeLong(isolationMs);
+        if (node.getTopology().supportsVersion(VersionRange.VERSION_8)) {
+            data.writeLong(changeUptimeMs);
+        }
+        Envelope.sealBuffer(data);
         disk.replaceFile(PATH, data, error -> {
             writing = false;
             if (error != null) {

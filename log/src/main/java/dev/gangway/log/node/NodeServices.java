@@ -98,7 +98,7 @@ public record NodeServices(
         if (refusal.ageMs() == FaultReport.MAX_DELAY_MS) {
             sendRefusal(new NodeReport.Refusal(refusal.topicId(), refusal.noSpace(), refusal.ageMs() + 1));
         } else if (faults.recordRefusal(refusal)) {
-            peers.pingPeers(refusal);
+            peers.announceRefusal(refusal);
         }
     }
 

@@ -39,6 +39,8 @@ public final class PeerHandler implements Connection.Listener {
         Replica findReplica(int shardId);
 
         PeerMessage.Pong answerPing(PeerMessage.Ping ping);
+
+        void relayRefusal(NodeReport.Refusal refusal);
     }
 
     public PeerHandler(LocalNode node, Connection connection, Node owner) {
@@ -58,6 +60,8 @@ public final class PeerHandler implements Connection.Listener {
             sendMessage(message, Unpooled.EMPTY_BUFFER);
         } else if (message instanceof PeerMessage.Ping ping) {
             sendMessage(owner.answerPing(ping), Unpooled.EMPTY_BUFFER);
+        } else if (message instanceof PeerMessage.RelayRefusal request) {
+            owner.relayRefusal(request.refusal());
         } else if (message instanceof PeerMessage.ReadEntries request) {
             releaseReservation();
             reservation = account.reserveBytes(0, FollowerLink.CHUNK_BYTES, granted -> readEntries(request, granted));

@@ -30,7 +30,8 @@ public sealed interface PeerMessage {
                     EntryData.class,
                     ListSegments.class,
                     SegmentList.class,
-                    LowMemory.class));
+                    LowMemory.class,
+ RelayRefusal.class));
 
     /** Belongs to the session of one leader with one follower. The leader's node numbers those of a connection. */
     sealed interface SessionMessage extends PeerMessage {
@@ -82,6 +83,10 @@ public sealed interface PeerMessage {
 
     /** {@code refusal} is set in the additional ping that announces it. */
     record Ping(long sentNs, NodeReport.@Nullable Refusal refusal, boolean requestsProducers) implements PeerMessage {}
+
+    /** Replaces that ping if the sender cannot reach every live node. The receiver announces the refusal to its own peers. */
+    @Since(VersionRange.VERSION_8)
+    record RelayRefusal(NodeReport.Refusal refusal) implements PeerMessage {}
 
     /** A node's status. {@code deadNodeIds} are those of its topology, which has {@code topologyVersion}. */
     record Pong(

@@ -1,6 +1,7 @@
 package dev.gangway.log.replication;
 
 import dev.gangway.protocol.cluster.LogNodeInfo;
+import dev.gangway.protocol.wire.VersionRange;
 import dev.gangway.runtime.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
@@ -15,6 +16,9 @@ public final class PeerMonitor {
     private static final long UNREACHABLE_MS = 500;
     private static final long CONNECT_TIMEOUT_MS = 250;
     private static final int PINGS_PER_PRODUCER_REPORT = 5;
+
+    /** Two intervals of the pings. */
+    private static final long RELAY_SILENCE_MS = 100;
 
     /** With {@code CONNECT_TIMEOUT_MS}, the time until the shutdown of an ended peer's host is detected. */
     static final long RECONNECT_INTERVAL_MS = 50;
@@ -101,6 +105,19 @@ public final class PeerMonitor {
 
     public void pingPeers() {
         peers.values().forEach(this::sendPing);
+    }
+
+    /** Tells every peer of this node's own refusal, also one behind a broken link. */
+    public void announceRefusal(NodeReport.Refusal refusal) {
+        boolean hasBrokenLink = node.getTopology().nodes().stream()
+                .filter(LogNodeInfo::alive)
+                .map(info -> peers.get(info.id()))
+                .anyMatch(peer -> peer != null && peer.connection.getSilenceMs() > RELAY_SILENCE_MS);
+        if (hasBrokenLink && node.getTopology().supportsVersion(VersionRange.VERSION_8)) {
+            peers.values().forEach(peer -> peer.connection.sendMessage(new PeerMessage.RelayRefusal(refusal)));
+        } else {
+            pingPeers(refusal);
+        }
     }
 
     public void pingPeers(NodeReport.Refusal refusal) {

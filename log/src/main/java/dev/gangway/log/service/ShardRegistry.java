@@ -6,6 +6,7 @@ import dev.gangway.log.partition.PartitionBounds;
 import dev.gangway.log.partition.PartitionTable;
 import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.replication.LocalNode;
+import dev.gangway.log.replication.NodeReport;
 import dev.gangway.log.replication.PeerHandler;
 import dev.gangway.log.replication.PeerMessage;
 import dev.gangway.log.replication.Replica;
@@ -200,6 +201,13 @@ final class ShardRegistry implements PeerHandler.Node {
 
     Collection<Shard> pollChangedShards() {
         return tickSchedule.pollChangedShards();
+    }
+
+    @Override
+    public void relayRefusal(NodeReport.Refusal refusal) {
+        if (services.faults().recordRefusal(refusal)) {
+            services.peers().pingPeers(refusal);
+        }
     }
 
     @Override

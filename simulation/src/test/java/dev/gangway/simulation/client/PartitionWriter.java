@@ -96,6 +96,7 @@ public final class PartitionWriter {
             lastEndpoint = cluster.getLogEndpoint(leaderId);
             lastEndpoint.<PartitionService.ProduceResult>sendRequest(
                     settings.requestTimeoutMs(),
+                    PartitionService::isIsolated,
                     (service, reply) -> {
                         ByteBuf data = encodeBatch(batch);
                         service.appendBatches(

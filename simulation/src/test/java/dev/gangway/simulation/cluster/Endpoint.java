@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * A service of one process, as a client outside the cluster sees it. Link faults do not affect clients, so they also
@@ -20,6 +21,12 @@ public record Endpoint<S>(Simulator simulator, SimulatedProcess process, EventLo
 
     /** {@code callback} runs once, outside every host. Its argument is empty after a reset or a timeout. */
     public <T> void sendRequest(long timeoutMs, BiConsumer<S, Consumer<T>> request, Consumer<Optional<T>> callback) {
+        sendRequest(timeoutMs, unused -> false, request, callback);
+    }
+
+    /** {@code closesConnections} tells whether the running process closes and refuses its clients' connections. */
+    public <T> void sendRequest(
+            long timeoutMs, Predicate<S> closesConnections, BiConsumer<S, Consumer<T>> request, Consumer<Optional<T>> callback) {
         CompletableFuture<Optional<T>> response = new CompletableFuture<>();
         var unused =
                 response.thenAccept(result -> simulator.scheduleAction(RESPONSE_DELAY, () -> callback.accept(result)));
@@ -29,7 +36,7 @@ public record Endpoint<S>(Simulator simulator, SimulatedProcess process, EventLo
         boolean connected = process.isRunning();
         watchRequest(
                 response,
-                () -> refused || (connected ? wasClosed() : isReset()),
+                () -> refused || (connected ? wasClosed() : isReset()) || (process.isRunning() && !process.getHost().isPaused() && closesConnections.test(service)),
                 simulator.getCurrentTimeMs() + timeoutMs);
     }
 
