@@ -35,3 +35,14 @@ One case remains: a producer that wrote steadily to the live node only, for 10 s
 An earlier pair of runs shared those cores, and a disk test that stalled syncs for up to 25 s. They stalled for 14.8 and 75 s, with 25 and 12 unexplained late records, whose cause was not examined.
 
 **Not a fault of the log:** the first records of a new idempotent librdkafka producer can wait about 510 ms. They [do so with librdkafka's own mock broker](../../measurements/promise-check-0.6.0.md#what-the-first-check-found), so they would not have reached an idle, healthy log in time.
+
+## A30: the remaining case cannot be fixed within 60 s
+
+Take two runs with default librdkafka producers on one host. In the first, one producer writes to both nodes. In the second, one writes only to the node that falls silent, and another only to the live node, until it also uses the moved
+partitions. A Produce request without idempotence names no producer, and correlation ids count each broker's requests apart. So every node receives the same bytes at the same times in both runs, until the quiet producer's timeout after 60 s.
+It has no connection on which a live node could tell it anything. So a rule that ends the first hold before 60 s makes records late in the second run. The error of 2^-8 is the same pair of runs, drawn by a random partitioner.
+
+Counting by source address and `client.id` would separate the runs only for producers on different hosts, and needs a new roster field. It was not built.
+The exact rule is to delete both counts. Every topic with a default librdkafka producer would then stall for over 60 s instead of 7, against the brief's promise. Corrections repair the late records, and `enable.idempotence=true` avoids them.
+
+**Open.** `ProducerFailoverTest.producerThatStartsToUseTheMovedPartitionsIsNotCountedForAQuietOneWithoutAnId` is the second run, as an expected failure.

@@ -242,7 +242,9 @@ class ProducerFailoverTest {
         KnownIssue.expectFailure(
                 "anonymous-producers",
                 "awaits the quiet producer",
-                () -> assertThat(isSilentAt(59_000)).as("awaits the quiet producer").isTrue());
+                () -> assertThat(isSilentAt(59_000))
+                        .as("awaits the quiet producer")
+                        .isTrue());
     }
 
     @Test

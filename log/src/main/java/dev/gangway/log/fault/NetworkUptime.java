@@ -1,7 +1,7 @@
 package dev.gangway.log.fault;
 
-import dev.gangway.log.storage.Envelope;
 import dev.gangway.log.replication.LocalNode;
+import dev.gangway.log.storage.Envelope;
 import dev.gangway.protocol.wire.VersionRange;
 import dev.gangway.runtime.Disk;
 import dev.gangway.runtime.EventLoop;
@@ -58,7 +58,8 @@ final class NetworkUptime {
         }
         if (changeTimeMs != NEVER) {
             long hostUptimeMs = loop.getHostUptimeMs();
-            boolean hasUptimes = changeUptimeMs != NEVER && changeUptimeMs <= hostUptimeMs && hostUptimeMs != Long.MAX_VALUE;
+            boolean hasUptimes =
+                    changeUptimeMs != NEVER && changeUptimeMs <= hostUptimeMs && hostUptimeMs != Long.MAX_VALUE;
             long elapsedMs = hasUptimes ? hostUptimeMs - changeUptimeMs : loop.getCurrentTimeMs() - changeTimeMs;
             changeMonotonicMs = getMonotonicMs() - Math.max(0, elapsedMs);
         }

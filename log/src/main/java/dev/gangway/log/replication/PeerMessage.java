@@ -31,7 +31,7 @@ public sealed interface PeerMessage {
                     ListSegments.class,
                     SegmentList.class,
                     LowMemory.class,
- RelayRefusal.class));
+                    RelayRefusal.class));
 
     /** Belongs to the session of one leader with one follower. The leader's node numbers those of a connection. */
     sealed interface SessionMessage extends PeerMessage {

@@ -26,7 +26,10 @@ public record Endpoint<S>(Simulator simulator, SimulatedProcess process, EventLo
 
     /** {@code closesConnections} tells whether the running process closes and refuses its clients' connections. */
     public <T> void sendRequest(
-            long timeoutMs, Predicate<S> closesConnections, BiConsumer<S, Consumer<T>> request, Consumer<Optional<T>> callback) {
+            long timeoutMs,
+            Predicate<S> closesConnections,
+            BiConsumer<S, Consumer<T>> request,
+            Consumer<Optional<T>> callback) {
         CompletableFuture<Optional<T>> response = new CompletableFuture<>();
         var unused =
                 response.thenAccept(result -> simulator.scheduleAction(RESPONSE_DELAY, () -> callback.accept(result)));
@@ -36,7 +39,9 @@ public record Endpoint<S>(Simulator simulator, SimulatedProcess process, EventLo
         boolean connected = process.isRunning();
         watchRequest(
                 response,
-                () -> refused || (connected ? wasClosed() : isReset()) || (process.isRunning() && !process.getHost().isPaused() && closesConnections.test(service)),
+                () -> refused
+                        || (connected ? wasClosed() : isReset())
+                        || (process.isRunning() && !process.getHost().isPaused() && closesConnections.test(service)),
                 simulator.getCurrentTimeMs() + timeoutMs);
     }
 
