@@ -1,7 +1,7 @@
 # One read range
 
 **Problem.** Five places computed which input a job needs, and each omitted another term: the second `retention`, the watermark's history, `max_lateness`, or the writer. Ten bugs (G15, G23 to G30, G83)
-followed. `RandomRangesTest` was written first, and failed on 0.6.0.
+followed. `RandomRangesTest` was written first, and 28 of its first 40 seeds fail without these changes.
 
 **Decision.** `JobDefinition.findReadFromMs(window, timeMs)` is the only formula. It is monotonic, so every other bound is a binary search over it, and cannot omit a term. `InputRange` is what the state has: the stored
 `inputDeletedThroughMs`, and for a reader what its writer lacks. The writer's part is derived at each use, because the writer finds its own deletion only at its first commit, and again at each rebuild.
@@ -23,11 +23,11 @@ The formula now follows `UpdatedDuration.subtractFrom`, as the ids do. With the 
 | | **wait for the writer; for a continued backfill, a timestamp in the source** | chosen. The backfill may read more rows than its predecessor |
 
 The timestamp cannot equal the old end offsets, which differ by partition. That matters only to records that were late at the continuation, so a successor that would report those starts with the backfill's first row.
-The first version did not handle deleted input in that case, and seed 1 lost a unique row. The timestamp is then that of the backfill's last event, which can only repeat a row.
+The first version did not handle deleted input in that case, and one seed lost a unique row. The timestamp is then that of the backfill's last event, which can only repeat a row.
 
 ## Found on the way
 
-- A job with an ambiguous start reads all input, and so has no check during which its corrections are limited. It lowered right rows (seed 24). A rebuild now applies the known range at once.
+- A job with an ambiguous start reads all input, and so has no check during which its corrections are limited. It lowered right rows. A rebuild now applies the known range at once.
 - The first version kept an inexact writer at its own intact watermark. A reader that lagged then never got the rows between the two starts (6 of 160 seeds). The writer now starts at those rows if it has their records.
 - One seed lost committed rows without a wait, because the only log node was rolled back right after it had synced them ([F11](../bugs/data-loss/bug-F11-unrecorded-tail-loss.md)). The test now pauses that node for 1 s first.
 - A shard that waits for an approval has no leader, and only leaders reported their deletions. Every loaded replica does now. For a log node of 0.6.0 the topic's limits decide, which can add a needless `Coverage` line to a reader.

@@ -3,4 +3,4 @@
 - **Found by** `RandomRangesTest`. A correction lowered a count from 457 to 412.
 - **Cause:** corrections were limited only while the start was checked, and a job that reads all input has no check.
 - **Fix:** a rebuild applies the known range at once. See [read-ranges](../../decisions/read-ranges.md).
-- **Test:** `RandomRangesTest` with `-Dgangway.rangeFirstSeed=24`.
+- **Test:** `ReadRangeTest.successorNamesTheRowsThatItCannotCorrect`.

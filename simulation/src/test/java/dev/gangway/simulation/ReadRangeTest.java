@@ -13,10 +13,12 @@ import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.Corrections;
+import dev.gangway.protocol.job.ExpressionParser;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.JobSpec.Mode;
 import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.job.WindowRules;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulation.scenario.Experiments;
 import java.util.ArrayList;
@@ -320,6 +322,61 @@ class ReadRangeTest {
         assertThat(fixture.readSplicedRows("job-corrections"))
                 .contains("{\"topic\":\"cards\",\"deleted\":false,\"card\":77,\"window_end\":" + (eventTimeMs + 1)
                         + ",\"count_4s\":1}");
+    }
+
+    @Test
+    void successorThatIsUpdatedBeforeItsResumeCorrectsOldRowsByTheirDefinition() {
+        fixture.submitJob(replaceRetention(createJob(Mode.LIVE, CARDS), 60_000));
+        long eventTimeMs = fixture.getTimeMs();
+        fixture.startTraffic();
+        base.runForSeconds(20);
+        fixture.stopSending("job");
+        suspendJob("job");
+        loseShardEnds(TopicKind.INPUT, () -> fixture.appendValue(0, "lost".getBytes(UTF_8)));
+        WindowRules rules = new WindowRules(
+                List.of(), null, List.of(), ExpressionParser.parseCondition("count_4s > 100"), List.of());
+
+        fixture.updateJob(base.renameSpec(replaceRetention(createJob(Mode.LIVE, CARDS.replaceRules(rules)), 60_000)));
+        resumeJob("job.successor-1");
+        fixture.sendEvent(77, eventTimeMs);
+        base.runForSeconds(2);
+        fixture.stopSending("job");
+
+        assertThat(fixture.readRows("job-corrections.successor-1"))
+                .singleElement()
+                .asString()
+                .endsWith("\"card\":77,\"window_end\":" + (eventTimeMs + 1) + ",\"count_4s\":1}");
+    }
+
+    /** An id that recurs with new event times makes the successor read all retained input, without a check of its start. */
+    @ParameterizedTest(name = "hasRecurringId={0}")
+    @ValueSource(booleans = {false, true})
+    void successorNamesTheRowsThatItCannotCorrect(boolean hasRecurringId) {
+        setInputRetention(30_000);
+        fixture.submitJob(replaceRetention(createJob(Mode.LIVE, createWindow("card", 600, "cards")), 60_000));
+        fixture.startSending(() -> {
+            CountingFixture.Event event = fixture.sendEvent(1, fixture.getTimeMs());
+            if (hasRecurringId) {
+                fixture.sendCopy(new CountingFixture.Event(-1, 2, 2, event.timeMs()));
+            }
+        });
+        base.runForSeconds(50);
+        fixture.stopSending("job");
+        long eventTimeMs = fixture.getTimeMs() - 20_000;
+
+        loseShardEnds(TopicKind.INPUT, () -> fixture.appendValue(0, "lost".getBytes(UTF_8)));
+        base.awaitReplication();
+        fixture.sendEvent(1, eventTimeMs);
+        base.runForSeconds(70);
+
+        long startMs = base.getJob("job").successor().overlapFromMs();
+        assertThat(startMs).isGreaterThan(eventTimeMs + 1_000);
+        assertThat(fixture.readValues("job-corrections.successor-1"))
+                .isNotEmpty()
+                .allMatch(
+                        row -> RangeModel.parseJson(row).required("window_end").asLong() > startMs);
+        assertThat(base.getCurrentJob("job").coverage())
+                .anyMatch(limit -> limit.untilMs() == startMs && limit.detail().contains("get no more corrections"));
     }
 
     /** With the shorter retention before the start, the second copy would be canonical, and the third a duplicate. */
