@@ -29,6 +29,7 @@ The first version did not handle deleted input in that case, and one seed lost a
 
 - A job with an ambiguous start reads all input, and so has no check during which its corrections are limited. It lowered right rows. A rebuild now applies the known range at once.
 - The first version kept an inexact writer at its own intact watermark. A reader that lagged then never got the rows between the two starts (6 of 160 seeds). The writer now starts at those rows if it has their records.
+- Before version 8 a rebuild cannot store that earlier rows were incomplete, so a reader lost its `Coverage` line (2 of 220 seeds). Such a job now counts as incomplete from its first start, which may name too many rows.
 - One seed lost committed rows without a wait, because the only log node was rolled back right after it had synced them ([F11](../bugs/data-loss/bug-F11-unrecorded-tail-loss.md)). The test now pauses that node for 1 s first.
 - A shard that waits for an approval has no leader, and only leaders reported their deletions. Every loaded replica does now. For a log node of 0.6.0 the topic's limits decide, which can add a needless `Coverage` line to a reader.
 

@@ -21,8 +21,10 @@ import dev.gangway.verifier.recount.LogRecord;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -38,9 +40,12 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 @Execution(ExecutionMode.CONCURRENT)
 class RandomRangesTest {
+    /** Seed 1010 rebuilds an incomplete writer before version 8. Seed 1184 replaces a reader at its continuation. */
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("gangway.rangeFirstSeed", 1);
-        return LongStream.range(firstSeed, firstSeed + Long.getLong("gangway.rangeSeedCount", 6));
+        return LongStream.concat(
+                LongStream.of(1010, 1184),
+                LongStream.range(firstSeed, firstSeed + Long.getLong("gangway.rangeSeedCount", 5)));
     }
 
     @ParameterizedTest(name = "seed={0}")
@@ -75,6 +80,7 @@ class RandomRangesTest {
         private final List<SentEvent> events = new ArrayList<>();
         private final Map<String, RangeModel> modelsByJob = new HashMap<>();
         private final List<Runnable> answerChecks = new ArrayList<>();
+        private final Set<String> jobsWithoutIntactRows = new HashSet<>();
         private final List<String> actions = new ArrayList<>();
 
         /** The current name of each job and topic, by its first one. */
@@ -332,7 +338,11 @@ class RandomRangesTest {
             recordAction(succession.successor() + " overlapFromMs=" + succession.overlapFromMs());
             currentNames.put(succession.predecessor(), succession.successor());
             currentNames.putAll(succession.topics());
-            getModel(succession.predecessor().split("\\.", -1)[0]).limitSwitches(succession.overlapFromMs());
+            String job = succession.predecessor().split("\\.", -1)[0];
+            getModel(job).limitSwitches(succession.overlapFromMs());
+            if (succession.overlapFromMs() == Watermarks.MIN) {
+                jobsWithoutIntactRows.add(job);
+            }
         }
 
         void assertResults() {
@@ -385,7 +395,7 @@ class RandomRangesTest {
                             .limit(3))
                     .as("events without exactly one unique row of job=%s", job)
                     .isEmpty();
-            if (findOverlapFromMs(job) == Watermarks.MIN) {
+            if (jobsWithoutIntactRows.contains(job)) {
                 // The loss has followed the job's start so soon that no row is known to be intact.
                 return;
             }

@@ -124,8 +124,13 @@ public record InputRange(Job job, long missingThroughMs, Cause cause) {
         JobDefinition definition = job.definition();
         JobSpec.Window window = definition.findWindow(stage);
         long exactFromMs = findFirstExactRowMs(window);
-        long startMs = window == null ? Watermarks.MIN : window.findRowTime(stage.historyStart());
-        boolean isIncomplete = !stage.bootstrapping() && exactFromMs > Math.max(startMs, definition.startMs());
+        long startMs = Math.max(
+                definition.startMs(), window == null ? Watermarks.MIN : window.findRowTime(stage.historyStart()));
+        if (definition.rebuilt() && stage.formerRows() == null && (window == null || stage.correctsEarlierRows())) {
+            // Before version 8, a rebuild does not record whether an earlier start lacked input.
+            startMs = job.findFirstStartMs();
+        }
+        boolean isIncomplete = !stage.bootstrapping() && exactFromMs > startMs;
         return Math.max(
                 isIncomplete ? exactFromMs : Watermarks.MIN,
                 stage.formerRows() == null ? Watermarks.MIN : stage.formerRows().incompleteUntilMs());

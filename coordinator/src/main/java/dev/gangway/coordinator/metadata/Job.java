@@ -150,6 +150,12 @@ public record Job(
         return findCommittedEpoch().watermark() < definition.findCheckUntilMs();
     }
 
+    /** The time of the job's first rows. A rebuild of its state has replaced that in its definition. */
+    public long findFirstStartMs() {
+        Succession predecessor = lineage.predecessor();
+        return predecessor != null ? predecessor.overlapFromMs() : LatestStart.findSubmittedStartMs(this);
+    }
+
     /** What the job's attempts run now. */
     public JobDefinition findRunningDefinition() {
         return fence.pendingSwitch() == null

@@ -46,7 +46,7 @@ record SuccessorStart(Metadata metadata, Job job) {
     /** See {@link UpdateHistory#replayedBackfillEndMs}. The backfill's input precedes its submission or its last event. */
     long findBackfillInputEndMs(long startMs) {
         UpdateHistory updates = getUpdates();
-        long lastEventMs = updates.backfillEndMs() + job.spec().source().maxClockSkewMs();
+        long lastEventMs = findLastEventMs();
         Long inheritedMs = updates.replayedBackfillEndMs();
         Job writer = metadata.findWriter(job.definition().inputTopicId());
         // The timestamps of a bridged job's rows may be far behind the clock.
@@ -54,11 +54,20 @@ record SuccessorStart(Metadata metadata, Job job) {
         long endMs = inheritedMs != null && inheritedMs != Watermarks.MIN
                 ? inheritedMs
                 : Math.min(writtenMs, Math.max(job.submittedAtMs(), lastEventMs)) + 1;
-        if (startMs <= Successors.findFirstStartMs(metadata.findOriginalJob(job))) {
+        if (startMs <= metadata.findOriginalJob(job).findFirstStartMs()) {
             return endMs;
         }
         // A live record that counted as the backfill's would get no unique row and no correction before startMs.
         return Math.min(endMs, includesContinuation(startMs) ? lastEventMs + 1 : findFirstRoundMs(startMs));
+    }
+
+    /** The timestamp of the first input row that takes effect from {@code startMs} on. Those after the backfill's wait for the continuation. */
+    long findUncountedFromMs(long startMs) {
+        return includesContinuation(startMs) ? Math.min(startMs, findLastEventMs()) : startMs;
+    }
+
+    private long findLastEventMs() {
+        return getUpdates().backfillEndMs() + job.spec().source().maxClockSkewMs();
     }
 
     /** No round of corrections that ends after {@code startMs} begins earlier. */

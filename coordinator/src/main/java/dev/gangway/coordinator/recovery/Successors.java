@@ -12,7 +12,6 @@ import dev.gangway.coordinator.metadata.Fence;
 import dev.gangway.coordinator.metadata.InputRange;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
-import dev.gangway.coordinator.metadata.LatestStart;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.metadata.Transaction;
@@ -97,8 +96,8 @@ public final class Successors {
     }
 
     private void selectJob(Job job, long limitMs, long lossTimeMs, boolean lacksOldRows, String cause) {
-        long maxStartMs = Math.min(limitMs, Math.max(findFirstStartMs(job), findIntactWatermark(job, lossTimeMs)));
-        long startMs = lacksOldRows ? Math.min(maxStartMs, findFirstStartMs(job)) : maxStartMs;
+        long maxStartMs = Math.min(limitMs, Math.max(job.findFirstStartMs(), findIntactWatermark(job, lossTimeMs)));
+        long startMs = lacksOldRows ? Math.min(maxStartMs, job.findFirstStartMs()) : maxStartMs;
         Succession succession = job.lineage().successor();
         if (succession != null) {
             Job successor = metadata.findJob(succession.successor());
@@ -154,12 +153,17 @@ public final class Successors {
         replacementsByJobId.descendingMap().forEach((jobId, replacement) -> {
             Job job = metadata.getJob(jobId);
             long startMs = replacement.startMs();
-            long originalStartMs = findFirstStartMs(metadata.findOriginalJob(job));
+            long originalStartMs = metadata.findOriginalJob(job).findFirstStartMs();
             long unreadFromMs = replacement.maxStartMs();
             for (Job reader : listReaders(metadata, job)) {
                 unreadFromMs = Math.min(
                         unreadFromMs,
-                        Math.max(originalStartMs, unreadTimesByJobId.getOrDefault(reader.id(), Watermarks.MAX) - 1));
+                        Math.max(
+                                originalStartMs,
+                                new SuccessorStart(metadata, reader)
+                                                .findUncountedFromMs(
+                                                        unreadTimesByJobId.getOrDefault(reader.id(), Watermarks.MAX))
+                                        - 1));
                 long readFromMs = new SuccessorStart(metadata, reader)
                         .planDefinition(startsByJobId.getOrDefault(reader.id(), Watermarks.MIN))
                         .findReadFromMs();
@@ -249,12 +253,6 @@ public final class Successors {
                         .noneMatch(stage ->
                                 stage.outputTopicId() == job.definition().inputTopicId()))
                 .toList();
-    }
-
-    /** The time of the job's first rows. A rebuild of its state has replaced that in its definition. */
-    public static long findFirstStartMs(Job job) {
-        Succession predecessor = job.lineage().predecessor();
-        return predecessor != null ? predecessor.overlapFromMs() : LatestStart.findSubmittedStartMs(job);
     }
 
     /** The state in which the job is stopped or about to stop; null if its successor is to run. */

@@ -10,7 +10,6 @@ import dev.gangway.coordinator.metadata.InputRange;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Metadata;
-import dev.gangway.coordinator.recovery.Successors;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.WindowEntry;
 import dev.gangway.protocol.job.Decoding;
@@ -112,11 +111,11 @@ final class JobCoverage {
             JobDefinition.Stage stage = requireNonNull(job.definition().findStage(window.stageId()));
             long rowTime = job.definition().findRowsStartMs(stage);
             if (job.lineage().predecessor() != null) {
-                rowTime = Math.max(rowTime, Successors.findFirstStartMs(job));
+                rowTime = Math.max(rowTime, job.findFirstStartMs());
             }
             // Before cluster version 8, a new start could raise rowTime.
             if (job.definition().rebuilt() && window.stageId() <= submittedWindowCount) {
-                rowTime = Math.min(rowTime, Successors.findFirstStartMs(job));
+                rowTime = Math.min(rowTime, job.findFirstStartMs());
             }
             if (rowTime > Watermarks.MIN) {
                 rowsAfterMs.put(window.outputTopic(), rowTime);

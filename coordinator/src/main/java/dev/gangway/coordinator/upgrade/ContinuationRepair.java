@@ -83,7 +83,7 @@ final class ContinuationRepair {
         JobDefinition old = transaction.getMetadata().getJob(job.id()).definition();
         JobDefinition definition = old.replaceStages(
                         reopenHistory(old.spec(), liveFromMs), stage -> stage.replaceHistory(Watermarks.MIN, false))
-                .restartAt(Successors.findFirstStartMs(job), old.mapChangelogIds());
+                .restartAt(job.findFirstStartMs(), old.mapChangelogIds());
         transaction.addChange(new Change.DefineJob(job.id(), definition, job.submittedAtMs()));
         transaction.addChange(new Change.RetractWatermark(job.id(), Watermarks.MIN));
     }
