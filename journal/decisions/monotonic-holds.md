@@ -35,6 +35,8 @@ Seconds from a log host's power loss until `committed_watermark` is within 3 s o
 
 The timestamp still raises the age, so no hold is shorter than that of 0.6.0 within the limit of 327 s. An ongoing silence is not inherited: its refusals would defeat a short `failover_timeout`.
 
+With 24 keyed Java producers at 1 record/s, a leader's pause of 5 s was caught up after 9.2, 9.2 and 9.5 s, against 8.9, 8.9 and 9.4 with 0.6.0, and no record was late. Drains were not measured.
+
 ## Closed connections
 
 A closed client is unseen until it reconnects, and librdkafka doubles its backoff up to 10 s. So a close at a limit begins a period that the node reports as a repeated refusal, with no new format.
@@ -46,6 +48,7 @@ A closed client is unseen until it reconnects, and librdkafka doubles its backof
 | **limit the age to 75 s** | chosen. Results then trail by 77.5 s for as long as the node stays at its limit, and never stop |
 
 A certificate that may write no topic holds nothing. A malformed request holds only the topics that its connection has written, so a port scan holds nothing.
+The close of such a certificate after a pause of the node counted as a timeout, which inherits earlier holds; it no longer does.
 Closes for isolation do not mark producers as irregular: that would turn the short hold of steady producers after a partition into 12 s.
 
 ## What still trusts timestamps

@@ -54,7 +54,7 @@ public interface PartitionService {
     /** For a new connection. Watermarks wait for the records that may be queued in its client. */
     ClientQueue createClientQueue();
 
-    /** Reports the end of any connection, since a producer whose first request times out has not yet produced on it. */
+    /** Reports the end of any connection that may produce, since a producer whose first request times out has not yet produced on it. */
     void recordClientClose();
 
     /**

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.runtime.tls.CertificateReader;
 import java.io.IOException;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -82,6 +83,22 @@ class AuthorizationTest {
                     .hasCauseInstanceOf(AuthorizationException.class);
             assertThat(fixture.cluster.getStoredCodecIds()).isEmpty();
         }
+    }
+
+    /** After a pause of the node, such a report would hold the watermark. */
+    @ParameterizedTest
+    @CsvSource({"OU=consume, 0", "OU=produce, 1"})
+    void closeIsReportedOnlyForAClientThatMayProduce(String clientSubject, int expectedCount) throws Exception {
+        EndpointFixture fixture = createFixture(clientSubject);
+        try (fixture;
+                Socket socket = new Socket(
+                        fixture.getAddress(0).host(), fixture.getAddress(0).port())) {
+            // A frame without a header.
+            socket.getOutputStream().write(new byte[] {0, 0, 0, 1, 0});
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        }
+
+        assertThat(fixture.cluster.getClientCloseCount()).isEqualTo(expectedCount);
     }
 
     @Test

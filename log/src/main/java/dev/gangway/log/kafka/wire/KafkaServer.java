@@ -7,6 +7,7 @@ import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.ConnectionBudget;
 import dev.gangway.runtime.Environment;
+import dev.gangway.runtime.Role;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,7 +67,9 @@ public final class KafkaServer {
                         connectionId, connection.getPeerIdentity().permissions(), reason),
                 (produced, orderly) -> {
                     connectionsById.remove(connectionId);
-                    service.recordClientClose();
+                    if (connection.getPeerIdentity().permissions().hasRole(Role.PRODUCE)) {
+                        service.recordClientClose();
+                    }
                     if (produced) {
                         service.closeProducerConnection(connectionId, orderly);
                     }
