@@ -157,8 +157,8 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
 
     @Override
     public void onRegistration(Session session) {
-        if (session instanceof LogSession) {
-            positions.recordPositions();
+        if (session instanceof LogSession logSession) {
+            positions.handleRegistration(logSession);
         }
         registry.recordRegistration(session);
         publisher.publishTopology(session);

@@ -25,6 +25,7 @@ import dev.gangway.simulation.client.ModelProducer;
 import dev.gangway.simulation.client.PartitionWriter;
 import dev.gangway.simulation.client.ProducerSettings;
 import dev.gangway.simulation.cluster.SimulatedCluster;
+import dev.gangway.testsupport.KnownIssue;
 import dev.gangway.verifier.recount.LogRecord;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -343,9 +344,36 @@ class ShardLossTest {
         assertThat(fixture.getStatus().shards().get(0).waitsFor()).isEqualTo(Wait.RECORDED_POSITION);
     }
 
+    /** Only the leader's file of committed positions shows the loss. */
+    @ParameterizedTest(name = "coordinatorsRestart={0}")
+    @ValueSource(booleans = {false, true})
+    void lossOfUnreportedEntriesFromAllSegmentsIsDetected(boolean coordinatorsRestart) {
+        fixture.produceRecords(TOPIC, 1);
+        fixture.runForSeconds(1);
+        Runnable restoreOldSegments = fixture.saveShards(TopicKind.INPUT);
+        appendUnreportedEvents();
+        fixture.simulator.runFor(Duration.ofMillis(10));
+        long lostOffset = fixture.findEndOffset(TOPIC, 0) - 1;
+        cluster.getLogNodes().forEach(SimulatedHost::killProcess);
+        cluster.getCoordinators().forEach(fixture.simulator.getNetwork()::resetConnections);
+        if (coordinatorsRestart) {
+            cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
+        }
+        fixture.simulator.getNetwork().healAllLinks();
+
+        restoreOldSegments.run();
+        fixture.runForSeconds(5);
+
+        assertThat(fixture.getStatus().shards().get(0).waitsFor()).isEqualTo(Wait.RECORDED_POSITION);
+        fixture.acceptDataLoss();
+        fixture.awaitReplication();
+        assertThat(appendEvents(fixture.simulator.getCurrentTimeMs(), 1).listRecords(TOPIC))
+                .allMatch(record -> record.offset() > lostOffset);
+    }
+
     /** No node that survives can tell this from a crash before the append. */
     @Test
-    void lossOfEntriesThatNoNodeHasRecordedIsATornWrite() {
+    void lossOfEntriesThatNoNodeHasRecordedIsATornWrite() throws Exception {
         fixture.produceRecords(TOPIC, 1);
         fixture.runForSeconds(1);
         List<SimulatedDisk.Snapshot> oldDisks = takeSnapshots();
@@ -353,7 +381,8 @@ class ShardLossTest {
 
         restartFromSnapshots(oldDisks);
 
-        assertThat(fixture.getStatus().shards().get(0).waitsFor()).isEqualTo(Wait.NONE);
+        Wait wait = fixture.getStatus().shards().get(0).waitsFor();
+        KnownIssue.expectFailure("F11", "but was: NONE", () -> assertThat(wait).isEqualTo(Wait.RECORDED_POSITION));
     }
 
     @Test

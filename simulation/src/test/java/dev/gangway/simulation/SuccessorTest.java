@@ -14,6 +14,10 @@ import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulation.check.OutputCheck;
+import dev.gangway.simulation.client.History;
+import dev.gangway.simulation.client.ModelConsumers;
+import dev.gangway.verifier.recount.LogRecord;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -74,20 +78,7 @@ class SuccessorTest {
         }
         fixture.produceRecords(TOPIC, 12);
         fixture.runForSeconds(1);
-        String directory = fixture.listShardDirectories(kind).get(0) + "/";
-        for (SimulatedHost host : fixture.cluster.getLogNodes()) {
-            host.killProcess();
-            String path = host.getDisk().listFiles().stream()
-                    .filter(file -> file.startsWith(directory) && file.endsWith("/log"))
-                    .sorted()
-                    .skip(1)
-                    .findFirst()
-                    .orElseThrow();
-            host.getDisk().deletePath(path.replaceFirst("/log$", ""));
-            host.restartProcess();
-        }
-        fixture.waitUntil(
-                status -> status.shards().stream().anyMatch(shard -> shard.waitsFor() == Wait.SEALED_SEGMENTS));
+        loseSecondSegment(kind);
 
         assertThat(fixture.acceptDataLoss().successions()).hasSize(hasSuccessor ? 1 : 0);
 
@@ -104,6 +95,52 @@ class SuccessorTest {
         } else {
             assertThat(fixture.getJob(name).coverage().isEmpty()).isNotEqualTo(hasSuccessor);
         }
+    }
+
+    @Test
+    void overlapAfterALostOutputSegmentHasNoRowWhoseInputIsDeleted() {
+        fixture.submitJob(SPEC);
+        fixture.callAdmin(
+                (service, id) -> service.alterTopic(new AdminRequest.AlterTopic(id, TOPIC, 2_000L, null, null)));
+        fixture.produceRecords(TOPIC, 20);
+        fixture.runForSeconds(1);
+        List<LogRecord> oldRows = readRecords("job-unique");
+        loseSecondSegment(TopicKind.OUTPUT);
+
+        long overlapFromMs = fixture.acceptDataLoss().successions().get(0).overlapFromMs();
+
+        fixture.waitUntil(status -> status.shards().stream().allMatch(shard -> shard.waitsFor() == Wait.NONE));
+        fixture.awaitJobProgress();
+        assertThat(oldRows).anyMatch(row -> row.timestampMs() < overlapFromMs);
+        assertThat(readRecords("job-unique.successor-1"))
+                .hasSameSizeAs(oldRows.stream()
+                        .filter(row -> row.timestampMs() >= overlapFromMs)
+                        .toList());
+    }
+
+    private List<LogRecord> readRecords(String topic) {
+        History history = new History();
+        ModelConsumers consumers = new ModelConsumers(fixture.cluster, history, topic::equals);
+        consumers.finishReading();
+        fixture.simulator.runUntil(consumers::isFinished, Duration.ofSeconds(30));
+        return history.listRecords(topic);
+    }
+
+    private void loseSecondSegment(TopicKind kind) {
+        String directory = fixture.listShardDirectories(kind).get(0) + "/";
+        for (SimulatedHost host : fixture.cluster.getLogNodes()) {
+            host.killProcess();
+            String path = host.getDisk().listFiles().stream()
+                    .filter(file -> file.startsWith(directory) && file.endsWith("/log"))
+                    .sorted()
+                    .skip(1)
+                    .findFirst()
+                    .orElseThrow();
+            host.getDisk().deletePath(path.replaceFirst("/log$", ""));
+            host.restartProcess();
+        }
+        fixture.waitUntil(
+                status -> status.shards().stream().anyMatch(shard -> shard.waitsFor() == Wait.SEALED_SEGMENTS));
     }
 
     /** The job reads back about 70 s. */

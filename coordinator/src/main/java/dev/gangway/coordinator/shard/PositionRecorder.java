@@ -60,8 +60,7 @@ public final class PositionRecorder {
                 // A stale node can lead running peers that have not registered, and that have newer metadata.
                 hasServingLeader |=
                         report.state() == ShardReport.State.LEADING && confirmation.isShardConfirmed(shard.id());
-                reportedPositions.merge(
-                        shard.id(), report.recovery().committed(), BinaryOperator.maxBy(Comparator.naturalOrder()));
+                addPosition(shard.id(), report.recovery().committed());
             }
         }
     }
@@ -71,15 +70,21 @@ public final class PositionRecorder {
         if (!member.seenPositions().isEmpty()
                 && store.getProposed().getCopiesAndBootstraps().stream()
                         .anyMatch(job -> job.attempt().number() == member.attempt())) {
-            member.seenPositions()
-                    .forEach(seen -> reportedPositions.merge(
-                            seen.shardId(), seen.position(), BinaryOperator.maxBy(Comparator.naturalOrder())));
+            member.seenPositions().forEach(seen -> addPosition(seen.shardId(), seen.position()));
         }
     }
 
     /** Must precede the appointment of a node that has restarted, so that its election knows every reported position. */
-    public void recordPositions() {
+    public void handleRegistration(LogSession session) {
+        List<NodeMessage.ShardPosition> positions = session.getRegistration().committedPositions();
+        if (positions != null) {
+            positions.forEach(committed -> addPosition(committed.shardId(), committed.position()));
+        }
         store.proposeChanges(takePositionChanges());
+    }
+
+    private void addPosition(int shardId, LogPosition position) {
+        reportedPositions.merge(shardId, position, BinaryOperator.maxBy(Comparator.naturalOrder()));
     }
 
     private List<Change> takePositionChanges() {

@@ -2,6 +2,7 @@ package dev.gangway.coordinator.shard;
 
 import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.metadata.LogNodeRecord;
+import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.NodeMode;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.ShardReport;
@@ -53,13 +54,25 @@ public final class ShardWaits {
         return missingBytes > 0 ? nodeId + " has " + missingBytes + " bytes of older segments to copy" : null;
     }
 
-    /** Null if stopping {@code node} keeps every shard available and, if it is removed, loses no copy. */
-    public @Nullable String explainWhyUnsafeToStop(LogNodeRecord node, Collection<ShardInfo> shards) {
+    /** Null if stopping {@code node} keeps every shard available and, if it is removed, loses no copy. Any other drained node may stop too. */
+    public @Nullable String explainWhyUnsafeToStop(
+            Metadata metadata, LogNodeRecord node, Collection<ShardInfo> shards) {
         for (ShardInfo shard : shards) {
+            List<String> drainedIds = shard.replicas().stream()
+                    .filter(nodeId -> !nodeId.equals(node.id())
+                            && metadata.getLogNode(nodeId).mode() == NodeMode.DRAINED)
+                    .toList();
             String reason = null;
             if (shard.replicas().contains(node.id())
                     && !health.hasMajorityWithout(shard, node.id(), health::isCaughtUp)) {
                 reason = "shard " + shard.id() + " has no healthy majority without it";
+            } else if (shard.replicas().contains(node.id())
+                    && !health.hasMajorityWithout(
+                            shard,
+                            node.id(),
+                            (info, nodeId) -> health.isCaughtUp(info, nodeId) && !drainedIds.contains(nodeId))) {
+                reason = "shard " + shard.id() + " has no healthy majority without it and "
+                        + String.join(", ", drainedIds) + ", which is drained too";
             } else if (shard.leader().equals(node.id())) {
                 reason = "it leads shard " + shard.id();
             } else if (node.mode() == NodeMode.REMOVED && shard.hasCopy(node.id())) {

@@ -267,7 +267,7 @@ public final class ClusterStatusReader {
         List<ShardInfo> shards = store.getCommitted().getShards().stream()
                 .filter(shard -> shard.hasCopy(node.id()))
                 .toList();
-        String unsafeReason = waits.explainWhyUnsafeToStop(node, shards);
+        String unsafeReason = waits.explainWhyUnsafeToStop(store.getCommitted(), node, shards);
         boolean recovering = shards.stream()
                 .anyMatch(shard -> shard.replicas().contains(node.id())
                         && !health.listCaughtUpReplicas(shard).contains(node.id()));

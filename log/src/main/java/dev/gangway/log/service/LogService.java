@@ -3,6 +3,7 @@ package dev.gangway.log.service;
 import dev.gangway.log.node.LogNodeConfig;
 import dev.gangway.log.node.NodeServices;
 import dev.gangway.log.node.PartitionService;
+import dev.gangway.log.replication.Leader;
 import dev.gangway.log.replication.LocalNode;
 import dev.gangway.log.replication.Replica;
 import dev.gangway.log.storage.NodeMetadata;
@@ -20,6 +21,7 @@ import dev.gangway.protocol.wire.VersionRange;
 import dev.gangway.runtime.Disk;
 import dev.gangway.runtime.Environment;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,7 @@ public final class LogService implements CoordinatorSession.Listener {
     private final FetchStreams streams = new FetchStreams();
     private final ShardReports sentReports = new ShardReports();
     private final NodeMetadataStore metadataStore;
+    private final UnrecordedCommits unrecordedCommits;
 
     /** Waits for the upgrade of the data directory, before which no entry may be written. */
     private CoordinatorMessage.@Nullable LogAssignment deferredAssignment;
@@ -55,6 +58,7 @@ public final class LogService implements CoordinatorSession.Listener {
         this.disk = disk;
         metadataStore = new NodeMetadataStore(disk, this::applyDeferredAssignment);
         node = new LocalNode(config.nodeId(), environment, config.heapBytes());
+        unrecordedCommits = new UnrecordedCommits(disk, node.getLoop());
         services = NodeServices.createServices(node, disk, config.diskLimitBytes());
         traffic = new TrafficMeter(TimeUnit.NANOSECONDS.toMillis(node.getNanoTime()));
         shards = new ShardRegistry(services, disk, config, this::handleShardChange);
@@ -70,6 +74,7 @@ public final class LogService implements CoordinatorSession.Listener {
         services.budget().restoreDiskBytes(metadata == null ? disk.getFreeBytes() : metadata.diskBytes());
         services.clock().loadSteps();
         shards.scanDisk();
+        unrecordedCommits.loadPositions();
         node.getEnvironment()
                 .network()
                 .listen(
@@ -120,6 +125,7 @@ public final class LogService implements CoordinatorSession.Listener {
 
     @Override
     public void onConnect() {
+        List<NodeMessage.ShardPosition> committedPositions = unrecordedCommits.listPositions();
         coordinator.sendMessage(new NodeMessage.RegisterLogNode(
                 config.nodeId(),
                 node.getIncarnation(),
@@ -131,7 +137,8 @@ public final class LogService implements CoordinatorSession.Listener {
                 shards.listStoredShardIds(),
                 !shards.getShards().isEmpty(),
                 VersionRange.SUPPORTED,
-                node.getTopology().supportsVersion(VersionRange.VERSION_8) ? startPosition : null));
+                node.getTopology().supportsVersion(VersionRange.VERSION_8) ? startPosition : null,
+                committedPositions.isEmpty() ? null : committedPositions));
         sendHeartbeat();
         coordinatorRequests.repeatRequests();
     }
@@ -173,6 +180,7 @@ public final class LogService implements CoordinatorSession.Listener {
         services.clock().updateTopology();
         services.peers().updatePeers();
         services.faults().updateTopology();
+        unrecordedCommits.applyAssignment(assignment);
         shards.applyAssignment(assignment);
         assigned = true;
     }
@@ -186,6 +194,10 @@ public final class LogService implements CoordinatorSession.Listener {
     }
 
     private void handleShardChange(Shard shard) {
+        Leader leader = shard.getReplica().getLeader();
+        if (leader != null && node.getTopology().supportsVersion(VersionRange.VERSION_8)) {
+            unrecordedCommits.recordCommit(shard.getInfo().id(), leader.findCommittedPosition());
+        }
         if (shard.pollVisibleChange()) {
             partitionService.reportShardChange(shard.getInfo().id());
         }

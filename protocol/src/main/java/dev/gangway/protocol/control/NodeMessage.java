@@ -99,6 +99,7 @@ public sealed interface NodeMessage {
      * @param storedShardIds the shards that have files in the data directory
      * @param hasOpenShards whether this process runs replicas
      * @param startPosition of the first assignment that this process has received; null without one
+     * @param committedPositions those that the node has committed, and that the coordinators may not have recorded; null for none
      */
     record RegisterLogNode(
             String nodeId,
@@ -111,7 +112,8 @@ public sealed interface NodeMessage {
             List<Integer> storedShardIds,
             boolean hasOpenShards,
             VersionRange versions,
-            @Since(VersionRange.VERSION_8) @Nullable MetadataPosition startPosition)
+            @Since(VersionRange.VERSION_8) @Nullable MetadataPosition startPosition,
+            @Since(VersionRange.VERSION_8) @Nullable List<ShardPosition> committedPositions)
             implements Registration {
         /** Returns this registration with the {@linkplain MetadataExcerpt#createSummary summary} of {@code metadata}. */
         public RegisterLogNode createSummary() {
@@ -126,7 +128,8 @@ public sealed interface NodeMessage {
                     storedShardIds,
                     hasOpenShards,
                     versions,
-                    startPosition);
+                    startPosition,
+                    committedPositions);
         }
     }
 
