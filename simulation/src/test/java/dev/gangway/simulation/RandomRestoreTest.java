@@ -59,8 +59,9 @@ class RandomRestoreTest {
                 earlyHosts.stream().map(host -> host.getDisk().takeSnapshot()).toList();
         if (random.nextBoolean()) {
             // The backup then has an attempt that has not started.
+            long attempt = fixture.getJob(JOB).attempt();
             cluster.getWorkers().get(0).restartProcess();
-            while (fixture.getJob(JOB).state() != JobState.RECOVERING) {
+            while (fixture.getJob(JOB).attempt() == attempt) {
                 fixture.simulator.runFor(Duration.ofMillis(1));
             }
         }

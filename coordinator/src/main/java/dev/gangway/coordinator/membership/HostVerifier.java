@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -20,6 +21,9 @@ import java.util.function.Function;
 final class HostVerifier {
     /** Once a worker has answered, the host runs, and its busiest workers are not worth a longer stall. */
     private static final long PARTIAL_TIMEOUT_MS = 100;
+
+    /** Hosts often fail together. The restart after a whole host has closed its connections waits this long for the closes of others. */
+    private static final long MIN_HOST_LOSS_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private static final class Verification {
         final long startNs;
@@ -101,7 +105,10 @@ final class HostVerifier {
 
     private void completeIfDue(String host, Verification verification) {
         long timeoutMs = verification.answered ? PARTIAL_TIMEOUT_MS : detector.getTimeoutMs(host) / 3;
-        if (verification.unanswered.isEmpty() || clock.getTimeMs() - verification.startMs >= timeoutMs) {
+        long remainingNs = verification.startNs + MIN_HOST_LOSS_DURATION_NS - clock.getNanoTime();
+        if (verification.unanswered.isEmpty() && !verification.answered && remainingNs > 0) {
+            clock.scheduleNs(remainingNs, this::checkTimeouts);
+        } else if (verification.unanswered.isEmpty() || clock.getTimeMs() - verification.startMs >= timeoutMs) {
             verificationsByHost.remove(host);
             completionListener.accept(verification.answered ? List.of() : verification.unanswered);
         }
