@@ -34,7 +34,7 @@ A node also had to start on directories with which 0.6.0 had filled its whole he
 
 Moving the decoding of packed rows into a method of its own did not change the last line measurably.
 
-- A shard is refused at a quarter of the heap for summaries, and at 22% for producers. The producers' limit is 6% below the point at which 0.6.0 halted.
+- A shard is refused at a quarter of the heap for the summaries of sealed segments, and at 22% for producers. The producers' limit is 6% below the point at which 0.6.0 halted.
 - The replica with the least memory decides, so one small node can refuse a shard that the other two could serve.
 - A refused changelog may need the job's progress to shrink. Only a larger heap or the job's deletion then ends the wait.
 - The sizes are computed from counts and constants for compressed references. Above 32 GiB of heap they are too low.

@@ -15,7 +15,7 @@ The options were compared by reasoning, and only the chosen one was built.
 | reserve only after the index lookup | the lookups and their results would be unbounded |
 | keep the reservation while waiting for a larger one | reads that each hold a part would wait for each other |
 | look up all partitions of a fetch, then cut | 4,096 lookups for each four batches of 1 MB. Groups of doubling size stop at the first one that does not fit |
-| a limit for each follower | a follower has many leaders, so each leader divides one total among its peers |
+| a limit for each follower | a follower has many leaders, so each leader divides one total among its peers. That alone was [not enough](../bugs/log/bug-smaller-follower-halts.md) |
 
 A disk read may never return, so the end of a term or a session releases its reservations.
 

@@ -34,13 +34,17 @@ class IndexMemoryTest {
     private final long[] endOffsets = new long[2 * PARTITIONS_PER_SHARD];
     private LogCluster cluster;
 
+    /** Applies at each start of a node. */
+    private String smallNodePattern;
+
     /** Only the nodes whose ids match {@code smallNodes} have the tiny heap. */
     private void startCluster(long seed, String smallNodes, long segmentBytes) {
+        smallNodePattern = smallNodes;
         cluster = new LogCluster(
                 seed,
                 3,
                 config -> config.withSegmentBytes(segmentBytes)
-                        .withHeapBytes(config.nodeId().matches(smallNodes) ? HEAP_BYTES : config.heapBytes()));
+                        .withHeapBytes(config.nodeId().matches(smallNodePattern) ? HEAP_BYTES : config.heapBytes()));
         setRetention(DAY_MS, TopicInfo.UNLIMITED);
         // A leader reads the number of partitions at its election.
         cluster.getCoordinator().appointLeader(1, "log0");
@@ -196,6 +200,17 @@ class IndexMemoryTest {
     void firstBatchesOfManyPartitionsLeaveMemoryForTheWrittenOnes() {
         int partitionCount = 2_000;
         startCluster(1, "log.", LogNodeConfig.DEFAULT_SEGMENT_BYTES);
+        widenTopic(partitionCount);
+
+        List<Status> statuses = appendToPartitions(partitionCount, partitionCount);
+        cluster.runForMs(4_000);
+
+        assertThat(statuses).hasSize(partitionCount).containsOnly(Status.OK, Status.NO_SPACE);
+        assertThat(appendBatches(0, 0)).containsExactly(Status.OK);
+    }
+
+    /** Gives shard 1 {@code partitionCount} partitions. Partition 0 stays in it. */
+    private void widenTopic(int partitionCount) {
         cluster.getCoordinator()
                 .putTopic(new TopicInfo(
                         INPUT_TOPIC,
@@ -207,18 +222,53 @@ class IndexMemoryTest {
                         TopicInfo.UNLIMITED));
         cluster.getCoordinator().appointLeader(1, "log0");
         cluster.awaitHealthy();
-        List<Status> statuses = new ArrayList<>();
-        List<ProducedBatch> batches = IntStream.range(0, partitionCount)
-                .mapToObj(partition -> new ProducedBatch(
-                        partition,
-                        TestBatches.createBatch(-1, -1, -1, 1, 0, 0, 0),
-                        result -> statuses.add(result.status())))
-                .toList();
+    }
 
-        cluster.callService("log0", service -> service.appendBatches(1, INPUT_TOPIC, batches));
+    /** Sends one batch to each partition, in requests of {@code requestSize} batches to {@code log0}. */
+    private List<Status> appendToPartitions(int partitionCount, int requestSize) {
+        List<Status> statuses = new ArrayList<>();
+        for (int first = 0; first < partitionCount; first += requestSize) {
+            List<ProducedBatch> batches = IntStream.range(first, first + requestSize)
+                    .mapToObj(partition -> new ProducedBatch(
+                            partition,
+                            TestBatches.createBatch(-1, -1, -1, 1, 0, 0, 0),
+                            result -> statuses.add(result.status())))
+                    .toList();
+            cluster.callService("log0", service -> service.appendBatches(1, INPUT_TOPIC, batches));
+            cluster.runForMs(1_000);
+        }
+        return statuses;
+    }
+
+    /** Release 0.6.0 stored such directories. The state of 1,400 partitions takes 30% of the heap. */
+    @Test
+    void storedPartitionsAboveAQuarterOfTheHeapAcceptBatches() {
+        int partitionCount = 1_400;
+        startCluster(1, "none", LogNodeConfig.DEFAULT_SEGMENT_BYTES);
+        widenTopic(partitionCount);
+        assertThat(appendToPartitions(partitionCount, partitionCount)).containsOnly(Status.OK);
+
+        smallNodePattern = "log.";
+        restartNodes();
+        cluster.getCoordinator().appointLeader(1, "log0");
+        cluster.awaitHealthy();
         cluster.runForMs(5_000);
 
-        assertThat(statuses).hasSize(partitionCount).containsOnly(Status.OK, Status.NO_SPACE);
+        assertThat(appendToPartitions(partitionCount, 100))
+                .hasSize(partitionCount)
+                .containsOnly(Status.OK);
+    }
+
+    @Test
+    void followerWithLessHeapStopsNewPartitionsBeforeItStopsTheWrittenOnes() {
+        int partitionCount = 3_000;
+        startCluster(1, "log1", LogNodeConfig.DEFAULT_SEGMENT_BYTES);
+        widenTopic(partitionCount);
+
+        List<Status> statuses = appendToPartitions(partitionCount, 100);
+
+        assertThat(statuses.subList(0, 900)).containsOnly(Status.OK);
+        assertThat(statuses.get(partitionCount - 1)).isEqualTo(Status.NO_SPACE);
         assertThat(appendBatches(0, 0)).containsExactly(Status.OK);
     }
 

@@ -137,9 +137,8 @@ public final class InputWriter {
         for (ProducedBatch batch : batches) {
             int ordinal = state.getPartitions().findOrdinal(topicId, batch.partition());
             newPartitionBytes += ordinal == PartitionTable.NO_ORDINAL ? ShardState.PARTITION_BYTES : 0;
-            // No retention frees a partition, so new ones leave memory for the segments of the existing ones.
             ProducerTable.SequenceCheck check =
-                    ordinal == PartitionTable.NO_ORDINAL && memory.summaries().isScarceAfter(newPartitionBytes)
+                    ordinal == PartitionTable.NO_ORDINAL && leader.getMemoryLimits().isPartitionTableFull(newPartitionBytes)
                             ? ProducerTable.SequenceCheck.TABLE_FULL
                             : checkSequence(connectionId, batch, ordinal, timeMs);
             if (missingSequences.requiresRetry(connectionId, batch.partition(), batch.data(), check.verdict())) {

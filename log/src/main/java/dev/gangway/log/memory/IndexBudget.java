@@ -4,6 +4,11 @@ import dev.gangway.runtime.EventLoop;
 
 /** Divides one log node's memory for indexes and producer state. See "Memory of indexes and producers" in docs/log.md. */
 public final class IndexBudget {
+    private static final int TOTAL_PERCENT = 65;
+
+    /** The other pools add up to 60%, so partitions mostly use what those leave free. */
+    private static final int PARTITION_PERCENT = 60;
+
     private static final int BATCH_INDEX_PERCENT = 10;
     private static final int SUMMARY_PERCENT = 25;
     private static final int PRODUCER_PERCENT = 22;
@@ -12,6 +17,7 @@ public final class IndexBudget {
     /** Of direct memory, for reads and again for writes of index files. */
     private static final long MAX_BUFFER_BYTES = 16 << 20;
 
+    private final MemoryPool partitions;
     private final MemoryPool batchIndexes;
     private final MemoryPool summaries;
     private final MemoryPool producers;
@@ -27,14 +33,17 @@ public final class IndexBudget {
         exclusiveRebuilds = new ByteBudget(loop, 1, 1);
         indexReads = new ByteBudget(loop, MAX_BUFFER_BYTES, 1).openAccount();
         indexWrites = new ByteBudget(loop, MAX_BUFFER_BYTES, 1).openAccount();
-        batchIndexes = new MemoryPool(heapBytes / 100 * BATCH_INDEX_PERCENT);
-        summaries = new MemoryPool(heapBytes / 100 * SUMMARY_PERCENT);
-        producers = new MemoryPool(heapBytes / 100 * PRODUCER_PERCENT);
-        rebuilds = new MemoryPool(heapBytes / 100 * REBUILD_PERCENT);
+        MemoryPool total = new MemoryPool(heapBytes / 100 * TOTAL_PERCENT);
+        partitions = new MemoryPool(heapBytes / 100 * PARTITION_PERCENT, total);
+        batchIndexes = new MemoryPool(heapBytes / 100 * BATCH_INDEX_PERCENT, total);
+        summaries = new MemoryPool(heapBytes / 100 * SUMMARY_PERCENT, total);
+        producers = new MemoryPool(heapBytes / 100 * PRODUCER_PERCENT, total);
+        rebuilds = new MemoryPool(heapBytes / 100 * REBUILD_PERCENT, total);
     }
 
     public ReplicaMemory createReplicaMemory() {
         return new ReplicaMemory(
+                partitions.createAccount(),
                 batchIndexes.createAccount(),
                 summaries.createAccount(),
                 producers.createAccount(),

@@ -10,10 +10,27 @@ public final class MemoryLimits {
 
     private final ReplicaMemory memory;
     private final LongSupplier nanoClock;
-    private long indexFullUntilNs;
-    private long producerTableFullUntilNs;
-    private boolean followerIndexFull;
-    private boolean followerProducerTableFull;
+    private final FollowerFlag followerIndexFull = new FollowerFlag();
+    private final FollowerFlag followerProducerTableFull = new FollowerFlag();
+    private final FollowerFlag followerPartitionTableFull = new FollowerFlag();
+
+    /** Set while any follower repeats it. */
+    private final class FollowerFlag {
+        private boolean set;
+        private long expiryNs;
+
+        void recordValue(boolean value) {
+            if (value) {
+                set = true;
+                expiryNs = nanoClock.getAsLong() + PRESSURE_TIMEOUT_NS;
+            }
+        }
+
+        boolean isSet() {
+            set = set && nanoClock.getAsLong() - expiryNs < 0;
+            return set;
+        }
+    }
 
     public MemoryLimits(ReplicaMemory memory, LongSupplier nanoClock) {
         this.memory = memory;
@@ -21,25 +38,23 @@ public final class MemoryLimits {
     }
 
     public void recordFollowerPressure(MemoryPressure pressure) {
-        if (pressure.indexFull()) {
-            followerIndexFull = true;
-            indexFullUntilNs = nanoClock.getAsLong() + PRESSURE_TIMEOUT_NS;
-        }
-        if (pressure.producerTableFull()) {
-            followerProducerTableFull = true;
-            producerTableFullUntilNs = nanoClock.getAsLong() + PRESSURE_TIMEOUT_NS;
-        }
+        followerIndexFull.recordValue(pressure.indexFull());
+        followerProducerTableFull.recordValue(pressure.producerTableFull());
+        followerPartitionTableFull.recordValue(pressure.partitionTableFull());
     }
 
     /** Whether the shard must refuse all batches. */
     public boolean isIndexFull() {
-        followerIndexFull = followerIndexFull && nanoClock.getAsLong() - indexFullUntilNs < 0;
-        return followerIndexFull || memory.isIndexFull();
+        return followerIndexFull.isSet() || memory.isIndexFull();
     }
 
     /** Whether the shard must refuse the batches of new (producer, partition) pairs. */
     public boolean isProducerTableFull() {
-        followerProducerTableFull = followerProducerTableFull && nanoClock.getAsLong() - producerTableFullUntilNs < 0;
-        return followerProducerTableFull || memory.producerTable().isFull();
+        return followerProducerTableFull.isSet() || memory.producerTable().isFull();
+    }
+
+    /** Whether the shard must refuse new partitions of {@code addedBytes}. They leave memory for the batches of the existing ones. */
+    public boolean isPartitionTableFull(long addedBytes) {
+        return followerPartitionTableFull.isSet() || memory.partitions().isScarceAfter(addedBytes);
     }
 }

@@ -1,8 +1,12 @@
 package dev.gangway.log.memory;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A part of a node's heap that its replicas share. An account may grow while it is below a multiple of the free bytes. So
  * the largest accounts stop first, they never take all of the pool, and an idle replica takes nothing from a busy one.
+ *
+ * <p>The capacities of child pools may add up to more than their parent's. A child has at most its parent's free bytes.
  */
 public final class MemoryPool {
     /** One account can take four fifths of the pool. */
@@ -12,11 +16,28 @@ public final class MemoryPool {
     private static final int GUARANTEED_DIVISOR = 8;
 
     private final long capacityBytes;
+    private final @Nullable MemoryPool parent;
     private long usedBytes;
     private int nonEmptyAccountCount;
 
     MemoryPool(long capacityBytes) {
+        this(capacityBytes, null);
+    }
+
+    MemoryPool(long capacityBytes, @Nullable MemoryPool parent) {
         this.capacityBytes = capacityBytes;
+        this.parent = parent;
+    }
+
+    private void addBytes(long byteCount) {
+        usedBytes += byteCount;
+        if (parent != null) {
+            parent.addBytes(byteCount);
+        }
+    }
+
+    private long getFreeBytes() {
+        return Math.min(capacityBytes - usedBytes, parent == null ? Long.MAX_VALUE : parent.getFreeBytes());
     }
 
     /** The bytes of one structure of one replica. */
@@ -24,7 +45,7 @@ public final class MemoryPool {
         private long byteCount;
 
         public void setBytes(long newByteCount) {
-            usedBytes += newByteCount - byteCount;
+            addBytes(newByteCount - byteCount);
             nonEmptyAccountCount += Long.signum(newByteCount) - Long.signum(byteCount);
             byteCount = newByteCount;
         }
@@ -40,12 +61,12 @@ public final class MemoryPool {
 
         /** Whether {@link #isScarce} would hold with {@code addedBytes} more. */
         public boolean isScarceAfter(long addedBytes) {
-            return exceedsLimit(byteCount + addedBytes, capacityBytes - capacityBytes / 4 - usedBytes - addedBytes);
+            return exceedsLimit(byteCount + addedBytes, getFreeBytes() - capacityBytes / 4 - addedBytes);
         }
 
         /** Whether the structure must not grow. */
         public boolean isFull() {
-            return exceedsLimit(byteCount, MAX_FREE_MULTIPLE * (capacityBytes - usedBytes));
+            return exceedsLimit(byteCount, MAX_FREE_MULTIPLE * getFreeBytes());
         }
 
         private boolean exceedsLimit(long sizeBytes, long limitBytes) {

@@ -12,6 +12,9 @@ public final class NodeBudgets {
     /** Below a worker's own timeout of 3 s, after which the waiting ones would lose their turns. */
     private static final long STALL_TIMEOUT_MS = 2_000;
 
+    /** A follower of release 0.6.0 has no {@link ReceivedEntries}, and may have the smallest heap, of 512 MiB. */
+    private static final long MAX_HEAP_BYTES_PER_FOLLOWER = 256 << 20;
+
     private final EventLoop loop;
     private final long heapBytes;
     private final ResponseBudget input;
@@ -21,13 +24,14 @@ public final class NodeBudgets {
     private final ByteBudget requests;
     private final IndexBudget indexes;
     private final ByteBudget unsyncedEntries;
+    private final ByteBudget receivedEntries;
     private final Map<String, PeerBudgets> budgetsByPeerId = new LinkedHashMap<>();
 
     private int peerCount = 1;
 
     /**
      * The entries on their way between this node and one other, until the receiver has synced them. Each shard is an
-     * account. The peers divide one total, so the sum over a follower's leaders is bounded too.
+     * account. The peers divide one total, so the sum over a follower's leaders fits its {@link ReceivedEntries} if all have the same heap size.
      *
      * @param live entries from the cache
      * @param backlog entries from the disk
@@ -43,6 +47,7 @@ public final class NodeBudgets {
         repairs = new ResponseBudget(loop, heapBytes / 32, 8, STALL_TIMEOUT_MS);
         segmentCopies = new ByteBudget(loop, heapBytes / 32, 1);
         unsyncedEntries = new ByteBudget(loop, heapBytes / 8 * 3, 1);
+        receivedEntries = new ByteBudget(loop, heapBytes / 4, 1);
         requests = new ByteBudget(loop, heapBytes / 8, 1);
         indexes = new IndexBudget(loop, heapBytes);
     }
@@ -80,6 +85,11 @@ public final class NodeBudgets {
         return unsyncedEntries;
     }
 
+    /** For one replica. */
+    public ReceivedEntries createReceivedEntries() {
+        return new ReceivedEntries(loop, receivedEntries.openAccount());
+    }
+
     public PeerBudgets getPeerBudgets(String peerId) {
         return budgetsByPeerId.computeIfAbsent(
                 peerId,
@@ -93,8 +103,9 @@ public final class NodeBudgets {
     }
 
     private PeerBudgets applyLimits(PeerBudgets budgets) {
-        budgets.live.setLimitBytes(heapBytes / 6 / peerCount);
-        budgets.backlog.setLimitBytes(heapBytes / 16 / peerCount);
+        long followerHeapBytes = Math.min(heapBytes / peerCount, MAX_HEAP_BYTES_PER_FOLLOWER);
+        budgets.live.setLimitBytes(followerHeapBytes / 6);
+        budgets.backlog.setLimitBytes(followerHeapBytes / 16);
         budgets.adoptions.setLimitBytes(heapBytes / 16 / peerCount);
         return budgets;
     }

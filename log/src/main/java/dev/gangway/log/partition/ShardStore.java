@@ -96,10 +96,10 @@ public final class ShardStore {
             batchIndexBytes += segment.getDetailBytes();
         }
         memory.batchIndex().setBytes(batchIndexBytes);
+        memory.partitions().setBytes(state.getPartitionBytes());
         // No eviction shrinks the filter, so it must not keep new producers out.
         memory.summaries()
                 .setBytes(index.getPackedSummaryBytes()
-                        + state.getPartitionBytes()
                         + state.getProducers().getFilterBytes());
         memory.producerTable().setBytes(state.getProducers().getSizeBytes());
     }
@@ -141,7 +141,8 @@ public final class ShardStore {
         return new MemoryPressure(
                 needsSeal ? index.getOpenSegment().getBasePosition() : MemoryPressure.NO_SEGMENT,
                 memory.isIndexFull(),
-                memory.producerTable().isFull());
+                memory.producerTable().isFull(),
+                memory.partitions().isScarce());
     }
 
     private void releaseLastWrittenSegment() {

@@ -10,7 +10,12 @@ import dev.gangway.runtime.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 
-/** A replica's side of its session with the leader of one term. */
+/**
+ * A replica's side of its session with the leader of one term.
+ *
+ * <p>Once entries exceed the node's budget, the session discards them and all later ones, and only acknowledges syncs. It ends
+ * when the budget has room, and the next session continues at the end of the log.
+ */
 final class FollowerSession {
     private final LocalNode node;
     private final Replica replica;
@@ -19,6 +24,7 @@ final class FollowerSession {
     private long commitPosition;
     private long joinPosition = Long.MAX_VALUE;
     private boolean connected = true;
+    private boolean discardsEntries;
 
     FollowerSession(LocalNode node, Replica replica, PeerHandler handler, long id) {
         this.node = node;
@@ -41,6 +47,12 @@ final class FollowerSession {
         } else if (store != null && message instanceof PeerMessage.Truncate truncate) {
             replica.reloadStore(truncate.position());
         } else if (store != null && message instanceof PeerMessage.Replicate replicate) {
+            discardsEntries = discardsEntries
+                    || (payload.isReadable()
+                            && !replica.getReceivedEntries().admitEntries(payload.readableBytes(), this::abortSession));
+            if (discardsEntries) {
+                return;
+            }
             appendEntries(store, payload);
             commitPosition = replicate.commitPosition();
             joinPosition = replicate.joinPosition();
@@ -63,6 +75,7 @@ final class FollowerSession {
             throw new MalformedFrameException("replicated entries are damaged or do not start at position=" + position);
         }
         store.appendAll(entries);
+        replica.updateReceivedEntries();
         if (startsSegment) { // The coordinator must learn of the gap before the leader reports this replica as in sync.
             replica.notifyChange();
         }
@@ -87,6 +100,12 @@ final class FollowerSession {
 
     long getCommitPosition() {
         return commitPosition;
+    }
+
+    /** The leader opens the next session with its next tick. */
+    void abortSession() {
+        close();
+        handleDisconnect();
     }
 
     void handleDisconnect() {

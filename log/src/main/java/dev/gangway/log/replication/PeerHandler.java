@@ -87,8 +87,7 @@ public final class PeerHandler implements Connection.Listener {
                 session.handleMessage(message, payload);
             } catch (MalformedFrameException e) {
                 LOGGER.warn("Ending the session with a leader: {}", e.getMessage());
-                closeSession(sessionId);
-                session.handleDisconnect();
+                session.abortSession();
             }
         }
     }

@@ -1,6 +1,7 @@
 package dev.gangway.log.replication;
 
 import dev.gangway.log.memory.MemoryPressure;
+import dev.gangway.log.memory.ReceivedEntries;
 import dev.gangway.log.memory.ReplicaMemory;
 import dev.gangway.log.partition.PartitionBounds;
 import dev.gangway.log.partition.SegmentIndex;
@@ -42,6 +43,7 @@ public final class Replica implements ShardLog.Listener {
     private final LocalNode node;
     private final ShardFiles files;
     private final ReplicaMemory memory;
+    private final ReceivedEntries receivedEntries;
     private final TailRepair tailRepair;
     private final Handover handover;
     private final Runnable changeListener;
@@ -83,6 +85,7 @@ public final class Replica implements ShardLog.Listener {
         this.shard = shard;
         this.files = files;
         memory = node.getBudgets().getIndexes().createReplicaMemory();
+        receivedEntries = node.getBudgets().createReceivedEntries();
         tailRepair = new TailRepair(node, this::getShard);
         handover = new Handover(node.getLoop(), this::setShard);
         recordedPosition = RecordedPosition.createInitial(shard.id());
@@ -304,6 +307,16 @@ public final class Replica implements ShardLog.Listener {
         return session;
     }
 
+    /** A leader has its own account. */
+    void updateReceivedEntries() {
+        receivedEntries.setUnsyncedBytes(
+                store == null || leader != null ? 0 : store.getLog().getUnsyncedBytes());
+    }
+
+    ReceivedEntries getReceivedEntries() {
+        return receivedEntries;
+    }
+
     private void closeSession() {
         if (session != null) {
             session.close();
@@ -366,6 +379,7 @@ public final class Replica implements ShardLog.Listener {
             store.close();
             store = null;
         }
+        updateReceivedEntries();
         unloadedNs = node.getNanoTime();
     }
 
@@ -403,6 +417,7 @@ public final class Replica implements ShardLog.Listener {
 
     @Override
     public void onSynced() {
+        updateReceivedEntries();
         if (leader != null) {
             leader.handleSync();
         } else if (session != null && store != null) {

@@ -64,13 +64,15 @@ public final class ShardRetention {
         ReplicaMemory memory = store.getMemory();
         boolean full = pressure.indexFull()
                 || pressure.producerTableFull()
+                || pressure.partitionTableFull()
                 || memory.producerMonitor().isFull();
         if (full && services.node().getNanoTime() - nextWarningNs >= 0) {
             nextWarningNs = services.node().getNanoTime() + WARNING_INTERVAL_NS;
             LOGGER.warn(
-                    "The heap is too small for shardId={} of topics={}, so it refuses batches: batchIndexBytes={} summaryBytes={} producerBytes={}",
+                    "The heap is too small for shardId={} of topics={}, so it refuses batches: partitionBytes={} batchIndexBytes={} summaryBytes={} producerBytes={}",
                     policy.shard().id(),
                     policy.topics().stream().map(TopicInfo::name).toList(),
+                    memory.partitions().getBytes(),
                     memory.batchIndex().getBytes(),
                     memory.summaries().getBytes(),
                     memory.producerTable().getBytes() + memory.producerMonitor().getBytes());
