@@ -97,6 +97,12 @@ class IndexMemoryTest {
                 .isEqualTo(LongStream.range(0, endOffsets[partition]).boxed().toList());
     }
 
+    /** Of the first node with the tiny heap. */
+    private String findDetail(int shardId) {
+        String nodeId = "log0".matches(smallNodePattern) ? "log0" : "log1";
+        return cluster.getCoordinator().findReport(nodeId, shardId).detail();
+    }
+
     private long countSegments() {
         return cluster.readSegmentFiles("log1", 1).keySet().stream()
                 .filter(path -> path.endsWith("/log"))
@@ -162,7 +168,9 @@ class IndexMemoryTest {
         }
         cluster.runForMs(10_000);
 
-        assertThat(appendBatches(0, 0)).containsExactly(Status.NO_SPACE);
+        assertThat(appendBatches(0, 0)).containsExactly(Status.NO_MEMORY);
+        assertThat(findDetail(1)).isEqualTo("the heap is too small for more segment summaries");
+        assertThat(findDetail(2)).isNull();
         assertThat(appendBatches(0, OTHER_PARTITION)).containsExactly(Status.OK);
         restartNodes();
         assertAllRecords(0);
@@ -170,6 +178,7 @@ class IndexMemoryTest {
         setRetention(5_000, TopicInfo.UNLIMITED);
         cluster.runForMs(10_000);
         assertThat(appendBatches(0, 0)).containsExactly(Status.OK);
+        assertThat(findDetail(1)).isNull();
     }
 
     @ParameterizedTest
@@ -178,13 +187,15 @@ class IndexMemoryTest {
         startCluster(1, smallNodes, LogNodeConfig.DEFAULT_SEGMENT_BYTES);
         int[] partitions = listPartitions(PARTITIONS_PER_SHARD);
         long producerId = 1;
-        while (!appendRequest(producerId, producerId, 0, 0, partitions).contains(Status.NO_SPACE)) {
+        while (!appendRequest(producerId, producerId, 0, 0, partitions).contains(Status.NO_MEMORY)) {
             assertThat(++producerId).isLessThan(200);
             cluster.runForMs(3_000);
         }
         long endOffset = endOffsets[0];
 
         assertThat(producerId).isGreaterThan(50);
+        cluster.runForMs(1_000);
+        assertThat(findDetail(1)).isEqualTo("the heap is too small for more producers");
         assertThat(appendRequest(1, 1, 0, 0, partitions)).isSubsetOf(Status.OK, Status.DUPLICATE_SEQUENCE);
         assertThat(cluster.getOffsetRange(INPUT_TOPIC, 0).endOffset()).isEqualTo(endOffset);
         assertThat(appendRequest(producerId - 1, producerId - 1, 1, 0, partitions))
@@ -205,7 +216,7 @@ class IndexMemoryTest {
         List<Status> statuses = appendToPartitions(partitionCount, partitionCount);
         cluster.runForMs(4_000);
 
-        assertThat(statuses).hasSize(partitionCount).containsOnly(Status.OK, Status.NO_SPACE);
+        assertThat(statuses).hasSize(partitionCount).containsOnly(Status.OK, Status.NO_MEMORY);
         assertThat(appendBatches(0, 0)).containsExactly(Status.OK);
     }
 
@@ -268,7 +279,8 @@ class IndexMemoryTest {
         List<Status> statuses = appendToPartitions(partitionCount, 100);
 
         assertThat(statuses.subList(0, 900)).containsOnly(Status.OK);
-        assertThat(statuses.get(partitionCount - 1)).isEqualTo(Status.NO_SPACE);
+        assertThat(statuses.get(partitionCount - 1)).isEqualTo(Status.NO_MEMORY);
+        assertThat(findDetail(1)).isEqualTo("the heap is too small for more partitions");
         assertThat(appendBatches(0, 0)).containsExactly(Status.OK);
     }
 
@@ -281,7 +293,7 @@ class IndexMemoryTest {
         }
 
         assertThat(connectionId).isGreaterThan(300);
-        assertThat(appendRequest(connectionId, -1, -1, 0, 0)).containsExactly(Status.NO_SPACE);
+        assertThat(appendRequest(connectionId, -1, -1, 0, 0)).containsExactly(Status.NO_MEMORY);
         assertThat(appendRequest(1, -1, -1, 0, 0)).containsExactly(Status.OK);
         cluster.runForMs(62_000);
         assertThat(appendRequest(connectionId, -1, -1, 0, 0)).containsExactly(Status.OK);

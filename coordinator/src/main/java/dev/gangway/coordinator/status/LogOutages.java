@@ -3,6 +3,7 @@ package dev.gangway.coordinator.status;
 import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.shard.ShardHealth;
 import dev.gangway.protocol.cluster.ShardInfo;
+import dev.gangway.protocol.cluster.ShardReport;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,21 @@ final class LogOutages {
         }
         return "shards of the log are unavailable, because " + String.join(", ", downIds)
                 + (downIds.size() == 1 ? " is down" : " are down");
+    }
+
+    /** Names the first replica of {@code shards} that lacks memory; null if none does. */
+    @Nullable
+    String describeLackOfMemory(Collection<ShardInfo> shards) {
+        for (ShardInfo shard : shards) {
+            for (String nodeId : shard.listReplicaNodes()) {
+                ShardReport report = health.findReport(shard, nodeId);
+                String detail = report == null ? null : report.detail();
+                if (detail != null && detail.startsWith(ShardReport.LACK_OF_MEMORY_PREFIX)) {
+                    return "on log node " + nodeId + ", " + detail;
+                }
+            }
+        }
+        return null;
     }
 
     boolean hasOutage(ShardInfo shard) {

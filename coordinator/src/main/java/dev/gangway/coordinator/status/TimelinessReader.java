@@ -17,6 +17,7 @@ import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.Timeliness;
 import dev.gangway.protocol.admin.Timeliness.State;
+import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.Fault;
@@ -206,11 +207,18 @@ final class TimelinessReader {
     }
 
     private @Nullable String describeLackOfSpace(Job job) {
-        return job.definition().listShardIds().stream()
-                        .map(store.getCommitted()::findShard)
-                        .anyMatch(shard -> shard != null && health.lacksSpace(shard))
-                ? "the log has no disk space for the job's rows; lower a retention or delete a topic"
-                : null;
+        List<ShardInfo> shards = findShards(job.definition().listShardIds().stream());
+        if (shards.stream().anyMatch(health::lacksSpace)) {
+            return "the log has no disk space for the job's rows; lower a retention or delete a topic";
+        }
+        String cause = outages.describeLackOfMemory(shards);
+        return cause == null ? null : "the log refuses the job's rows: " + cause;
+    }
+
+    private List<ShardInfo> findShards(Stream<Integer> shardIds) {
+        return shardIds.flatMap(
+                        shardId -> Stream.ofNullable(store.getCommitted().findShard(shardId)))
+                .toList();
     }
 
     private String describeRunningJob(Job job, @Nullable AttemptMetrics metrics) {
@@ -240,7 +248,10 @@ final class TimelinessReader {
                 && !(advancing && hold.cause().equals(WatermarkHold.STEADY_PRODUCER))
                 && (hold.producerId() == null
                         || (!restarted && nowMs + logClockOffsetMs - hold.sinceMs() > MAX_PROCESSING_LAG_MS))) {
-            return "the watermark waits for " + hold.describeWait();
+            boolean refuses = Stream.of(Fault.NO_SPACE, Fault.REFUSAL)
+                    .anyMatch(fault -> hold.cause().equalsIgnoreCase(fault.name()));
+            String cause = refuses ? outages.describeLackOfMemory(findShards(streamInputShardIds(job))) : null;
+            return "the watermark waits for " + hold.describeWait() + (cause == null ? "" : ": " + cause);
         } else if (restart != null && restarted) {
             return "the job has restarted: " + restart.cause();
         }

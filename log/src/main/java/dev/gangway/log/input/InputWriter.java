@@ -137,10 +137,10 @@ public final class InputWriter {
         for (ProducedBatch batch : batches) {
             int ordinal = state.getPartitions().findOrdinal(topicId, batch.partition());
             newPartitionBytes += ordinal == PartitionTable.NO_ORDINAL ? ShardState.PARTITION_BYTES : 0;
-            ProducerTable.SequenceCheck check =
-                    ordinal == PartitionTable.NO_ORDINAL && leader.getMemoryLimits().isPartitionTableFull(newPartitionBytes)
-                            ? ProducerTable.SequenceCheck.TABLE_FULL
-                            : checkSequence(connectionId, batch, ordinal, timeMs);
+            ProducerTable.SequenceCheck check = ordinal == PartitionTable.NO_ORDINAL
+                            && leader.getMemoryLimits().isPartitionTableFull(newPartitionBytes)
+                    ? ProducerTable.SequenceCheck.TABLE_FULL
+                    : checkSequence(connectionId, batch, ordinal, timeMs);
             if (missingSequences.requiresRetry(connectionId, batch.partition(), batch.data(), check.verdict())) {
                 answers.add(requestRetry(connectionId, batch, check.verdict(), Status.NOT_LEADER));
                 continue;
@@ -149,7 +149,11 @@ public final class InputWriter {
             boolean continuesFormerTopic =
                     check.verdict() == ProducerTable.Verdict.UNKNOWN_PRODUCER && followsDeletedTopic();
             switch (continuesFormerTopic ? ProducerTable.Verdict.NEXT : check.verdict()) {
-                case TABLE_FULL -> answers.add(requestRetry(connectionId, batch, check.verdict(), Status.NO_SPACE));
+                case TABLE_FULL -> {
+                    Status status = state.getProducers().isAtCapacity() ? Status.TOO_MANY_PRODUCERS : Status.NO_MEMORY;
+                    leader.recordMemoryRefusal();
+                    answers.add(requestRetry(connectionId, batch, check.verdict(), status));
+                }
                 case OUT_OF_ORDER, UNKNOWN_PRODUCER ->
                     answers.add(new Answer(batch.callback(), createRefusal(Status.OUT_OF_ORDER_SEQUENCE)));
                 case OLD_DUPLICATE ->

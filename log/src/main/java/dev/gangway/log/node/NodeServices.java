@@ -64,7 +64,8 @@ public record NodeServices(
             ageMs = Math.max(ageMs, faults.recordRefusedBatch(topicId, connectionId, batch.partition()));
             ageMs = Math.max(ageMs, nowMs - Math.max(0, batch.getCreationTimeMs()));
         }
-        sendRefusal(new NodeReport.Refusal(topicId, status == Status.NO_SPACE, Math.min(ageMs, maxAgeMs)));
+        boolean noSpace = status == Status.NO_SPACE || status == Status.NO_MEMORY;
+        sendRefusal(new NodeReport.Refusal(topicId, noSpace, Math.min(ageMs, maxAgeMs)));
     }
 
     /** See {@link PartitionService#reportRetry}. Its timestamp may be damaged. */

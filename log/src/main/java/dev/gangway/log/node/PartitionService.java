@@ -125,6 +125,10 @@ public interface PartitionService {
         NOT_LEADER,
         /** Retriable: input has used its share of the disk. */
         NO_SPACE,
+        /** Retriable: the shard has used its share of a replica's heap. */
+        NO_MEMORY,
+        /** Retriable: the shard has its maximum of (producer, partition) pairs. */
+        TOO_MANY_PRODUCERS,
         OUT_OF_ORDER_SEQUENCE,
         /** The batch is stored, at an unknown offset. Clients report success. */
         DUPLICATE_SEQUENCE,

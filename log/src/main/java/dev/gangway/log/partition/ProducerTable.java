@@ -230,7 +230,7 @@ public final class ProducerTable {
         return evictedProducers.getSizeBytes();
     }
 
-    private boolean isAtCapacity() {
+    public boolean isAtCapacity() {
         return windowCount + PRODUCER_WEIGHT * producers.size() >= CAPACITY;
     }
 

@@ -99,8 +99,7 @@ public final class ShardStore {
         memory.partitions().setBytes(state.getPartitionBytes());
         // No eviction shrinks the filter, so it must not keep new producers out.
         memory.summaries()
-                .setBytes(index.getPackedSummaryBytes()
-                        + state.getProducers().getFilterBytes());
+                .setBytes(index.getPackedSummaryBytes() + state.getProducers().getFilterBytes());
         memory.producerTable().setBytes(state.getProducers().getSizeBytes());
     }
 
@@ -142,7 +141,24 @@ public final class ShardStore {
                 needsSeal ? index.getOpenSegment().getBasePosition() : MemoryPressure.NO_SEGMENT,
                 memory.isIndexFull(),
                 memory.producerTable().isFull(),
-                memory.partitions().isScarce());
+                isPartitionTableFull());
+    }
+
+    private boolean isPartitionTableFull() {
+        return memory.partitions().isScarceAfter(ShardState.PARTITION_BYTES);
+    }
+
+    /** The structure whose growth this replica needs refused; null if there is none. Only input has producers and waits for partitions. */
+    public @Nullable String findFullStructure(boolean input) {
+        if (memory.summaries().isFull()) {
+            return "segment summaries";
+        } else if (memory.batchIndex().isFull()) {
+            return "batch indexes";
+        } else if (input
+                && (memory.producerTable().isFull() || memory.producerMonitor().isFull())) {
+            return "producers";
+        }
+        return memory.partitions().isFull() || (input && isPartitionTableFull()) ? "partitions" : null;
     }
 
     private void releaseLastWrittenSegment() {

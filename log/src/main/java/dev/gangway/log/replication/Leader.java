@@ -500,6 +500,13 @@ public final class Leader {
                 + String.join(", ", new TreeSet<>(Quorum.findMissingReplicas(getShard(), voters)));
     }
 
+    /** Lets the replica's next report name the structure that is full now. */
+    public void recordMemoryRefusal() {
+        if (replica.findFullStructure() != null) {
+            wakeReplica();
+        }
+    }
+
     public MemoryLimits getMemoryLimits() {
         return memoryLimits;
     }

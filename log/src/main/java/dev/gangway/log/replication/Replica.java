@@ -37,6 +37,7 @@ public final class Replica implements ShardLog.Listener {
     private static final int ELECTION_COUNT_BITS = 28;
     private static final long RETRY_DELAY_MS = 1_000;
     private static final long REPORTED_STALL_MS = 500;
+    private static final long FULL_STRUCTURE_TIMEOUT_MS = 5_000;
     private static final long MIN_READ_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
     private static final long MAX_READ_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(24);
 
@@ -65,6 +66,8 @@ public final class Replica implements ShardLog.Listener {
     private @Nullable String diskError;
     private LogPosition unloadedCommittedPosition = LogPosition.NONE;
     private Runnable wakeUpListener = () -> {};
+    private @Nullable String fullStructure;
+    private long fullStructureNs;
     private long unloadedNs;
     private long unloadedMissingBytes;
 
@@ -574,7 +577,21 @@ public final class Replica implements ShardLog.Listener {
         if (store.getState().getJob().isDataLost()) {
             return "committed epochs are lost";
         }
+        String structure = findFullStructure();
+        if (structure != null) {
+            return ShardReport.LACK_OF_MEMORY_PREFIX + structure;
+        }
         return getMissingBytes() > 0 ? "copying " + getMissingBytes() + " bytes of sealed segments" : null;
+    }
+
+    /** See {@link ShardStore#findFullStructure}. The result outlasts its cause, since a pool at its limit is full only at times. */
+    public @Nullable String findFullStructure() {
+        String structure = store == null ? null : store.findFullStructure(shard.kind() == TopicKind.INPUT);
+        if (structure != null || node.getElapsedMs(fullStructureNs) >= FULL_STRUCTURE_TIMEOUT_MS) {
+            fullStructure = structure;
+            fullStructureNs = node.getNanoTime();
+        }
+        return fullStructure;
     }
 
     /** Takes effect at the next segment. */

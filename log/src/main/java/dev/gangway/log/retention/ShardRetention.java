@@ -62,11 +62,7 @@ public final class ShardRetention {
                 store.releaseMemory(services.clock().subtractElapsedMs(ProducerTable.IDLE_TIMEOUT_MS));
         replica.reportPressure(pressure);
         ReplicaMemory memory = store.getMemory();
-        boolean full = pressure.indexFull()
-                || pressure.producerTableFull()
-                || pressure.partitionTableFull()
-                || memory.producerMonitor().isFull();
-        if (full && services.node().getNanoTime() - nextWarningNs >= 0) {
+        if (replica.findFullStructure() != null && services.node().getNanoTime() - nextWarningNs >= 0) {
             nextWarningNs = services.node().getNanoTime() + WARNING_INTERVAL_NS;
             LOGGER.warn(
                     "The heap is too small for shardId={} of topics={}, so it refuses batches: partitionBytes={} batchIndexBytes={} summaryBytes={} producerBytes={}",

@@ -32,6 +32,9 @@ record AppendRequest(Shard shard, LogRequest.Append request, ByteBuf payload, Re
             responder.sendDataLost(leader, request.shardId());
         } else if (!leader.hasCapacity()) {
             responder.sendRetry("shardId=" + request.shardId() + " has too many unsynced entries");
+        } else if (payload.isReadable() && leader.getMemoryLimits().isIndexFull()) {
+            responder.sendRetry(
+                    "the heap of a replica of shardId=" + request.shardId() + " is too small for its index");
         } else if (payload.isReadable() && !shard.admitAppend(payload.readableBytes())) {
             responder.sendRetry("the replicas of shardId=" + request.shardId() + " have no disk space for the job");
         } else if (!hasAllPartitions()) {

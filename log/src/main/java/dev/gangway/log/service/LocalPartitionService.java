@@ -180,6 +180,8 @@ final class LocalPartitionService implements PartitionService {
             refuseBatches(connectionId, topicId, batches, Status.NOT_LEADER);
         } else if (!shard.hasSpace()) {
             refuseBatches(connectionId, topicId, batches, Status.NO_SPACE);
+        } else if (leader.getMemoryLimits().isIndexFull()) {
+            refuseBatches(connectionId, topicId, batches, Status.NO_MEMORY);
         } else {
             writer.appendBatches(connectionId, client, batches);
             return;

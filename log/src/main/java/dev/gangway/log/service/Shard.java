@@ -244,22 +244,17 @@ final class Shard implements BudgetedShard {
         return false;
     }
 
-    /** Whether a majority of the replicas has space for this shard's input topic or job, and none lacks the memory for its index. */
+    /** Whether a majority of the replicas has space for this shard's input topic or job. */
     boolean hasSpace() {
         if (services.node().getElapsedMs(spaceCheckNs) > NodeServices.TICK_MS) {
             updateSpace();
         }
-        return hasSpace && hasIndexMemory();
-    }
-
-    private boolean hasIndexMemory() {
-        return electedLeader == null || !electedLeader.getMemoryLimits().isIndexFull();
+        return hasSpace;
     }
 
     /** Whether the job may append {@code byteCount} bytes now. If so, they count as appended. */
     boolean admitAppend(int byteCount) {
         return hasSpace
-                && hasIndexMemory()
                 && services.budget()
                         .getAppendLimiter()
                         .admitAppend(

@@ -32,6 +32,9 @@ public record ShardReport(
         RecoveryReport recovery,
         @Nullable String detail,
         @Since(VersionRange.VERSION_8) @Nullable Map<Integer, Long> deletedThroughMsByTopicId) {
+    /** Begins the detail of a replica that needs batches refused because of its heap. */
+    public static final String LACK_OF_MEMORY_PREFIX = "the heap is too small for more ";
+
     public enum State {
         /** May have lost data; does not vote or serve. */
         RECOVERING,

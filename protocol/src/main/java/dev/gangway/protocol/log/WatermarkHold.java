@@ -33,7 +33,7 @@ public record WatermarkHold(
             case UNAVAILABLE -> "an unavailable shard and its producers' retries (retry_timeout)";
             case LEADER_CHANGE -> "retries after a change of a log leader (retry_timeout)";
             case REFUSAL -> "retries of refused batches (retry_timeout)";
-            case NO_SPACE -> "disk space on the log nodes, which refuse producers";
+            case NO_SPACE -> "disk space or heap on the log nodes, which refuse producers";
             case SILENT_NODE -> "producers that may still send to a silent log node (failover_timeout)";
             case RECONNECT -> "producers to reconnect after a restart or a partition (reconnect_timeout)";
             case OTHER_TOPIC -> "producers that a fault of another topic may block (failover_timeout)";

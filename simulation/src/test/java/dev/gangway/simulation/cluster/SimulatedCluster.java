@@ -57,6 +57,7 @@ public final class SimulatedCluster {
     private final Map<String, String> zonesByNodeId = new TreeMap<>();
     private LogTopology topology = NO_TOPOLOGY;
     private long loopMemoryBytes;
+    private long logHeapBytes = LogNodeConfig.DEFAULT_HEAP_BYTES;
     private Experiments experiments;
     private @Nullable TaskPolicy workerPolicy;
 
@@ -117,6 +118,11 @@ public final class SimulatedCluster {
         zonesByNodeId.put(nodeId, zone);
     }
 
+    /** Takes effect at each log node's next start. */
+    public void setLogHeapBytes(long byteCount) {
+        logHeapBytes = byteCount;
+    }
+
     private void runCoordinator(SimulatedProcess process) {
         String nodeId = process.getHost().getName();
         Environment environment = process.createEnvironment();
@@ -154,6 +160,7 @@ public final class SimulatedCluster {
                         List.copyOf(coordinatorAddresses.values()))
                 .withZone(zonesByNodeId.get(nodeId))
                 .withSegmentBytes(shape.segmentBytes())
+                .withHeapBytes(logHeapBytes)
                 .withCacheBytes(shape.cacheBytes());
         var logNode = new LogNode(config, environment, process.getDisk());
         logNodeStarts.put(

@@ -216,6 +216,11 @@ public final class ProduceHandler {
             response.setBaseOffset(result.baseOffset()).setLogAppendTimeMs(result.appendTimeMs());
         } else if (result.status() == Status.NO_SPACE) {
             response.setErrorMessage("the log's disks have no more space for this topic; retry later");
+        } else if (result.status() == Status.NO_MEMORY) {
+            response.setErrorMessage(
+                    "a log node's heap is too small for this batch; see `cluster status`, and retry later");
+        } else if (result.status() == Status.TOO_MANY_PRODUCERS) {
+            response.setErrorMessage("the partition's shard has too many idempotent producers; retry later");
         }
     }
 

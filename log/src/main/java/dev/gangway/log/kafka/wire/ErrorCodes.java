@@ -12,7 +12,7 @@ public final class ErrorCodes {
         return switch (status) {
             case OK -> Errors.NONE;
             case UNKNOWN_PARTITION, NOT_LEADER -> Errors.NOT_LEADER_OR_FOLLOWER;
-            case NO_SPACE -> Errors.KAFKA_STORAGE_ERROR;
+            case NO_SPACE, NO_MEMORY, TOO_MANY_PRODUCERS -> Errors.KAFKA_STORAGE_ERROR;
             case OUT_OF_ORDER_SEQUENCE -> Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
             case DUPLICATE_SEQUENCE -> Errors.DUPLICATE_SEQUENCE_NUMBER;
             case STALE_PRODUCER_EPOCH -> Errors.INVALID_PRODUCER_EPOCH;
