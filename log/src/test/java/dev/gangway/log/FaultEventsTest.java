@@ -503,7 +503,8 @@ class FaultEventsTest {
             fullCluster.runForMs(20);
         }
 
-        assertThat(statuses).containsExactlyInAnyOrder(PartitionService.Status.OK, PartitionService.Status.TOO_MANY_PRODUCERS);
+        assertThat(statuses)
+                .containsExactlyInAnyOrder(PartitionService.Status.OK, PartitionService.Status.TOO_MANY_PRODUCERS);
         List<FaultReport> reports = decodeReports(new EventPoller(fullCluster).pollEvents(500));
         assertThat(reports).anyMatch(report -> report.containsFault(REFUSAL) && report.irregularProducers());
 

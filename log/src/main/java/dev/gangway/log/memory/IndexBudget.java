@@ -28,11 +28,13 @@ public final class IndexBudget {
     private final ByteBudget.Account indexReads;
 
     private final ByteBudget.Account indexWrites;
+    private final ByteBudget backgroundReads;
 
     public IndexBudget(EventLoop loop, long heapBytes) {
         exclusiveRebuilds = new ByteBudget(loop, 1, 1);
         indexReads = new ByteBudget(loop, MAX_BUFFER_BYTES, 1).openAccount();
         indexWrites = new ByteBudget(loop, MAX_BUFFER_BYTES, 1).openAccount();
+        backgroundReads = new ByteBudget(loop, heapBytes / 32, 1);
         MemoryPool total = new MemoryPool(heapBytes / 100 * TOTAL_PERCENT);
         partitions = new MemoryPool(heapBytes / 100 * PARTITION_PERCENT, total);
         batchIndexes = new MemoryPool(heapBytes / 100 * BATCH_INDEX_PERCENT, total);
@@ -51,6 +53,7 @@ public final class IndexBudget {
                 producers.createAccount(),
                 indexReads,
                 indexWrites,
+                backgroundReads.openAccount(),
                 () -> new RebuildMemory(rebuilds.createAccount(), exclusiveRebuilds.openAccount()));
     }
 }

@@ -19,6 +19,7 @@ public record ReplicaMemory(
         MemoryPool.Account sequenceGaps,
         ByteBudget.Account indexReads,
         ByteBudget.Account indexWrites,
+        ByteBudget.Account backgroundReads,
         Supplier<RebuildMemory> rebuildFactory) {
     /** Whether the shard must refuse all batches. */
     public boolean isIndexFull() {

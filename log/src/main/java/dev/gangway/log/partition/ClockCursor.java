@@ -54,7 +54,7 @@ public final class ClockCursor {
             callback.accept(position);
             return;
         }
-        store.getLog().readEntries(position, READ_BYTES, entries -> {
+        store.getBackgroundReads().readEntries(position, READ_BYTES, entries -> {
             boolean readable = entries.isReadable();
             while (entries.isReadable() && nextClockMs <= timeMs) {
                 ByteBuf entry = Entries.readEntry(entries);

@@ -39,6 +39,7 @@ public final class ShardStore {
     private final ShardState state = new ShardState();
     private final ShardIndex index = new ShardIndex();
     private final StoredBatchReader reader;
+    private final BackgroundReads backgroundReads;
     private final Deque<EntryEffect> uncommittedEffects = new ArrayDeque<>();
 
     /** Sealed segments without an index file, ascending. An index file implies a committed and synced segment. */
@@ -62,6 +63,7 @@ public final class ShardStore {
         this.memory = memory;
         indexFiles = new IndexFileReader(files, memory.indexReads());
         reader = new StoredBatchReader(indexFiles, log, index);
+        backgroundReads = new BackgroundReads(log, memory.backgroundReads());
     }
 
     /**
@@ -373,6 +375,7 @@ public final class ShardStore {
     public void close() {
         closed = true;
         log.close();
+        backgroundReads.close();
         memory.clearStoreAccounts();
         writeReservations.forEach(ByteBudget.Reservation::release);
     }
@@ -422,6 +425,10 @@ public final class ShardStore {
                 .reduce((earlier, later) -> later)
                 .or(index::findLastFaultEvent)
                 .orElse(null);
+    }
+
+    public BackgroundReads getBackgroundReads() {
+        return backgroundReads;
     }
 
     public StoredBatchReader getReader() {

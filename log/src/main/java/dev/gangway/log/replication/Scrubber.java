@@ -78,7 +78,18 @@ final class Scrubber {
                 rate.chargeBytes(byteCount, () -> verifyEntries(base, position + byteCount, end));
             }
         };
-        files.readEntries(base, position, end, READ_BYTES, onData, error -> onData.accept(Unpooled.EMPTY_BUFFER));
+        store.getBackgroundReads()
+                .runRead(
+                        READ_BYTES,
+                        (resizer, callback) -> files.readEntries(
+                                base,
+                                position,
+                                end,
+                                READ_BYTES,
+                                resizer,
+                                callback,
+                                error -> callback.accept(Unpooled.EMPTY_BUFFER)),
+                        onData);
     }
 
     private void finishSegment(long base, boolean intact) {

@@ -46,7 +46,7 @@ final class SegmentSamples {
 
     private void scanEntries(
             SegmentIndex segment, int[] ordinals, long endPosition, List<Long> positions, List<Long> clocksMs) {
-        store.getLog().readEntries(position, READ_BYTES, entries -> {
+        store.getBackgroundReads().readEntries(position, READ_BYTES, entries -> {
             boolean readable = entries.isReadable();
             while (entries.isReadable() && position < endPosition) {
                 ByteBuf entry = Entries.readEntry(entries);

@@ -367,7 +367,7 @@ public final class ShardFiles {
         readEntries(base, position, limit, maxBytes, ReadResizer.UNLIMITED, onData, onError);
     }
 
-    void readEntries(
+    public void readEntries(
             long base,
             long position,
             long limit,

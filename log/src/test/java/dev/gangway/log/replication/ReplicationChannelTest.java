@@ -2,6 +2,7 @@ package dev.gangway.log.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.log.partition.ClockCursor;
 import dev.gangway.log.storage.EntryType;
 import dev.gangway.log.storage.ShardFiles;
 import dev.gangway.log.storage.TermHistory;
@@ -12,6 +13,7 @@ import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.Environment;
+import dev.gangway.simulatedruntime.SimulatedDisk;
 import dev.gangway.simulatedruntime.SimulatedProcess;
 import dev.gangway.simulatedruntime.Simulator;
 import io.netty.buffer.ByteBuf;
@@ -27,6 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The leaders of one node replicate to a scripted follower, which has the only other replica of each shard. */
 class ReplicationChannelTest {
@@ -285,6 +288,44 @@ class ReplicationChannelTest {
         assertThat(replicas)
                 .allSatisfy(replica -> assertThat(replica.getLeader().getCommitPosition())
                         .isEqualTo(replica.getStore().getLog().getEndPosition()));
+    }
+
+    private long countReadingReplicas() {
+        return replicas.stream()
+                .filter(replica -> replica.getFiles().measureReadStallNs(node.getNanoTime()) > 0)
+                .count();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void backgroundReadsOfManyShardsHaveABoundedTotalAndThenContinue(boolean scrubs) {
+        int entryBytes = 300_000;
+        for (int shardId = 1; shardId <= 20; shardId++) {
+            startLeader(shardId, TopicKind.INPUT);
+        }
+        promiseSessions(connections.get(0));
+        runOnLeader(() -> replicas.stream()
+                .map(Replica::getLeader)
+                .forEach(leader -> leader.appendEntry(
+                        leader.allocateEntry(EntryType.CLOCK, entryBytes).writeZero(entryBytes), 10, 0)));
+        for (int round = 0; round < 20; round++) {
+            acknowledgeReceivedEntries(connections.get(0));
+        }
+        process.getHost().getDisk().setReadFault(SimulatedDisk.ReadFault.HANG);
+        List<Long> positions = new ArrayList<>();
+
+        if (scrubs) {
+            simulator.runFor(Duration.ofSeconds(61));
+        } else {
+            runOnLeader(() ->
+                    replicas.forEach(replica -> new ClockCursor(replica.getStore()).findPosition(5, positions::add)));
+        }
+
+        assertThat(countReadingReplicas()).isBetween(1L, 4L);
+        process.getHost().getDisk().clearFaults();
+        simulator.runFor(Duration.ofSeconds(1));
+        assertThat(countReadingReplicas()).isZero();
+        assertThat(positions).hasSize(scrubs ? 0 : replicas.size()).allMatch(position -> position > 0);
     }
 
     @Test
