@@ -17,6 +17,8 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
+import org.apache.kafka.clients.admin.DescribeProducersOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
@@ -138,7 +140,7 @@ public final class Endpoint implements AutoCloseable {
     }
 
     /** The index of each partition in the result is its number. */
-    private TopicDescription describeTopic(String name) {
+    TopicDescription describeTopic(String name) {
         try {
             TopicDescription found = Objects.requireNonNull(waitForResult(
                             admin.describeTopics(List.of(name), new DescribeTopicsOptions().timeoutMs(callTimeoutMs))
@@ -204,6 +206,28 @@ public final class Endpoint implements AutoCloseable {
         waitForResult(admin.fenceProducers(transactionalIds).all());
     }
 
+    Collection<Node> fetchBrokers() {
+        return waitForResult(admin.describeCluster(new DescribeClusterOptions().timeoutMs(callTimeoutMs))
+                .nodes());
+    }
+
+    /** False only if the leaders know no producer that has begun or ended a transaction. The request needs only {@code Read}. */
+    boolean mayHaveTransactionalProducer(TopicDescription description) {
+        try {
+            return waitForResult(admin.describeProducers(
+                                    listPartitions(description),
+                                    new DescribeProducersOptions().timeoutMs(callTimeoutMs))
+                            .all())
+                    .values()
+                    .stream()
+                    .flatMap(partition -> partition.activeProducers().stream())
+                    .anyMatch(producer -> producer.coordinatorEpoch().isPresent()
+                            || producer.currentTransactionStartOffset().isPresent());
+        } catch (KafkaException error) {
+            return true;
+        }
+    }
+
     /** Includes fenced brokers, whose addresses a topic's description lacks. Empty if the request fails, as before Kafka 4.0. */
     Collection<Node> fetchRegisteredBrokers() {
         try {
@@ -216,11 +240,17 @@ public final class Endpoint implements AutoCloseable {
         }
     }
 
-    /** The entries that have a value, by name. Empty if the broker refuses {@code DescribeConfigs} or does not implement it. */
     Map<String, ConfigEntry> describeConfig() {
+        return describeConfig(topic);
+    }
+
+    /** The entries that have a value, by name. Empty if the broker refuses {@code DescribeConfigs} or does not implement it. */
+    Map<String, ConfigEntry> describeConfig(String name) {
         Map<String, ConfigEntry> entries = new HashMap<>();
         try {
-            waitForResult(admin.describeConfigs(List.of(new ConfigResource(ConfigResource.Type.TOPIC, topic)))
+            waitForResult(admin.describeConfigs(
+                                    List.of(new ConfigResource(ConfigResource.Type.TOPIC, name)),
+                                    new DescribeConfigsOptions().timeoutMs(callTimeoutMs))
                             .all())
                     .values()
                     .stream()

@@ -34,13 +34,7 @@ final class Importer {
     private final ConditionalAppender appender;
     private final int partitionCount;
     private final Map<Integer, ImportedPartition> partitions = new TreeMap<>();
-
-    /** The probe whose end offsets the reader has yet to reach. A newer one could stay ahead of it for ever. */
-    private SourceMonitor.@Nullable Probe awaitedProbe;
-
-    private long awaitedProgressMs;
-    private long reachedProbeMs = RetryHolds.NO_PROGRESS;
-    private long progressMs;
+    private final ProgressTracker progress;
 
     /** Writes the target partitions with {@code indexes}, whose last positions are in {@code stored}. */
     Importer(
@@ -55,6 +49,7 @@ final class Importer {
         this.monitor = monitor;
         this.appender = appender;
         this.partitionCount = partitionCount;
+        progress = new ProgressTracker(reader.getTopicPartitionCount(), appender::convertToLogClock);
         for (int index : indexes) {
             Map<Integer, OffsetAndMetadata> offsets =
                     new TreeMap<>(reader.getPosition().nextOffsets());
@@ -80,7 +75,8 @@ final class Importer {
             reader.drainRecords(reader.pollRecords(POLL_TIMEOUT), this::addRecords);
             long nowMs = SourceMonitor.getMonotonicTimeMs();
             // A heartbeat also keeps the position within retention.
-            boolean reportDue = advanceProgress() || nowMs - lastReportMs > Takeover.HEARTBEAT_INTERVAL_MS;
+            boolean reportDue = progress.advanceProgress(monitor.getLatestProbe(), reader.getPosition())
+                    || nowMs - lastReportMs > Takeover.HEARTBEAT_INTERVAL_MS;
             lastReportMs = reportDue ? nowMs : lastReportMs;
             appendRecords(reportDue);
         }
@@ -96,25 +92,6 @@ final class Importer {
         return Objects.requireNonNull(partitions.get(index));
     }
 
-    /** Returns whether the polled records complete a probe. */
-    private boolean advanceProgress() {
-        SourceMonitor.Probe latest = monitor.getLatestProbe();
-        if (awaitedProbe == null
-                && latest != null
-                && latest.progressMs() > reachedProbeMs
-                && latest.topicId().equals(reader.getPosition().topicId())) {
-            awaitedProbe = latest;
-            awaitedProgressMs = appender.convertToLogClock(latest.progressMs());
-        }
-        if (awaitedProbe == null || !awaitedProbe.isReached(reader.getPosition(), reader.getTopicPartitionCount())) {
-            return false;
-        }
-        reachedProbeMs = awaitedProbe.progressMs();
-        progressMs = awaitedProgressMs;
-        awaitedProbe = null;
-        return true;
-    }
-
     /** Appends all pending records, in rounds of one batch per partition. */
     void appendRecords(boolean toAllPartitions) {
         ArrayDeque<Integer> dueIndexes = new ArrayDeque<>();
@@ -128,7 +105,7 @@ final class Importer {
             long roundBytes = 0;
             while (!dueIndexes.isEmpty() && roundBytes < MAX_ROUND_BYTES) {
                 int index = dueIndexes.remove();
-                MemoryRecords batch = getPartition(index).takeBatch(reader.getPosition(), progressMs);
+                MemoryRecords batch = getPartition(index).takeBatch(reader.getPosition(), progress.getProgressMs());
                 roundBytes += batch.sizeInBytes();
                 batches.put(index, batch);
             }

@@ -2,6 +2,7 @@ package dev.gangway.bridge;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,12 +22,16 @@ import org.jspecify.annotations.Nullable;
 public final class SourceMonitor implements AutoCloseable {
     /** Every record that reached Kafka before the monotonic time {@code progressMs} is below {@code endOffsets}. */
     record Probe(Uuid topicId, Map<Integer, Long> endOffsets, long progressMs) {
-        /** {@code position} covers some of the {@code partitionCount} partitions that its reader knows. */
-        boolean isReached(SourcePosition position, int partitionCount) {
-            return topicId.equals(position.topicId())
-                    && endOffsets.size() == partitionCount
-                    && position.nextOffsets().keySet().stream()
-                            .allMatch(index -> position.getOffset(index) >= endOffsets.getOrDefault(index, 0L));
+        /** {@code position} may cover only some of the partitions. */
+        boolean isReached(SourcePosition position) {
+            return position.nextOffsets().keySet().stream()
+                    .allMatch(index -> position.getOffset(index) >= endOffsets.getOrDefault(index, 0L));
+        }
+
+        /** Whether a partition was truncated after the probe {@code earlier}. */
+        boolean hasEndBelow(Probe earlier) {
+            return endOffsets.entrySet().stream()
+                    .anyMatch(end -> end.getValue() < earlier.endOffsets.getOrDefault(end.getKey(), 0L));
         }
     }
 
@@ -41,6 +46,8 @@ public final class SourceMonitor implements AutoCloseable {
     private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
     private final LogEndReader logEnds;
     private final OutOfSyncReplicas outOfSyncReplicas;
+    private final InSyncReplicas inSyncReplicas;
+    private final TransactionCoordinators coordinators;
     private Map<Integer, Optional<Integer>> leaderEpochs = Map.of();
     private List<TopicPartitionInfo> partitions = List.of();
     private boolean failed;
@@ -59,6 +66,8 @@ public final class SourceMonitor implements AutoCloseable {
         holds = new RetryHolds(retryTimeout.toMillis());
         logEnds = new LogEndReader(source);
         outOfSyncReplicas = new OutOfSyncReplicas(source);
+        inSyncReplicas = new InSyncReplicas(source);
+        coordinators = new TransactionCoordinators(source);
         scheduleProbe(0);
     }
 
@@ -98,14 +107,25 @@ public final class SourceMonitor implements AutoCloseable {
             LogEndReader.LogEnds ends = logEnds.readReplicatedEnds(topic);
             outOfSyncReplicas.checkLeaderEpochs(topic, ends.leaderEpochs());
             Map<Integer, Long> endOffsets = ends.offsets();
-            boolean afterFault = failed || !ends.leaderEpochs().equals(leaderEpochs);
-            if (afterFault && hasSilentFormerLeader(ends)) {
-                Sessions.printStatus("results wait for the producers of a silent former leader of " + source);
+            coordinators.checkBrokers(topic, startMs);
+            inSyncReplicas.checkSource(topic, endOffsets, startMs);
+            boolean afterFault = failed
+                    || !ends.leaderEpochs().equals(leaderEpochs)
+                    || !coordinators.getRemovedBrokers().isEmpty();
+            coordinators.checkTransactionLog(topic, afterFault, startMs);
+            if (partitions.isEmpty()) {
+                if (hasSilentOutOfSyncReplica(topic, ends) || hasSilentCoordinator(topic, listFencedBrokers())) {
+                    Sessions.printStatus(
+                            "results wait for the producers of a silent replica or coordinator of " + source);
+                    holds.observeInitialSilence(startMs);
+                }
+            } else if (afterFault
+                    && (hasSilentFormerLeader(ends) || hasSilentCoordinator(topic, coordinators.getRemovedBrokers()))) {
+                Sessions.printStatus(
+                        "results wait for the producers of a silent former leader or coordinator of " + source);
                 holds.observeSilence();
-            } else if (partitions.isEmpty() && hasSilentOutOfSyncReplica(topic, ends)) {
-                Sessions.printStatus("results wait for the producers of a silent replica of " + source);
-                holds.observeInitialSilence(startMs);
             }
+            coordinators.clearRemovedBrokers();
             partitions = topic.partitions();
             leaderEpochs = ends.leaderEpochs();
             failed = false;
@@ -174,6 +194,16 @@ public final class SourceMonitor implements AutoCloseable {
             }
         }
         return hasSilentBroker(queriesByReplica);
+    }
+
+    private Collection<Node> listFencedBrokers() {
+        return source.fetchRegisteredBrokers().stream().filter(Node::isFenced).toList();
+    }
+
+    private boolean hasSilentCoordinator(TopicDescription topic, Collection<Node> formerBrokers) {
+        return !formerBrokers.isEmpty()
+                && source.mayHaveTransactionalProducer(topic)
+                && formerBrokers.stream().anyMatch(broker -> hasSilentBroker(Map.of(broker, List.of())));
     }
 
     private boolean hasSilentBroker(Map<Node, List<OffsetForLeaderPartition>> queriesByBroker) {

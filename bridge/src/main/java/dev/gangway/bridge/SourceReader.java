@@ -26,8 +26,14 @@ import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Metric;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
@@ -40,11 +46,15 @@ final class SourceReader implements AutoCloseable {
     /** The records of this time share one append or transaction. */
     private static final long MAX_DRAIN_MS = 50;
 
+    /** Below the silence after which a standby takes over. */
+    private static final int LEADER_TIMEOUT_MS = 500;
+
     private final Endpoint source;
     private final TopicDescription topic;
     private final List<TopicPartition> partitions;
     private final BridgeSettings settings;
     private final KafkaConsumer<byte[], byte[]> consumer;
+    private final BrokerClient leaderClient;
     private final Metric connectionCountMetric;
     private final Map<Integer, OffsetAndMetadata> nextOffsets = new TreeMap<>();
     private final boolean usesFingerprints;
@@ -74,6 +84,7 @@ final class SourceReader implements AutoCloseable {
         this.topic = topic;
         this.settings = settings;
         consumer = source.createConsumer();
+        leaderClient = new BrokerClient(source, LEADER_TIMEOUT_MS);
         connectionCountMetric = consumer.metrics().values().stream()
                 .filter(metric -> metric.metricName().name().equals("connection-creation-total"))
                 .findFirst()
@@ -203,14 +214,52 @@ final class SourceReader implements AutoCloseable {
         }
     }
 
-    /** Passes {@code polled} to {@code visitor}, and then further polls while records are available, for up to {@link #MAX_DRAIN_MS}. */
+    /**
+     * Passes {@code polled} to {@code visitor}, and then further polls while records are available, for up to {@link
+     * #MAX_DRAIN_MS}. The records may be committed only after this call has returned.
+     */
     void drainRecords(ConsumerRecords<byte[], byte[]> polled, Consumer<ConsumerRecords<byte[], byte[]>> visitor) {
         long endMs = SourceMonitor.getMonotonicTimeMs() + MAX_DRAIN_MS;
-        ConsumerRecords<byte[], byte[]> records = polled;
-        visitor.accept(records);
-        while (records.count() >= Endpoint.MAX_POLL_RECORDS && SourceMonitor.getMonotonicTimeMs() < endMs) {
-            records = pollRecords(Duration.ZERO);
+        Set<TopicPartition> readPartitions = new HashSet<>();
+        for (ConsumerRecords<byte[], byte[]> records = polled; ; records = pollRecords(Duration.ZERO)) {
+            readPartitions.addAll(records.nextOffsets().keySet());
             visitor.accept(records);
+            if (records.count() < Endpoint.MAX_POLL_RECORDS || SourceMonitor.getMonotonicTimeMs() >= endMs) {
+                break;
+            }
+        }
+        if (!readPartitions.isEmpty()) {
+            verifyTopicId(readPartitions);
+        }
+    }
+
+    /**
+     * The consumer continues at the same offsets of a topic that was created again. A leader that has served records of that
+     * topic knows its id, while the metadata of another broker may lag.
+     */
+    private void verifyTopicId(Set<TopicPartition> readPartitions) {
+        List<MetadataResponse> responses;
+        try {
+            Map<Node, AbstractRequest.Builder<?>> requests = new HashMap<>();
+            for (PartitionInfo info : consumer.partitionsFor(topic.name(), Duration.ZERO)) {
+                if (info.leader() != null
+                        && !info.leader().isEmpty()
+                        && readPartitions.contains(new TopicPartition(info.topic(), info.partition()))) {
+                    requests.put(
+                            info.leader(),
+                            new MetadataRequest.Builder(List.of(topic.name()), /* allowAutoTopicCreation= */ false));
+                }
+            }
+            responses = leaderClient.sendRequests(requests, MetadataResponse.class);
+        } catch (RetriableException error) {
+            responses = List.of();
+        }
+        if (responses.isEmpty()) {
+            describeUnchangedTopic();
+        } else if (responses.stream()
+                .flatMap(response -> response.topicMetadata().stream())
+                .anyMatch(found -> !found.topicId().equals(topic.topicId()))) {
+            throw new KafkaException("the id of " + source + " has changed");
         }
     }
 
@@ -371,5 +420,6 @@ final class SourceReader implements AutoCloseable {
     @Override
     public void close() {
         consumer.close();
+        leaderClient.close();
     }
 }

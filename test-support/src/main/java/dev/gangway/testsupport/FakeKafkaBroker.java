@@ -24,6 +24,7 @@ import org.apache.kafka.common.message.DescribeClusterResponseData.DescribeClust
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
+import org.apache.kafka.common.message.DescribeProducersResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
@@ -63,6 +64,7 @@ public final class FakeKafkaBroker implements AutoCloseable {
             ApiKeys.LIST_OFFSETS,
             ApiKeys.OFFSET_FOR_LEADER_EPOCH,
             ApiKeys.DESCRIBE_CONFIGS,
+            ApiKeys.DESCRIBE_PRODUCERS,
             ApiKeys.FETCH);
 
     /** The first broker of {@code isr} is the leader. {@code epochEnds} has the end offset of each leader epoch so far. */
@@ -83,6 +85,12 @@ public final class FakeKafkaBroker implements AutoCloseable {
     private volatile List<FakeKafkaBroker> outOfSyncReplicas = List.of();
 
     private volatile List<FakeKafkaBroker> fencedBrokers = List.of();
+
+    private volatile List<FakeKafkaBroker> otherBrokers = List.of();
+
+    private volatile int minInSyncReplicas = 1;
+
+    private volatile boolean hasTransactionalProducer;
 
     private volatile @Nullable CountDownLatch fencedQueries;
 
@@ -112,6 +120,20 @@ public final class FakeKafkaBroker implements AutoCloseable {
     /** {@code DescribeCluster} returns the addresses of these brokers on request. */
     public void setFencedBrokers(FakeKafkaBroker... brokers) {
         fencedBrokers = List.of(brokers);
+    }
+
+    /** {@code DescribeCluster} also lists these brokers, which have no replica of the topic. */
+    public void setOtherBrokers(FakeKafkaBroker... brokers) {
+        otherBrokers = List.of(brokers);
+    }
+
+    public void setMinInSyncReplicas(int count) {
+        minInSyncReplicas = count;
+    }
+
+    /** The partition's only producer has written a transaction, instead of being only idempotent. */
+    public void enableTransactionalProducer() {
+        hasTransactionalProducer = true;
     }
 
     /** Fences every leader epoch from now on, whatever the view, and returns after {@code queryCount} queries. */
@@ -197,6 +219,7 @@ public final class FakeKafkaBroker implements AutoCloseable {
             case LIST_OFFSETS -> listOffsets((ListOffsetsRequestData) request);
             case OFFSET_FOR_LEADER_EPOCH -> findEpochEnd((OffsetForLeaderEpochRequestData) request);
             case DESCRIBE_CONFIGS -> describeConfig();
+            case DESCRIBE_PRODUCERS -> describeProducers();
             default ->
                 new FetchResponseData()
                         .setResponses(List.of(new FetchableTopicResponse()
@@ -207,12 +230,15 @@ public final class FakeKafkaBroker implements AutoCloseable {
         };
     }
 
-    private static ApiMessage describeConfig() {
+    private ApiMessage describeConfig() {
         DescribeConfigsResult result = new DescribeConfigsResult()
                 .setResourceType(ConfigResource.Type.TOPIC.id())
                 .setResourceName(TOPIC);
-        for (String entry :
-                List.of("cleanup.policy=delete", "message.timestamp.type=CreateTime", "retention.ms=1000")) {
+        for (String entry : List.of(
+                "cleanup.policy=delete",
+                "message.timestamp.type=CreateTime",
+                "retention.ms=1000",
+                "min.insync.replicas=" + minInSyncReplicas)) {
             String[] parts = entry.split("=", 2);
             result.configs()
                     .add(new DescribeConfigsResourceResult()
@@ -223,6 +249,16 @@ public final class FakeKafkaBroker implements AutoCloseable {
         return new DescribeConfigsResponseData().setResults(List.of(result));
     }
 
+    private ApiMessage describeProducers() {
+        var producer = new DescribeProducersResponseData.ProducerState()
+                .setCoordinatorEpoch(hasTransactionalProducer ? 0 : -1);
+        return new DescribeProducersResponseData()
+                .setTopics(List.of(new DescribeProducersResponseData.TopicResponse()
+                        .setName(TOPIC)
+                        .setPartitions(List.of(new DescribeProducersResponseData.PartitionResponse()
+                                .setActiveProducers(List.of(producer))))));
+    }
+
     private static ApiMessage describeVersions() {
         ApiVersionsResponseData response = new ApiVersionsResponseData();
         APIS.forEach(key -> response.apiKeys().add(key.toApiVersion(false).orElseThrow()));
@@ -231,7 +267,8 @@ public final class FakeKafkaBroker implements AutoCloseable {
 
     private ApiMessage describeCluster(DescribeClusterRequestData request) {
         DescribeClusterResponseData response = new DescribeClusterResponseData();
-        Stream.concat(view.isr.stream(), fencedBrokers.stream().filter(broker -> request.includeFencedBrokers()))
+        Stream.of(view.isr, otherBrokers, request.includeFencedBrokers() ? fencedBrokers : List.<FakeKafkaBroker>of())
+                .flatMap(List::stream)
                 .forEach(broker -> response.brokers()
                         .add(new DescribeClusterBroker()
                                 .setBrokerId(broker.id)

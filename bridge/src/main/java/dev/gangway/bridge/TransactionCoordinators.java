@@ -1,0 +1,124 @@
+package dev.gangway.bridge;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.apache.kafka.common.requests.ApiVersionsResponse;
+
+/** Checks the brokers that may coordinate the transactions of the source's producers. That is any broker of the cluster. */
+final class TransactionCoordinators implements AutoCloseable {
+    /** Above the session timeouts of KRaft and ZooKeeper, after which a dead broker leaves the metadata. */
+    static final long FIRST_RESPONSE_TIMEOUT_MS = 20_000;
+
+    /** Kafka's default {@code transaction.state.log.min.isr}. */
+    private static final int DEFAULT_LOG_MIN_ISR = 2;
+
+    /** The broker that answers the first check after a fault may not know its consequences yet. */
+    private static final long LOG_RECHECK_DELAY_MS = 1_000;
+
+    private final Endpoint source;
+    private final BrokerClient client;
+    private final Map<Node, Long> firstListedMs = new HashMap<>();
+    private final Set<Node> reachedBrokers = new HashSet<>();
+
+    /** They stay in the metadata without a first response, so the import has no route to them. */
+    private final Set<Node> unroutableBrokers = new HashSet<>();
+
+    private final Set<Node> removedBrokers = new HashSet<>();
+    private long logRecheckMs = Long.MAX_VALUE;
+
+    TransactionCoordinators(Endpoint source) {
+        this.source = source;
+        client = new BrokerClient(source, LogEndReader.MAX_REQUEST_TIMEOUT_MS);
+    }
+
+    /** Throws a {@link KafkaException} unless every broker answers. The ISRs of {@code topic} must just have answered. */
+    void checkBrokers(TopicDescription topic, long nowMs) {
+        Set<Node> brokers = new HashSet<>(source.fetchBrokers());
+        brokers.forEach(broker -> firstListedMs.putIfAbsent(broker, nowMs));
+        firstListedMs.keySet().stream()
+                .filter(broker -> !brokers.contains(broker))
+                .forEach(removedBrokers::add);
+        firstListedMs.keySet().retainAll(brokers);
+        reachedBrokers.retainAll(brokers);
+        unroutableBrokers.retainAll(brokers);
+        topic.partitions().forEach(info -> {
+            reachedBrokers.addAll(info.isr());
+            info.isr().forEach(brokers::remove);
+        });
+        for (Node broker : brokers) {
+            if (!reachedBrokers.contains(broker)
+                    && !unroutableBrokers.contains(broker)
+                    && nowMs - firstListedMs.getOrDefault(broker, nowMs) >= FIRST_RESPONSE_TIMEOUT_MS) {
+                checkRoute(broker);
+            }
+        }
+        brokers.removeAll(unroutableBrokers);
+        pingBrokers(brokers);
+    }
+
+    private void checkRoute(Node broker) {
+        try {
+            pingBrokers(List.of(broker));
+        } catch (KafkaException error) {
+            Sessions.printStatus("ignoring the broker " + broker + ", which has never answered");
+            unroutableBrokers.add(broker);
+        }
+    }
+
+    private void pingBrokers(Collection<Node> brokers) {
+        Map<Node, AbstractRequest.Builder<?>> requests = new HashMap<>();
+        brokers.forEach(broker -> requests.put(broker, new ApiVersionsRequest.Builder()));
+        client.sendRequests(requests, ApiVersionsResponse.class);
+        reachedBrokers.addAll(brokers);
+    }
+
+    /** The brokers that have left the metadata since {@link #clearRemovedBrokers}. */
+    Set<Node> getRemovedBrokers() {
+        return Set.copyOf(removedBrokers);
+    }
+
+    void clearRemovedBrokers() {
+        removedBrokers.clear();
+    }
+
+    /** Throws a {@link KafkaException} if {@code topic} has a transactional producer, and a coordinator cannot write its log. */
+    void checkTransactionLog(TopicDescription topic, boolean afterFault, long nowMs) {
+        if (!afterFault && nowMs < logRecheckMs) {
+            return;
+        }
+        logRecheckMs = afterFault ? nowMs + LOG_RECHECK_DELAY_MS : Long.MAX_VALUE;
+        if (!source.mayHaveTransactionalProducer(topic)) {
+            return;
+        }
+        TopicDescription log;
+        try {
+            log = source.describeTopic(Topic.TRANSACTION_STATE_TOPIC_NAME);
+        } catch (KafkaException error) {
+            if (error instanceof UnknownTopicOrPartitionException
+                    || Sessions.hasCause(error, AuthorizationException.class)) {
+                return;
+            }
+            throw error;
+        }
+        log.partitions().forEach(info -> BrokerClient.findLeader(log, info.partition()));
+        InSyncReplicas.requireMinimum(
+                log, InSyncReplicas.fetchMinimum(source, log.name()).orElse(DEFAULT_LOG_MIN_ISR), "");
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+}
