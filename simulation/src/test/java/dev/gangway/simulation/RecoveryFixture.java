@@ -46,6 +46,7 @@ final class RecoveryFixture {
     static final String JOB = "job";
 
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final int WORKER_COUNT = 2;
     private static final int SLOTS_PER_WORKER = 8;
 
     final Simulator simulator;
@@ -61,22 +62,27 @@ final class RecoveryFixture {
     }
 
     RecoveryFixture(int logNodeCount, long seed, int slotsPerWorker) {
-        this(new Simulator(seed), logNodeCount, "", slotsPerWorker);
+        this(logNodeCount, seed, WORKER_COUNT, slotsPerWorker);
+    }
+
+    RecoveryFixture(int logNodeCount, long seed, int workerCount, int slotsPerWorker) {
+        this(new Simulator(seed), logNodeCount, "", workerCount, slotsPerWorker);
         runForSeconds(3);
         createTopic(TOPIC);
     }
 
     /** Runs no simulated time, so that the caller can still replace the disks. */
     RecoveryFixture(Simulator simulator, int logNodeCount, String hostPrefix) {
-        this(simulator, logNodeCount, hostPrefix, SLOTS_PER_WORKER);
+        this(simulator, logNodeCount, hostPrefix, WORKER_COUNT, SLOTS_PER_WORKER);
     }
 
-    private RecoveryFixture(Simulator simulator, int logNodeCount, String hostPrefix, int slotsPerWorker) {
+    private RecoveryFixture(
+            Simulator simulator, int logNodeCount, String hostPrefix, int workerCount, int slotsPerWorker) {
         this.simulator = simulator;
         ClusterShape shape = new ClusterShape(
                 3,
                 logNodeCount,
-                2,
+                workerCount,
                 1,
                 slotsPerWorker,
                 ClusterShape.AMPLE_MEMORY_BYTES,

@@ -44,6 +44,14 @@ public final class MemoryLog {
         return chunkBytes;
     }
 
+    public int findMaxChunkBytes() {
+        return entries.stream()
+                .filter(entry -> entry.kind == Kind.CHUNK)
+                .mapToInt(entry -> entry.value.length)
+                .max()
+                .orElseThrow();
+    }
+
     public long getChunkReadCount() {
         return chunkReadCount;
     }

@@ -13,6 +13,9 @@ public final class SimulatedSchemaRegistry implements SchemaRegistryService {
     /** One for each request for an id. */
     public final List<String> fetchedSubjects = new ArrayList<>();
 
+    /** Each registration under one of these subjects fails, as for an incompatible schema. */
+    public final List<String> refusedSubjects = new ArrayList<>();
+
     private final List<String> schemas = new ArrayList<>();
     private boolean reachable = true;
     private boolean denying;
@@ -59,6 +62,10 @@ public final class SimulatedSchemaRegistry implements SchemaRegistryService {
 
     @Override
     public CompletableFuture<Integer> registerSchema(String url, String subject, String schema) {
+        if (refusedSubjects.contains(subject)) {
+            return CompletableFuture.failedFuture(
+                    new IOException("schema registry " + url + ": status 409 for subject " + subject));
+        }
         return createAnswer(url, () -> addSchema(schema));
     }
 

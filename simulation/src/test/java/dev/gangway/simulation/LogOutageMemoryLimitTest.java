@@ -1,0 +1,88 @@
+package dev.gangway.simulation;
+
+import static dev.gangway.simulation.MemoryLimitFixture.createAggregates;
+import static dev.gangway.simulation.MemoryLimitFixture.createJob;
+import static dev.gangway.simulation.MemoryLimitFixture.createWindow;
+import static dev.gangway.simulation.RecoveryFixture.JOB;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.SourceBuilder;
+import dev.gangway.protocol.job.WindowRules;
+import dev.gangway.protocol.job.WindowRules.Function;
+import dev.gangway.testsupport.KnownIssue;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs in which an outage of the log fails a live job with little state. */
+class LogOutageMemoryLimitTest {
+    private final MemoryLimitFixture fixture = new MemoryLimitFixture(1, 8 << 20);
+    private final RecoveryFixture base = fixture.base;
+    private int eventCount;
+
+    /** The source's budget counts an event's input size, but the record that waits has a projection for each stage. */
+    @Test
+    void holdOfADeduplicatingJobWithManyStagesFits() throws Exception {
+        JobSpec.Window[] windows = IntStream.range(0, 24)
+                .mapToObj(index -> createWindow(1, createAggregates(Function.SUM, 6), 1 + index % 3))
+                .toArray(JobSpec.Window[]::new);
+        submitLiveJob(createJob(1, new JobSpec.Deduplicate("id", 60_000, null), windows));
+        fixture.counting.startSending(() -> appendEvents(15, 2));
+        fixture.assertJobCommits("before the restart", JOB, fixture.counting.getTimeMs() + 2_000);
+
+        base.getLogNode(0).restartProcess();
+
+        long watermark = fixture.counting.getTimeMs() + 15_000;
+        KnownIssue.expectFailure(
+                "hold-fails-job-with-many-rules",
+                "during the hold: worker worker-0: state of",
+                () -> fixture.assertJobCommits("during the hold", JOB, watermark));
+    }
+
+    /** The rows of one window end have about 300 KB, but those of all window ends of the outage form one range. */
+    @Test
+    void stageWithWideRowsCatchesUp() throws Exception {
+        JobSpec.Window window = createWindow(1, List.of(), 10, 30, 60, 120, 180, 240);
+        WindowRules rules = new WindowRules(List.of(), null, createAggregates(Function.SUM, 10), null, List.of());
+        submitLiveJob(createJob(
+                1,
+                null,
+                new JobSpec.Window(
+                        0,
+                        "key",
+                        window.sizesMs(),
+                        window.countFields(),
+                        1_000,
+                        JobSpec.Emit.EVERY_WINDOW,
+                        "rows",
+                        rules)));
+        appendEvents(200, 200);
+        fixture.assertJobCommits("before the outage", JOB, fixture.counting.getTimeMs() + 2_000);
+
+        base.getLogNode(0).killProcess();
+        base.runForSeconds(55);
+        base.getLogNode(0).restartProcess();
+
+        long watermark = fixture.counting.getTimeMs();
+        KnownIssue.expectFailure(
+                "catch-up-of-wide-rows-fails-job",
+                "the rows of keyGroup=0 for one time exceed",
+                () -> fixture.assertJobCommits("after the outage", JOB, watermark));
+    }
+
+    private void submitLiveJob(JobSpec job) {
+        fixture.counting.submitJob(job.replaceSource(
+                new SourceBuilder(job.source()).setMode(JobSpec.Mode.LIVE).buildSource()));
+    }
+
+    private void appendEvents(int batchSize, int keyCount) {
+        byte[][] values = new byte[batchSize][];
+        for (int index = 0; index < batchSize; index++, eventCount++) {
+            values[index] = "{\"id\":%d,\"key\":%d,\"value\":1250,\"time\":%d}"
+                    .formatted(eventCount, eventCount % keyCount, fixture.counting.getTimeMs())
+                    .getBytes(US_ASCII);
+        }
+        fixture.counting.appendValue(0, values);
+    }
+}

@@ -1,0 +1,138 @@
+package dev.gangway.simulation;
+
+import static dev.gangway.simulation.MemoryLimitFixture.createAggregates;
+import static dev.gangway.simulation.MemoryLimitFixture.createJob;
+import static dev.gangway.simulation.MemoryLimitFixture.createWindow;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.protocol.job.ExpressionParser;
+import dev.gangway.protocol.job.WindowRules;
+import dev.gangway.protocol.job.WindowRules.Function;
+import dev.gangway.simulatedruntime.SimulatedHost;
+import dev.gangway.testsupport.KnownIssue;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs in which a job fails although its spilled window state is far below the memory limit. */
+class WindowMemoryLimitTest {
+    private static final long HOUR_SECONDS = 3_600;
+    private static final long DAY_SECONDS = 24 * HOUR_SECONDS;
+
+    /** The correction of a {@code max} replays the key's whole window in memory. */
+    @Test
+    void lateEventOfABusyKeyIsCorrected() throws Exception {
+        MemoryLimitFixture fixture = new MemoryLimitFixture(1, 1 << 20);
+        List<WindowRules.Aggregate> aggregates = createAggregates(Function.MAX, 6);
+        WindowRules rules = new WindowRules(
+                List.of(), null, aggregates, ExpressionParser.parseCondition("count_86400s > 29900"), List.of());
+        fixture.counting.submitJob(
+                createJob(1, null, createWindow(1, aggregates, DAY_SECONDS).replaceRules(rules)));
+        fixture.importEvents(30_000, 1_000, index -> formatFields(7, index));
+        fixture.assertJobCatchesUp("before the late event");
+
+        fixture.importLateEvent(formatFields(7, 0), 10_000);
+
+        KnownIssue.expectFailure(
+                "late-event-fails-spilled-job", "after the late event: worker worker-0: state of", () -> {
+                    for (int round = 0; round < 3; round++) {
+                        fixture.assertJobCatchesUp("after the late event");
+                    }
+                    assertThat(fixture.counting.readRows("job-corrections")).isNotEmpty();
+                });
+    }
+
+    /** Each size of each key group reads ahead without a budget until the first commit. */
+    @Test
+    void stageWithEightSizesIsRestoredFromSnapshots() throws Exception {
+        MemoryLimitFixture fixture = new MemoryLimitFixture(1, 3 << 20);
+        long[] sizeSeconds =
+                LongStream.rangeClosed(1, 8).map(index -> index * 600).toArray();
+        fixture.counting.submitJob(createJob(8, null, createWindow(1, createAggregates(Function.SUM, 3), sizeSeconds)));
+        fixture.importEvents(80_000, 80, index -> formatFields(index % 100, index));
+        fixture.assertJobCatchesUp("before the restart");
+
+        fixture.base.cluster.getWorkers().forEach(SimulatedHost::restartProcess);
+
+        KnownIssue.expectFailure(
+                "G47",
+                "after the restart: worker worker-0: state of",
+                () -> fixture.assertJobCatchesUp("after the restart"));
+    }
+
+    /** All key groups reach the snapshot age at one watermark, and keep their chunks until a commit. */
+    @Test
+    void snapshotsOfAllKeyGroupsFit() throws Exception {
+        MemoryLimitFixture fixture = new MemoryLimitFixture(1, 16 << 20);
+        fixture.counting.submitJob(createJob(16, null, createWindow(1, List.of(), 360)));
+        String prefix = "x".repeat(200);
+        fixture.importEvents(32_000, 1, index -> "\"key\":\"" + prefix + index + "\"");
+        fixture.assertJobCatchesUp("before the snapshots");
+
+        KnownIssue.expectFailure("G50", "without new keys: worker worker-0: state of", () -> {
+            for (int round = 0; round < 3; round++) {
+                fixture.advanceEventTime(25_000);
+                fixture.assertJobCatchesUp("without new keys");
+            }
+        });
+    }
+
+    /** The pairs of key and value take 1.5 MB in memory. A snapshot repeats the key of 200 bytes in each. */
+    @Test
+    void snapshotOfADistinctCountWithLongKeysFits() throws Exception {
+        MemoryLimitFixture fixture = new MemoryLimitFixture(1, 6 << 20);
+        fixture.counting.submitJob(
+                createJob(1, null, createWindow(1, createAggregates(Function.COUNT_DISTINCT, 1), DAY_SECONDS)));
+        String prefix = "x".repeat(200);
+        fixture.importEvents(40_000, 2_000, index -> "\"key\":\"" + prefix + index % 100 + "\",\"value\":" + index);
+
+        KnownIssue.expectFailure(
+                "G51",
+                "with 40,000 pairs: worker worker-0: state of",
+                () -> fixture.assertJobCatchesUp("with 40,000 pairs"));
+    }
+
+    /** Only a commit frees the entries that the expiry has read back. */
+    @Test
+    void windowExpiresWhileTheCoordinatorsArePaused() throws Exception {
+        MemoryLimitFixture fixture = new MemoryLimitFixture(1, 2 << 20);
+        fixture.counting.submitJob(
+                createJob(2, null, createWindow(1, createAggregates(Function.SUM, 6), HOUR_SECONDS)));
+        fixture.importEvents(60_000, 50, index -> formatFields(index % 100, index));
+        fixture.assertJobCatchesUp("before the expiry");
+
+        // Without latency, the whole window is read back within one epoch.
+        fixture.base.simulator.getNetwork().setLatency(Duration.ofMillis(3), Duration.ofMillis(3));
+        fixture.advanceEventTime(2 * HOUR_SECONDS * 1_000);
+        fixture.base.cluster.getCoordinators().forEach(SimulatedHost::pauseProcess);
+        fixture.base.runForSeconds(4);
+        fixture.base.cluster.getCoordinators().forEach(SimulatedHost::resumeProcess);
+
+        KnownIssue.expectFailure(
+                "G52",
+                "after the pause: worker worker-0: state of",
+                () -> fixture.assertJobCatchesUp("after the pause"));
+    }
+
+    /** The least memory is that of one slide, 10,000 entries of 34 bytes. But each size loads a slide of its own. */
+    @Test
+    void fiveSizesWithALongSlideFitIntoFourTimesTheLeastMemory() throws Exception {
+        MemoryLimitFixture fixture = new MemoryLimitFixture(1, 3 << 19);
+        long[] sizeSeconds =
+                LongStream.of(1, 2, 3, 4, 6).map(hours -> hours * HOUR_SECONDS).toArray();
+        fixture.counting.submitJob(
+                createJob(1, null, createWindow(HOUR_SECONDS, createAggregates(Function.SUM, 3), sizeSeconds)));
+
+        KnownIssue.expectFailure("G56", "with five sizes: worker worker-0: state of", () -> {
+            for (int hour = 0; hour < 8; hour++) {
+                fixture.importEvents(10_000, 360, index -> formatFields(index % 100, index));
+                fixture.assertJobCatchesUp("with five sizes");
+            }
+        });
+    }
+
+    private static String formatFields(int key, int index) {
+        return "\"key\":" + key + ",\"value\":" + (1_000_000_000L + index * 7_919L % 1_000_003);
+    }
+}

@@ -1,0 +1,61 @@
+package dev.gangway.worker.lookup.server;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.simulatedruntime.Simulator;
+import dev.gangway.testsupport.KnownIssue;
+import dev.gangway.worker.lookup.LookupRouter;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** An open bug in which the commands behind a waiting lookup are bounded by their number, but not by their bytes. */
+class PipelineBufferLimitTest {
+    private static final int ARGUMENT_BYTES = 1_000_000;
+
+    /** The limit of docs/lookups.md, and the command that exceeds it. */
+    private static final long MAX_BUFFERED_BYTES = (32 << 20) + ARGUMENT_BYTES;
+
+    /** The router has no routes, so the lookup waits. The server must keep the argument of each {@code ECHO} until its reply. */
+    @Test
+    void serverStopsReadingOrClosesTheConnection() throws Exception {
+        Simulator simulator = new Simulator(1);
+        LookupRouter router = new LookupRouter(
+                simulator.addHost("worker").start().createEnvironment(), subscriber -> {}, counts -> {});
+        EmbeddedChannel channel = new EmbeddedChannel();
+        new LookupServer(router, null).serveChannel(channel);
+        channel.writeInbound(Unpooled.copiedBuffer("GANGWAY.GET counts:1 0 10000\r\n", US_ASCII));
+        byte[] command = ("*2\r\n$4\r\nECHO\r\n$" + ARGUMENT_BYTES + "\r\n" + "x".repeat(ARGUMENT_BYTES) + "\r\n")
+                .getBytes(US_ASCII);
+
+        long unansweredBytes = 0;
+        for (int index = 0; index < 40 && channel.isOpen() && channel.config().isAutoRead(); index++) {
+            channel.writeInbound(Unpooled.wrappedBuffer(command));
+            simulator.runFor(Duration.ofMillis(1));
+            channel.runPendingTasks();
+            unansweredBytes += ARGUMENT_BYTES - drainReplies(channel);
+        }
+        channel.finishAndReleaseAll();
+
+        long bufferedBytes = unansweredBytes;
+        KnownIssue.expectFailure(
+                "G60",
+                "bytes of unanswered commands",
+                () -> assertThat(bufferedBytes)
+                        .as("bytes of unanswered commands")
+                        .isLessThanOrEqualTo(MAX_BUFFERED_BYTES));
+    }
+
+    /** Returns the number of bytes that the server has sent since the last call. */
+    private static long drainReplies(EmbeddedChannel channel) {
+        long byteCount = 0;
+        for (ByteBuf reply = channel.readOutbound(); reply != null; reply = channel.readOutbound()) {
+            byteCount += reply.readableBytes();
+            reply.release();
+        }
+        return byteCount;
+    }
+}
