@@ -14,7 +14,7 @@
 
 **A race.** A standby may take over between the read of the position and that of the target, and its rows then look like a loss. So the export commits another marker before it reports one, which fails if it is fenced.
 
-**The search is bounded** at 10,000 committed records without the header in each partition. Otherwise the first start after an upgrade would read the whole target.
+**The search** now ends at [stored end offsets](../bugs/bridges/bug-A7-export-search-limit.md). In 0.6.0 it was bounded at 10,000 committed records without the header in each partition. Otherwise the first start after an upgrade would read the whole target.
 
 **Costs.** The export needs `Read` on the target. Deleting the position topic now needs `--accept-data-loss` too, since it is a lost position. With neither a position nor a numbered row, nothing distinguishes a loss from a first run.
 

@@ -159,6 +159,10 @@ public final class Endpoint implements AutoCloseable {
         }
     }
 
+    Collection<String> listTopics() {
+        return waitForResult(admin.listTopics().names());
+    }
+
     /** An existing topic needs no permission to create one. */
     TopicDescription createMissingTopic(String name, int partitionCount, Map<String, String> topicConfig) {
         return createMissingTopic(

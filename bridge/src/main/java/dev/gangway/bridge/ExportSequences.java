@@ -24,14 +24,15 @@ final class ExportSequences {
         headerName = HEADER_PREFIX + sourceTopic;
     }
 
-    /** Whether {@code record} has the number of one of the task's source partitions. */
-    boolean isNumberedBy(BridgeTask task, ConsumerRecord<?, ?> record) {
+    /** Whether {@code record} has the number of one of the task's source partitions. A former source may have had more partitions. */
+    boolean isNumberedBy(BridgeTask task, int sourcePartitionCount, ConsumerRecord<?, ?> record) {
         if (record.headers().lastHeader(headerName) == null) {
             return false;
         }
         ExportSequences own = new ExportSequences(headerName.substring(HEADER_PREFIX.length()));
         own.mergeHeader(record);
-        return own.lastSequences.keySet().stream().anyMatch(task::hasPartition);
+        return own.lastSequences.keySet().stream()
+                .anyMatch(partition -> partition < sourcePartitionCount && task.hasPartition(partition));
     }
 
     /** Raises the sequence numbers to those of {@code record}, and returns whether any of them was lower. */
@@ -54,10 +55,6 @@ final class ExportSequences {
     /** Numbers {@code count} further records, and returns the last number before them. One thread calls it for a partition. */
     long addRecords(int partition, int count) {
         return lastSequences.merge(partition, (long) count, Long::sum) - count;
-    }
-
-    long countRecords() {
-        return lastSequences.values().stream().mapToLong(Long::longValue).sum();
     }
 
     Header formatHeader(int partition, long sequence) {

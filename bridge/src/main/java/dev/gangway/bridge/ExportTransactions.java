@@ -29,6 +29,7 @@ final class ExportTransactions {
     private final ReadWriteLock lock = new ReentrantReadWriteLock(true);
     private final Semaphore changes = new Semaphore(0);
     private final SourcePosition position;
+    private volatile Header targetEnds;
     private int markerCount;
 
     /** The error of a send or commit. No record is sent or committed after it. */
@@ -38,7 +39,9 @@ final class ExportTransactions {
             Producer<byte[], byte[]> producer,
             PositionTopic positionTopic,
             List<SourceReader> readers,
-            ExportSequences sequences) {
+            ExportSequences sequences,
+            Header targetEnds) {
+        this.targetEnds = targetEnds;
         this.producer = producer;
         this.positionTopic = positionTopic;
         this.sequences = sequences;
@@ -54,6 +57,14 @@ final class ExportTransactions {
             copyPosition(reader);
             changes.release();
         });
+    }
+
+    /** The next position carries {@code header}, which has the {@link TargetEnds}. */
+    void updateTargetEnds(Header header) {
+        if (!header.equals(targetEnds)) {
+            targetEnds = header;
+            changes.release();
+        }
     }
 
     private void runLocked(Lock heldLock, Runnable action) {
@@ -98,6 +109,7 @@ final class ExportTransactions {
     private ProducerRecord<byte[], byte[]> createPositionRecord() {
         List<Header> headers = position.formatHeadersWithFingerprints();
         headers.add(sequences.formatHeader(position.nextOffsets().keySet()));
+        headers.add(targetEnds);
         return positionTopic.createPosition(headers);
     }
 

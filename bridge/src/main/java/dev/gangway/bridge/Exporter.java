@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -47,8 +48,11 @@ public final class Exporter {
             TopicConfig.SEGMENT_BYTES_CONFIG,
             Integer.toString(16 << 20));
 
-    /** Bounds the search in a partition that only other writers, or a release before 0.6.0, have written. */
-    private static final int MAX_UNNUMBERED_RECORDS = 10_000;
+    /**
+     * @param positions the last one of each source partition that has one
+     * @param targetEnds the end offsets up to which the target's rows were checked
+     */
+    private record Start(Map<Integer, SourcePosition> positions, Map<TopicPartition, Long> targetEnds) {}
 
     private final Endpoint source;
     private final Endpoint target;
@@ -56,6 +60,7 @@ public final class Exporter {
 
     private final BridgeTask task;
     private final Takeover takeover;
+    private final SuccessorMonitor successorMonitor;
 
     /** Names the position topic, and with the task's name the transactional producer. */
     private final String exportId;
@@ -65,6 +70,7 @@ public final class Exporter {
     public Exporter(Endpoint source, Endpoint target, BridgeSettings settings, BridgeTask task) {
         this.task = task;
         takeover = new Takeover(task);
+        successorMonitor = new SuccessorMonitor(source);
         this.source = source;
         this.target = target;
         this.settings = settings;
@@ -91,15 +97,25 @@ public final class Exporter {
                 readers.add(
                         new SourceReader(source, sourceTopic, range::contains, settings, /* usesFingerprints= */ true));
             }
-            var positions = takeOverPositions(producer, readers, positionTopic, sequences, targetTopic, partitionCount);
-            readers.forEach(reader -> reader.seekPositions(partition -> positions.get(partition)));
-            ExportTransactions transactions = new ExportTransactions(producer, positionTopic, readers, sequences);
+            Start start = takeOverPositions(producer, readers, positionTopic, sequences, targetTopic, partitionCount);
+            readers.forEach(reader ->
+                    reader.seekPositions(partition -> start.positions().get(partition)));
+            ExportTransactions transactions = new ExportTransactions(
+                    producer,
+                    positionTopic,
+                    readers,
+                    sequences,
+                    TargetEnds.formatHeader(targetTopic, start.targetEnds()));
             transactions.commitInitialPosition();
             hasCommittedPosition = true;
             Sessions.printStatus(task.prefixMessage("copying " + source + " to " + target));
             RecordSender sender = new RecordSender(producer, batchBytes, targetTopic, sequences, retention);
             List<Sessions.Session> threads = new ArrayList<>(List.of(transactions::commitContinuously));
             readers.forEach(reader -> threads.add(() -> sender.copyRecords(reader, transactions)));
+            threads.add(Sessions.createPeriodicThread(
+                    TargetEnds.REFRESH_INTERVAL_MS,
+                    () -> transactions.updateTargetEnds(TargetEnds.fetchHeader(target, targetTopic))));
+            threads.add(Sessions.createPeriodicThread(SuccessorMonitor.INTERVAL_MS, successorMonitor::reportSuccessor));
             Sessions.runThreads(threads);
         } catch (KafkaException error) {
             if (Sessions.hasCause(error, InvalidTimestampException.class)) {
@@ -113,8 +129,8 @@ public final class Exporter {
         }
     }
 
-    /** Returns the last position of each source partition that has one, and raises {@code sequences} to those of all copied records. */
-    private Map<Integer, SourcePosition> takeOverPositions(
+    /** Also raises {@code sequences} to those of all copied records. */
+    private Start takeOverPositions(
             Producer<byte[], byte[]> producer,
             List<SourceReader> readers,
             PositionTopic positionTopic,
@@ -144,16 +160,16 @@ public final class Exporter {
                     })));
             boolean lacksPosition = !records.keySet().containsAll(task.listPartitions(partitionCount));
             boolean isLost = lacksPosition && hasCommittedPosition;
-            long maxSkippedCount = MAX_UNNUMBERED_RECORDS;
-            var earlierPositions = positionTopic.readPositionsBeforeElection(committed, records, markerOffset);
-            if (earlierPositions != null) {
-                // An unclean election may have removed a position, and other tasks' rows follow the rows of that
-                // position.
-                ExportSequences earlier = new ExportSequences(source.getTopic());
-                earlierPositions.forEach(earlier::mergeHeader);
-                maxSkippedCount += sequences.countRecords() - earlier.countRecords();
-            }
-            for (var last : findLastRecords(committed, targetEnds, sequences, maxSkippedCount)) {
+            var searchStarts = TargetEnds.findSearchStarts(
+                    targetTopic,
+                    targetEnds,
+                    task.listPartitions(partitionCount).stream()
+                            .map(records::get)
+                            .toList());
+            for (var last : findLastRecords(committed, searchStarts, targetEnds, record -> {
+                positionTopic.commitMarkerIfDue(producer);
+                return sequences.isNumberedBy(task, partitionCount, record);
+            })) {
                 isLost |= sequences.mergeHeader(last);
             }
             if (isLost) {
@@ -164,18 +180,17 @@ public final class Exporter {
                                         ? ", so starting again at --from could repeat or skip records"
                                         : ", so continuing at an earlier one would repeat records"));
             }
-            return positions;
+            return new Start(positions, targetEnds);
         }
     }
 
     private Collection<ConsumerRecord<byte[], byte[]>> findLastRecords(
             Consumer<byte[], byte[]> consumer,
+            Map<TopicPartition, Long> startOffsets,
             Map<TopicPartition, Long> endOffsets,
-            ExportSequences sequences,
-            long maxSkippedCount) {
+            Predicate<ConsumerRecord<?, ?>> isOwnRow) {
         try {
-            return LastRecords.findRecords(
-                            consumer, endOffsets, record -> sequences.isNumberedBy(task, record), maxSkippedCount)
+            return LastRecords.findRecords(consumer, startOffsets, endOffsets, isOwnRow, Long.MAX_VALUE)
                     .values();
         } catch (TopicAuthorizationException error) {
             throw CommandException.createFailure(

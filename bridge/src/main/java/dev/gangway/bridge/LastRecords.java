@@ -36,8 +36,19 @@ final class LastRecords {
             Map<TopicPartition, Long> endOffsets,
             Predicate<ConsumerRecord<?, ?>> isSought,
             long maxSkippedCount) {
+        return findRecords(consumer, Map.of(), endOffsets, isSought, maxSkippedCount);
+    }
+
+    /** The search of a partition also ends at its offset in {@code minOffsets}. */
+    static Map<Integer, ConsumerRecord<byte[], byte[]>> findRecords(
+            Consumer<byte[], byte[]> consumer,
+            Map<TopicPartition, Long> minOffsets,
+            Map<TopicPartition, Long> endOffsets,
+            Predicate<ConsumerRecord<?, ?>> isSought,
+            long maxSkippedCount) {
         LastRecords search = new LastRecords(consumer, isSought);
-        Map<TopicPartition, Long> startOffsets = consumer.beginningOffsets(endOffsets.keySet());
+        Map<TopicPartition, Long> startOffsets = new HashMap<>(consumer.beginningOffsets(endOffsets.keySet()));
+        minOffsets.forEach((partition, offset) -> startOffsets.merge(partition, offset, Math::max));
         Map<TopicPartition, Long> unsearchedEnds = new HashMap<>(endOffsets);
         for (long stepCount = 4; !unsearchedEnds.isEmpty(); stepCount *= 4) {
             Map<TopicPartition, Long> stepEnds = new HashMap<>(unsearchedEnds);

@@ -7,7 +7,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,9 +22,9 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.header.Header;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One task's view of the compacted topic in which all tasks of an export store their positions. A consumer group's offsets
@@ -42,6 +41,7 @@ final class PositionTopic {
     private final BridgeTask task;
     private final int sourcePartitionCount;
     private final Duration markerTimeout;
+    private long lastMarkerMs;
 
     PositionTopic(String name, BridgeTask task, int sourcePartitionCount, Duration markerTimeout) {
         partition = new TopicPartition(name, 0);
@@ -139,31 +139,6 @@ final class PositionTopic {
         return positions;
     }
 
-    /**
-     * Returns all tasks' last records up to this task's oldest one in {@code positions}, or null if the topic's leader has not
-     * changed between that and the marker.
-     */
-    @Nullable
-    List<ConsumerRecord<byte[], byte[]>> readPositionsBeforeElection(
-            Consumer<byte[], byte[]> committed,
-            Map<Integer, ConsumerRecord<byte[], byte[]>> positions,
-            long markerOffset)
-            throws InterruptedException {
-        var oldest = positions.entrySet().stream()
-                .filter(entry -> task.hasPartition(entry.getKey()))
-                .map(Map.Entry::getValue)
-                .min(Comparator.comparingLong(ConsumerRecord::offset));
-        if (oldest.isEmpty()) {
-            return null;
-        }
-        var marker = readBack(committed, markerOffset, markerOffset + 1, task);
-        return marker.stream()
-                        .allMatch(record ->
-                                record.leaderEpoch().equals(oldest.get().leaderEpoch()))
-                ? null
-                : readBack(committed, 0, oldest.get().offset() + 1, BridgeTask.WHOLE_TOPIC);
-    }
-
     private List<Integer> listPositionedPartitions(ConsumerRecord<?, ?> record) {
         return record.headers().lastHeader(SourcePosition.HEADER) == null
                 ? List.of()
@@ -228,11 +203,23 @@ final class PositionTopic {
         return consumer.endOffsets(List.of(partition)).getOrDefault(partition, 0L);
     }
 
+    /** Keeps a standby from taking over during a long start. Follows {@link #fenceOtherTasks}. */
+    void commitMarkerIfDue(Producer<byte[], byte[]> producer) {
+        if (SourceMonitor.getMonotonicTimeMs() - lastMarkerMs >= Takeover.HEARTBEAT_INTERVAL_MS) {
+            try {
+                commitMarker(producer);
+            } catch (InterruptedException error) {
+                throw new InterruptException(error);
+            }
+        }
+    }
+
     /** Returns the marker's offset. Fails if another session has fenced this one. */
     private long commitMarker(Producer<byte[], byte[]> producer) throws InterruptedException {
         producer.beginTransaction();
         Future<RecordMetadata> marker = producer.send(createMarker());
         producer.commitTransaction();
+        lastMarkerMs = SourceMonitor.getMonotonicTimeMs();
         try {
             if (!marker.get().hasOffset()) {
                 throw new KafkaException(

@@ -78,6 +78,20 @@ public final class Sessions {
         }
     }
 
+    /** A thread that repeats {@code action}, whose failed requests do not end the session. */
+    static Session createPeriodicThread(long intervalMs, Runnable action) {
+        return () -> {
+            while (true) {
+                try {
+                    action.run();
+                } catch (KafkaException error) {
+                    // The copying threads report an outage. After an interrupt, the sleep throws.
+                }
+                Thread.sleep(intervalMs);
+            }
+        };
+    }
+
     static RuntimeException rethrowUnchecked(Throwable error) {
         if (error instanceof Error fatal) {
             throw fatal;

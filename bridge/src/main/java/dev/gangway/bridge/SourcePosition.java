@@ -37,10 +37,11 @@ record SourcePosition(
 
     /** {@code record} must have the header, or be null. */
     static @Nullable SourcePosition parseHeader(@Nullable ConsumerRecord<?, ?> record) {
-        if (record == null) {
-            return null;
-        }
-        String text = readText(record.headers().lastHeader(HEADER));
+        return record == null ? null : parseHeader(record, HEADER);
+    }
+
+    static SourcePosition parseHeader(ConsumerRecord<?, ?> record, String headerName) {
+        String text = readText(record.headers().lastHeader(headerName));
         try {
             String[] fields = text.split("[ :]", -1);
             Map<Integer, OffsetAndMetadata> nextOffsets = new TreeMap<>();
@@ -61,7 +62,7 @@ record SourcePosition(
             }
             return new SourcePosition(Uuid.fromString(fields[0]), nextOffsets, fingerprints);
         } catch (IllegalArgumentException | IndexOutOfBoundsException error) {
-            throw createHeaderError(record, HEADER);
+            throw createHeaderError(record, headerName);
         }
     }
 
@@ -90,12 +91,16 @@ record SourcePosition(
     }
 
     Header formatHeader() {
+        return formatHeader(HEADER);
+    }
+
+    Header formatHeader(String headerName) {
         StringBuilder text = new StringBuilder(topicId.toString());
         nextOffsets.forEach((partition, next) -> {
             text.append(' ').append(partition).append(':').append(next.offset());
             next.leaderEpoch().ifPresent(epoch -> text.append('@').append(epoch));
         });
-        return new RecordHeader(HEADER, text.toString().getBytes(US_ASCII));
+        return new RecordHeader(headerName, text.toString().getBytes(US_ASCII));
     }
 
     List<Header> formatHeadersWithFingerprints() {

@@ -162,6 +162,46 @@ class BridgeErrorsTest {
     }
 
     @Test
+    void exportRestartsAfterItsSourceWasCreatedAgainWithFewerPartitions() throws Exception {
+        createKafkaTopic(new NewTopic("shrunk", 2, (short) 1));
+        exportLastPartition("export", 2, 1);
+        CLUSTER.runSuccessfully("topic delete", "shrunk");
+        exportLastPartition("export --accept-data-loss", 1, 2);
+
+        try (Command bridge = startBridge("export", "shrunk", "shrunk")) {
+            assertThat(Waiting.waitUntil(
+                            bridge::readStderr, text -> text.contains("copying") || text.contains("gangway: ")))
+                    .contains("copying");
+        }
+    }
+
+    /** Creates the topic {@code shrunk} with one record in its last partition, and exports that. */
+    private static void exportLastPartition(String direction, int partitionCount, long expectedCount) throws Exception {
+        CLUSTER.getClients().createTopic("shrunk", partitionCount);
+        try (var producer = CLUSTER.getClients().createProducer(Map.of());
+                Command bridge = startBridge(direction, "shrunk", "shrunk")) {
+            producer.send(new ProducerRecord<>("shrunk", partitionCount - 1, null, new byte[1]))
+                    .get();
+            Waiting.waitUntil(() -> countValues(bridge, kafka, "shrunk"), count -> count == expectedCount);
+        }
+    }
+
+    @Test
+    void runningExportNamesTheSuccessorOfItsSource() throws Exception {
+        CLUSTER.getClients().createTopic("ended.successor-2", 1);
+        CLUSTER.getClients().createTopic("ended.successor-1", 1);
+        try (Command bridge = startBridge("export", "ended.successor-2", "ended")) {
+            Waiting.waitUntil(() -> bridge.requireRunning().readStderr(), text -> text.contains("copying"));
+
+            CLUSTER.getClients().createTopic("ended.successor-3", 1);
+
+            assertThat(Waiting.waitUntil(bridge::readStderr, text -> text.contains("has the successor")))
+                    .contains("has the successor topic=ended.successor-3")
+                    .doesNotContain("successor-1");
+        }
+    }
+
+    @Test
     void bridgeWaitsForTheCoordinators() throws Exception {
         CLUSTER.getClients().createTopic("waiting", 1);
         CLUSTER.killNode("coordinator-0");

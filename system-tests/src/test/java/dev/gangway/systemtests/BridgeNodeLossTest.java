@@ -147,6 +147,27 @@ class BridgeNodeLossTest {
         }
     }
 
+    @Test
+    void exportFindsItsLastRowBehindManyRecordsOfAnotherWriter(@TempDir Path directory) throws Exception {
+        try (KafkaBroker broker = new KafkaBroker(directory, TestPorts.getBasePort() + 990)) {
+            CLUSTER.getClients().createTopic("shared", 1);
+            long initialBytes = exportRecord("shared", broker);
+            try (var producer = broker.getClients().createProducer(Map.of())) {
+                for (int index = 0; index < 50_000; index++) {
+                    var unused = producer.send(new ProducerRecord<>("shared", new byte[1]));
+                }
+            }
+
+            for (long sizeBytes : new long[] {initialBytes, 0}) {
+                truncateTopic(broker, "gangway-export.shared.shared", sizeBytes);
+                try (Command export = startBridge("export", "shared", broker)) {
+                    assertThat(waitForSessionStart(export)).contains("has lost the export's position");
+                    export.waitForResult().requireExitCode(1);
+                }
+            }
+        }
+    }
+
     /** Returns the size of the position topic before the record. */
     private static long exportRecord(String topic, KafkaBroker broker) throws Exception {
         String positionTopic = "gangway-export." + topic + "." + topic;

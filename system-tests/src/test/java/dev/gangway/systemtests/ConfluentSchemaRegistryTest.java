@@ -9,6 +9,8 @@ import dev.gangway.systemtests.support.TestJob;
 import dev.gangway.systemtests.support.Waiting;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The example job on values in Confluent's wire format, with a registry that needs TLS and credentials. */
 class ConfluentSchemaRegistryTest {
@@ -62,6 +65,29 @@ class ConfluentSchemaRegistryTest {
     private static void waitForReason(TestJob job, String expectedReason) {
         Waiting.waitUntil(
                 job::getStatus, status -> status.path("reason").asText().contains(expectedReason));
+    }
+
+    @Test
+    void produceAddsAVersionToTheProducersSubjectOnlyOnRequest(@TempDir Path directory) throws Exception {
+        String template = "{\"type\":\"record\",\"name\":\"Event\",\"fields\":[{\"name\":\"id\",\"type\":\"long\"}%s]}";
+        String subject = "shared-value";
+        int producerId = REGISTRY.addSchema(subject, template.formatted(",{\"name\":\"amount\",\"type\":\"long\"}"));
+        String schemaOption = "--schema=" + Files.writeString(directory.resolve("reader.avsc"), template.formatted(""));
+        String registryOption = "--schema-registry=" + REGISTRY.getUrl();
+        String event = "{\"id\":1,\"amount\":2}";
+        String inputOption = "--input=" + Files.writeString(directory.resolve("event.jsonl"), event);
+        CLUSTER.runSuccessfully("topic create", "shared", "--partitions=1", schemaOption, registryOption);
+
+        CLUSTER.runSuccessfully("topic produce", "shared", inputOption);
+        assertThat(REGISTRY.listIds(subject)).containsExactly(producerId);
+
+        CLUSTER.runSuccessfully("topic produce", "shared", inputOption, schemaOption, registryOption);
+        assertThat(REGISTRY.listIds(subject)).hasSize(2);
+
+        CLUSTER.runSuccessfully("topic produce", "shared", inputOption);
+        assertThat(CLUSTER.runSuccessfully("topic consume", "shared", "--max-records=3")
+                        .lines())
+                .containsExactly(event, "{\"id\":1}", "{\"id\":1}");
     }
 
     @Test

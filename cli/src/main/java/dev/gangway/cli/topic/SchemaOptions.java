@@ -66,7 +66,7 @@ final class SchemaOptions {
     ValueCodec createCodec(AdminClient client, String topic) throws IOException {
         TopicSchema schema = readSchema();
         try {
-            return new ValueCodec(schema != null ? schema : client.getTopicSchema(topic), topic);
+            return new ValueCodec(schema != null ? schema : client.getTopicSchema(topic), topic, schema != null);
         } catch (AdminException error) {
             if (error.getError().kind() != AdminError.Kind.NOT_FOUND) {
                 throw error;

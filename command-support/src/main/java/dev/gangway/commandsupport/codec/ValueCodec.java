@@ -40,11 +40,15 @@ public final class ValueCodec {
         }
     }
 
-    /** Also uses the schema registry of {@code topic}, if it has one. */
-    public ValueCodec(TopicSchema schema, String topic) {
+    /**
+     * Also uses the schema registry of {@code topic}, if it has one.
+     *
+     * @param isWriterSchema whether the user has given {@code schema} for these values, so that it may become a new version
+     */
+    public ValueCodec(TopicSchema schema, String topic, boolean isWriterSchema) {
         this(schema);
         if (schema.registryUrl() != null && schema.schema() != null) {
-            prefixedValues = new PrefixedValues(schema.registryUrl(), topic, schema.schema());
+            prefixedValues = new PrefixedValues(schema.registryUrl(), topic, schema.schema(), isWriterSchema);
         }
     }
 
@@ -56,12 +60,17 @@ public final class ValueCodec {
     public byte[] encodeValue(String line) throws IOException {
         byte[] text = line.getBytes(UTF_8);
         JsonNode object = parseObject(text);
-        byte[] value = avro == null ? text : avro.encodeAvro(object);
-        return prefixedValues == null ? value : prefixedValues.addPrefix(value);
+        if (prefixedValues != null) {
+            return prefixedValues.encodeValue(object);
+        }
+        return avro == null ? text : avro.encodeAvro(object);
     }
 
     /** The names of the top-level fields that {@link #encodeValue} has left out, because the schema lacks them. */
     public Set<String> getIgnoredFields() {
+        if (prefixedValues != null) {
+            return prefixedValues.getIgnoredFields();
+        }
         return avro == null ? Set.of() : avro.getIgnoredFields();
     }
 

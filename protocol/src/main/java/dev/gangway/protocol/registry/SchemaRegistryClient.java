@@ -55,6 +55,7 @@ public final class SchemaRegistryClient implements SchemaRegistryService {
 
     private static final String CONTENT_TYPE = "application/vnd.schemaregistry.v1+json";
     private static final int SUBJECT_NOT_FOUND = 40401;
+    private static final int VERSION_NOT_FOUND = 40402;
     private static final int SCHEMA_NOT_FOUND = 40403;
     private static final int MAX_REFERENCE_COUNT = 256;
     private static final int MAX_BODY_BYTES = 8 << 20;
@@ -67,6 +68,9 @@ public final class SchemaRegistryClient implements SchemaRegistryService {
 
     private static final int THREAD_COUNT = 8;
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    /** {@code schema} is as in {@link WriterSchema#schema}. */
+    public record SubjectVersion(int id, String schema) {}
 
     interface HostResolver {
         InetAddress[] resolveHost(String host) throws UnknownHostException;
@@ -130,17 +134,43 @@ public final class SchemaRegistryClient implements SchemaRegistryService {
     @Override
     public CompletableFuture<Integer> registerSchema(String url, String subject, String schema) {
         return submitCall(url, () -> {
-            String body = mapper.createObjectNode().put("schema", schema).toString();
             // The lookup needs no write permission, so an operator can register the schema in advance.
-            JsonNode answer = sendRequest(url, buildPath(subject), body, SUBJECT_NOT_FOUND, SCHEMA_NOT_FOUND);
+            JsonNode answer = lookUpSchema(url, subject, schema);
             if (answer == null) {
-                answer = requireNonNull(sendRequest(url, buildPath(subject) + "/versions", body));
+                answer = requireNonNull(sendRequest(url, buildPath(subject) + "/versions", formatBody(schema)));
             }
-            if (!answer.path("id").isInt()) {
-                throw new IOException("the answer for subject=" + subject + " has no id");
-            }
-            return answer.get("id").intValue();
+            return readId(answer, subject);
         });
+    }
+
+    /** Returns the version of {@code subject} with {@code preferredSchema}, or else the latest one. Empty if it has no version. */
+    public CompletableFuture<Optional<SubjectVersion>> findVersion(String url, String subject, String preferredSchema) {
+        return submitCall(url, () -> {
+            JsonNode answer = lookUpSchema(url, subject, preferredSchema);
+            if (answer != null) {
+                return Optional.of(new SubjectVersion(readId(answer, subject), preferredSchema));
+            }
+            answer = sendRequest(
+                    url, buildPath(subject) + "/versions/latest", null, SUBJECT_NOT_FOUND, VERSION_NOT_FOUND);
+            return answer == null
+                    ? Optional.empty()
+                    : Optional.of(new SubjectVersion(readId(answer, subject), resolveReferences(url, answer)));
+        });
+    }
+
+    private @Nullable JsonNode lookUpSchema(String url, String subject, String schema) throws Exception {
+        return sendRequest(url, buildPath(subject), formatBody(schema), SUBJECT_NOT_FOUND, SCHEMA_NOT_FOUND);
+    }
+
+    private String formatBody(String schema) {
+        return mapper.createObjectNode().put("schema", schema).toString();
+    }
+
+    private static int readId(JsonNode answer, String subject) throws IOException {
+        if (!answer.path("id").isInt()) {
+            throw new IOException("the answer for subject=" + subject + " has no id");
+        }
+        return answer.get("id").intValue();
     }
 
     private static String buildPath(String subject) {

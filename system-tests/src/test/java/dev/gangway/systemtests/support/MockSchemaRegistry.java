@@ -135,7 +135,7 @@ public final class MockSchemaRegistry implements BeforeAllCallback, AfterAllCall
         }
         return switch (route) {
             case "GET schemas 3" -> findEntry(Integer.parseInt(path[3]));
-            case "GET subjects 4" -> findEntry(listIds(path[2]).get(Integer.parseInt(path[4]) - 1));
+            case "GET subjects 4" -> findVersion(listIds(path[2]), path[4]);
             case "POST subjects 2" ->
                 listIds(path[2]).stream()
                         .filter(id -> entries.get(id - 1).get("schema").asText().equals(schema))
@@ -145,6 +145,14 @@ public final class MockSchemaRegistry implements BeforeAllCallback, AfterAllCall
             case "POST subjects 3" -> createIdResponse(addSchema(path[2], schema));
             default -> createError(404, 404);
         };
+    }
+
+    private Response findVersion(List<Integer> ids, String version) {
+        if (ids.isEmpty()) {
+            return createError(404, 40401);
+        }
+        int id = ids.get((version.equals("latest") ? ids.size() : Integer.parseInt(version)) - 1);
+        return new Response(200, entries.get(id - 1).<ObjectNode>deepCopy().put("id", id));
     }
 
     private Response findEntry(int id) {
