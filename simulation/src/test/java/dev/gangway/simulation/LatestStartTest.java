@@ -6,10 +6,15 @@ import static dev.gangway.simulation.CountingFixture.createWindow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.protocol.admin.AdminRequest;
+import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.job.JobFileParser;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,6 +53,72 @@ class LatestStartTest {
         List<String> rows = fixture.readRows(job + "-cards");
         assertThat(rows).isNotEmpty();
         assertThat(fixture.readRows("reference-cards")).containsAll(rows);
+        assertRowsFromStart(job);
+    }
+
+    private void assertRowsFromStart(String job) {
+        long startMs = fixture.base.getJob(job).startMs();
+        assertThat(fixture.readRows(job + "-cards"))
+                .isNotEmpty()
+                .containsExactlyElementsOf(fixture.readRows("reference-cards").stream()
+                        .filter(row -> CountingFixture.findFirstRowTime(List.of(row)) >= startMs)
+                        .toList());
+    }
+
+    /** The first attempt commits no watermark, so its replicas can be undone to the base of the second. */
+    @ParameterizedTest
+    @CsvSource({"0, 1", "5, 1", "0, 2", "5, 2"})
+    void earlierStartReplacesTheStateOfAnAttemptWithoutCommit(int pauseDelayMs, int replicaCount) {
+        fixture = new CountingFixture(new RecoveryFixture(1, 1, 16));
+        RecoveryFixture base = fixture.base;
+        fixture.submitJob(createJob("reference", EARLIEST));
+        base.runForSeconds(5);
+        long pauseStartMs = fixture.getTimeMs() + pauseDelayMs;
+        base.simulator.scheduleAction(
+                Duration.ofMillis(pauseDelayMs), () -> base.getLogNode(0).pauseProcess());
+        base.simulator.scheduleAction(Duration.ofMillis(pauseDelayMs + 700), () -> {
+            base.getLogNode(0).resumeProcess();
+            fixture.startSending(() -> fixture.sendEvent(1, fixture.getTimeMs() - 1_500));
+        });
+        fixture.submitJob(createJob("job", LATEST).replaceReplicas(replicaCount));
+        base.runForSeconds(2);
+        fixture.stopSending("reference");
+        fixture.stopSending("job");
+
+        assertThat(base.getJob("job").startMs()).isLessThan(pauseStartMs);
+        assertRowsFromStart("job");
+    }
+
+    /** The job has no row at the update, so the updated definition applies from the earlier start on. */
+    @ParameterizedTest
+    @ValueSource(strings = {"where: card > 0", "having: count_4s > 2"})
+    void updatedDefinitionAppliesFromTheEarlierStart(String condition, @TempDir Path directory) throws Exception {
+        RecoveryFixture base = fixture.base;
+        String jobText = """
+                name: job
+                source: {topic: events, format: json, event_time: time}
+                windows: [{key: card, sizes: [4s], slide: 1ms, output: job-cards, %s}]
+                """.formatted(condition);
+        JobSpec.Window window = JobFileParser.parseJobFile(Files.writeString(directory.resolve("job.yaml"), jobText))
+                .windows()
+                .get(0);
+        JobSpec reference = createJob("reference", EARLIEST);
+        fixture.submitJob(reference.replaceStages(
+                "reference", reference.deduplicate(), List.of(window.replaceOutputTopic("reference-cards"))));
+        base.runForSeconds(5);
+        JobSpec job = createJob("job", LATEST);
+        long firstStartMs = fixture.submitJob(job).startMs();
+        fixture.updateJob(job.replaceStages("job", job.deduplicate(), List.of(window)));
+        base.simulator.runFor(Duration.ofMillis(300));
+        sendEvents(2_000);
+        fixture.stopSending("reference");
+        fixture.stopSending("job");
+
+        JobStatus status = base.getJob("job");
+        assertThat(status.startMs()).isLessThan(firstStartMs);
+        assertThat(status.history().rowsAfterMs()).containsEntry("job-cards", status.startMs());
+        assertThat(status.history().formerWindows()).isEmpty();
+        assertRowsFromStart("job");
     }
 
     @ParameterizedTest

@@ -1,9 +1,11 @@
 package dev.gangway.coordinator.metadata;
 
+import dev.gangway.protocol.job.FormerWindow;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.UpdateHistory;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.wire.VersionRange;
+import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -102,9 +104,22 @@ public final class LatestStart {
         return Math.max(Math.max(MIN_START_MS, metadata.findReadableWatermark(job)), watermark - PARTITION_SPREAD_MS);
     }
 
-    /** Moves the first rows of the stages that begin with the job to {@code startMs}. The job has no row yet. */
+    /**
+     * Moves the first rows of the stages that begin with the job to {@code startMs}. The job has no row yet, so the definitions
+     * that an update has ended at the former start end at {@code startMs}.
+     */
     public static JobDefinition lowerStart(JobDefinition definition, long startMs) {
+        List<FormerWindow> formerWindows = definition.spec().formerWindows().stream()
+                .map(former -> former.endMs() <= definition.startMs() ? former.limitEnd(startMs) : former)
+                .toList();
+        List<JobDefinition.RemovedStage> removedStages = definition.removedStages().stream()
+                .map(removed -> removed.historyStart() <= removed.window().findWindowStart(definition.startMs())
+                        ? removed.replaceHistoryStart(removed.window().findWindowStart(startMs))
+                        : removed)
+                .toList();
         return definition
+                .replaceStageLists(
+                        definition.spec().replaceFormerWindows(formerWindows), definition.stages(), removedStages)
                 .replaceStages(stage -> stage.replaceFormerRows(null))
                 .replaceStages(stage -> {
                     if (stage.stageId() == JobSpec.DEDUPLICATE_STAGE_ID) {

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The replicas of one job on one data loop: those that the current attempt owns, and copies of others. They stay valid
- * through a job update, which never changes a stage's state or reuses its id.
+ * through a job update, which never changes a stage's state or reuses its id. A replica is discarded if its stage gets
+ * another changelog or {@code historyStart}.
  */
 public final class KeyGroupStore {
     private final Map<KeyGroupId, VersionedKeyGroup> replicas = new LinkedHashMap<>();
@@ -60,7 +61,9 @@ public final class KeyGroupStore {
         // An attempt that has ended may have left uncommitted entries in a former owner. After a loss, a copy may hold
         // commits that no longer exist.
         for (VersionedKeyGroup replica : List.copyOf(replicas.values())) {
-            if (!isOwned(replica.getId())
+            if (!replica.belongsTo(deployment)) {
+                dropCopy(replica.getId());
+            } else if (!isOwned(replica.getId())
                     && (!replica.isCommitted()
                             || replica.isAhead(deployment.base().watermark()))
                     && !replica.undoTo(deployment.base(), deployment.base().watermark())) {
@@ -153,13 +156,15 @@ public final class KeyGroupStore {
     }
 
     private VersionedKeyGroup createReplica(Deployment deployment, KeyGroupId id, long position) {
+        Deployment.Stage stage = deployment.findStage(id.stageId());
         KeyGroupState state = JobPlan.compileJob(deployment.spec())
                 .findStage(id.stageId())
-                .createState(id.keyGroup(), deployment.findStage(id.stageId()).historyStart(), memory);
+                .createState(id.keyGroup(), stage.historyStart(), memory);
         VersionedKeyGroup replica = new VersionedKeyGroup(
                 id,
                 Objects.requireNonNull(state, "state"),
-                deployment.findStage(id.stageId()).changelogTopicId(),
+                stage.changelogTopicId(),
+                stage.historyStart(),
                 spillBudget);
         replica.getState().adoptSpec(deployment.spec());
         replica.startAt(position);

@@ -31,6 +31,7 @@ public final class VersionedKeyGroup {
     private final KeyGroupId id;
     private final KeyGroupState state;
     private final int changelogTopicId;
+    private final long historyStart;
     private final TierConnection tier;
     private long appliedThrough = Watermarks.MIN;
     private long committedThrough = Watermarks.MIN;
@@ -51,10 +52,11 @@ public final class VersionedKeyGroup {
     /** Whether the state may also have a part of the step at {@link #appliedThrough}, which an undo removes. */
     private boolean hasIncompleteStep;
 
-    VersionedKeyGroup(KeyGroupId id, KeyGroupState state, int changelogTopicId, SpillBudget budget) {
+    VersionedKeyGroup(KeyGroupId id, KeyGroupState state, int changelogTopicId, long historyStart, SpillBudget budget) {
         this.id = id;
         this.state = state;
         this.changelogTopicId = changelogTopicId;
+        this.historyStart = historyStart;
         tier = new TierConnection(this, budget);
     }
 
@@ -90,10 +92,12 @@ public final class VersionedKeyGroup {
         return startPosition;
     }
 
-    /** Cold state is valid only with the topic that stores it. */
+    /** Whether {@code deployment} has the values that the state was created with. It adopts all others in each attempt. */
     boolean belongsTo(Deployment deployment) {
-        return tier.getTier() == null
-                || deployment.stages().stream().anyMatch(stage -> stage.changelogTopicId() == changelogTopicId);
+        return deployment.stages().stream()
+                .anyMatch(stage -> stage.stageId() == id.stageId()
+                        && stage.changelogTopicId() == changelogTopicId
+                        && stage.historyStart() == historyStart);
     }
 
     void close() {

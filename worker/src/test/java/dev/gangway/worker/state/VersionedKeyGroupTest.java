@@ -40,6 +40,7 @@ class VersionedKeyGroupTest {
                 new KeyGroupId(1, 0),
                 new WindowStage(JOB, JOB.windows().get(0)).createState(0, Watermarks.MIN, memory),
                 1,
+                Watermarks.MIN,
                 new SpillBudget(SpillPolicy.DEFAULT, memory, List::of));
     }
 
