@@ -12,10 +12,12 @@ import dev.gangway.log.node.PartitionService.Status;
 import dev.gangway.protocol.cluster.RetentionPin;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.testsupport.KnownIssue;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -268,6 +270,28 @@ class IndexMemoryTest {
         assertThat(appendToPartitions(partitionCount, 100))
                 .hasSize(partitionCount)
                 .containsOnly(Status.OK);
+    }
+
+    /** After a restart of the cluster, every replica recovers, and the coordinator decodes all of its heartbeats. */
+    @Test
+    void heartbeatOfARecoveringNodeDoesNotRepeatEveryPartition() throws Exception {
+        int partitionCount = 1_000;
+        startCluster(1, "none", LogNodeConfig.DEFAULT_SEGMENT_BYTES);
+        widenTopic(partitionCount);
+        assertThat(appendToPartitions(partitionCount, partitionCount)).containsOnly(Status.OK);
+
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).killProcess());
+        cluster.getHost("log0").restartProcess();
+        cluster.runForMs(2_000);
+
+        int offsetCount = cluster.getCoordinator().getHeartbeat("log0").inputEnds().stream()
+                .flatMap(end -> end.endOffsets().values().stream())
+                .mapToInt(Map::size)
+                .sum();
+        KnownIssue.expectFailure(
+                "restart-with-many-partitions",
+                "offsets in a heartbeat",
+                () -> assertThat(offsetCount).as("offsets in a heartbeat").isLessThan(partitionCount));
     }
 
     @Test
