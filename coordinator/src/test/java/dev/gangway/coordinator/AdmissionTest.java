@@ -17,6 +17,7 @@ import dev.gangway.protocol.admin.TopicStatus;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.simulatedruntime.SimulatedHost;
+import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -115,6 +116,33 @@ class AdmissionTest {
         assertThat(deployments).hasSize(2);
         assertThat(cluster.checker.findStartTimeNs(deployments.get(0).attempt()))
                 .isNull();
+    }
+
+    /** The second job fits only with the free slots of worker-1, whose earlier pauses have raised its failure timeout. */
+    @Test
+    void refusalDoesNotWaitForABusyWorkerThatHasJustPaused() throws Exception {
+        SimulatedCluster cluster = new SimulatedCluster(1, 2, 4, 3);
+        cluster.submitJob(JobSpecs.createWindowSpec("first", 2, JobSpecs.INPUT_TOPIC, "first-counts"));
+        cluster.runForMs(30_000);
+        SimulatedHost host = cluster.getHost("worker-1");
+        for (long pauseMs : new long[] {350, 700, 1_000}) {
+            host.pauseProcess();
+            cluster.runForMs(pauseMs);
+            host.resumeProcess();
+            cluster.runForMs(700);
+        }
+        assertThat(cluster.getJob("first").restartCount()).isZero();
+        assertThat(cluster.getJob("first").workers()).hasSize(2);
+
+        host.pauseProcess();
+        long startNs = cluster.simulator.getElapsedNs();
+        JobSpec second = JobSpecs.createWindowSpec("second", 2, JobSpecs.INPUT_TOPIC, "second-counts");
+        assertRefused(() -> cluster.submitJob(second), Kind.REFUSED_FOR_SLOTS, "needs 4 slots");
+        long refusalMs =
+                Duration.ofNanos(cluster.simulator.getElapsedNs() - startNs).toMillis();
+
+        KnownIssue.expectFailure(
+                "G72", "refusalMs", () -> assertThat(refusalMs).as("refusalMs").isLessThan(2_000));
     }
 
     /** The job needs every slot. Before the submission, the worker is idle, and its silence is not yet a failure. */

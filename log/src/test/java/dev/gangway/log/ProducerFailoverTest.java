@@ -292,6 +292,29 @@ class ProducerFailoverTest {
         assertThat(isSilentAt(42_600)).isFalse();
     }
 
+    /** The producer's only request to log1 times out. It then retries, and stays with one of the two moved partitions. */
+    @Test
+    void stickyJavaProducerIsAwaitedWithinThePromisedCatchUp() throws Exception {
+        Producer producer = startProducer(1, JAVA, true, MOVED_PARTITION);
+        cutPower();
+        assertThat(isSilentAt(35_000)).isTrue();
+        assertThat(producer.sendBatch(MOVED_PARTITION, failureMs + 1_000)).isEqualTo(Status.OK);
+        while (getTimeMs() < failureMs + 58_000) {
+            cluster.runForMs(1_000);
+            if (producer.sendBatch(MOVED_PARTITION) == Status.NOT_LEADER) {
+                assertThat(producer.sendBatch(MOVED_PARTITION)).isEqualTo(Status.OK);
+            }
+        }
+        boolean isSilent = isSilentAt(60_000);
+
+        KnownIssue.expectFailure(
+                "sticky-java-stall",
+                "silence 60 s after the power loss",
+                () -> assertThat(isSilent)
+                        .as("silence 60 s after the power loss")
+                        .isFalse());
+    }
+
     @Test
     void javaProducerWithAMissingBatchHasNotLeft() {
         Producer producer = startProducer(1, JAVA, true, MOVED_PARTITION, MOVED_PARTITION + 1);

@@ -13,6 +13,7 @@ import dev.gangway.protocol.admin.Timeliness.State;
 import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.simulatedruntime.SimulatedHost;
+import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
@@ -56,6 +57,44 @@ class JobStatusTest {
 
     private SimulatedHost findActiveCoordinator() {
         return findHost(fixture.cluster.getCoordinators(), fixture.getStatus().leaderId());
+    }
+
+    /** The suspension is the last of more than four causes of one delay. */
+    @Test
+    void openIncidentNamesItsCurrentCause() throws Exception {
+        startJob();
+        List<SimulatedHost> logNodes = fixture.cluster.getLogNodes().subList(0, 2);
+        logNodes.forEach(SimulatedHost::killProcess);
+        fixture.runForSeconds(5);
+        fixture.cluster.getWorkers().forEach(SimulatedHost::killProcess);
+        logNodes.forEach(SimulatedHost::restartProcess);
+        fixture.runForSeconds(5);
+        for (SimulatedHost worker : fixture.cluster.getWorkers()) {
+            fixture.cluster
+                    .getLogNodes()
+                    .forEach(logNode -> fixture.simulator.getNetwork().cutLink(worker, logNode));
+            worker.restartProcess();
+        }
+        fixture.runForSeconds(5);
+        fixture.simulator.getNetwork().healAllLinks();
+        fixture.getLogNode(0).pauseProcess();
+        fixture.runForSeconds(4);
+        fixture.callAdmin((service, id) -> service.suspendJob(new AdminRequest.ChangeJob(id, JOB)));
+        fixture.runForSeconds(10);
+
+        JobStatus job = fixture.getJob(JOB);
+        assertThat(job.timeliness().cause()).contains("SUSPENDED");
+        String detail = job.incidents().stream()
+                .filter(incident -> incident.kind() == Kind.DELAYED_RESULTS && incident.endMs() == null)
+                .findFirst()
+                .orElseThrow()
+                .detail();
+        KnownIssue.expectFailure(
+                "S6",
+                "incident with 4 causes",
+                () -> assertThat(detail)
+                        .as("incident with %d causes", detail.split("; then ", -1).length)
+                        .contains("SUSPENDED"));
     }
 
     @Test

@@ -11,11 +11,13 @@ import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.Timeliness;
+import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.DecodingRules;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.UpdateHistory;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.testsupport.KnownIssue;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -71,6 +73,30 @@ class JobUpgradeTest {
 
         assertThat(base.getJob("job").state()).isEqualTo(expectedState);
         assertThat(base.getJob("job").reason()).contains(expectedReason == null ? "" : expectedReason);
+    }
+
+    /** Release 0.5.0 stored a job without corrections. */
+    @Test
+    void upgradeAddsNoUnlimitedTopicToAJobWhoseTopicsHaveSizeLimits() throws Exception {
+        fixture.submitJob(createJob(null, CARDS));
+        for (String topic : List.of(RecoveryFixture.TOPIC, "job-unique", "job-exceptions", "cards")) {
+            base.callAdmin(
+                    (service, id) -> service.alterTopic(new AdminRequest.AlterTopic(id, topic, null, 1L << 20, null)));
+        }
+        int formerTopicId = base.cluster.getTopic("job-corrections").id();
+
+        FormerRules.removeCorrections(base.cluster.getConsensus(), "job");
+        base.runForSeconds(5);
+
+        base.cluster.refreshTopology();
+        TopicInfo corrections = base.cluster.getTopic("job-corrections");
+        assertThat(corrections.id()).isNotEqualTo(formerTopicId);
+        KnownIssue.expectFailure(
+                "G79",
+                "retentionBytes of the corrections",
+                () -> assertThat(corrections.retentionBytes())
+                        .as("retentionBytes of the corrections")
+                        .isNotEqualTo(TopicInfo.UNLIMITED));
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.gangway.simulation;
 import static dev.gangway.simulation.RecoveryFixture.JOB;
 import static dev.gangway.simulation.RecoveryFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.gangway.coordinator.metadata.FormerRules;
 import dev.gangway.protocol.admin.AdminRequest;
@@ -11,16 +12,21 @@ import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.Succession;
 import dev.gangway.protocol.cluster.RecoveryReport.Wait;
 import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.job.JobFileParser;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulation.check.OutputCheck;
 import dev.gangway.simulation.client.History;
 import dev.gangway.simulation.client.ModelConsumers;
+import dev.gangway.testsupport.KnownIssue;
 import dev.gangway.verifier.recount.LogRecord;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -46,6 +52,30 @@ class SuccessorTest {
                 .containsEntry("job-exceptions.successor-1", "job-exceptions.successor-2");
         assertThat(fixture.readRefusal((service, id) -> service.resumeJob(new AdminRequest.ChangeJob(id, JOB))))
                 .contains("job job.successor-1 continues");
+    }
+
+    /** Follows docs/job-changes.md#successors with a job file that has no {@code exceptions} section. */
+    @Test
+    void jobFileWithTheNewNamesUpdatesTheSuccessor(@TempDir Path directory) throws Exception {
+        String template = """
+                name: %s
+                parallelism: 1
+                source: {topic: events, format: json}
+                deduplicate: {key: event_id, retention: 2s, output: %s}
+                """;
+        Path file = directory.resolve("job.yaml");
+        fixture.submitJob(JobFileParser.parseJobFile(Files.writeString(file, template.formatted(JOB, "unique"))));
+        Succession succession = loseInput().successions().get(0);
+        Files.writeString(
+                file,
+                template.formatted(succession.successor(), succession.topics().get("unique")));
+        JobSpec update = JobFileParser.parseJobFile(file);
+
+        KnownIssue.expectFailure(
+                "G81",
+                "exceptions.output cannot be updated",
+                () -> assertThatCode(() -> new CountingFixture(fixture).updateJob(update))
+                        .doesNotThrowAnyException());
     }
 
     /** Each job needs all slots of one of the two workers. */

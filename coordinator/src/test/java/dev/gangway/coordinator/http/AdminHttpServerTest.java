@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.runtime.netty.Transport;
+import dev.gangway.testsupport.KnownIssue;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
@@ -57,6 +58,33 @@ class AdminHttpServerTest {
                 .startsWith("HTTP/1.1 " + expectedStatus)
                 .doesNotContainIgnoringCase("access-control-allow");
         assertThat(coordinator.calls).hasSize(expectedStatus == 200 ? 1 : 0);
+    }
+
+    /** The spec is the output of {@code job validate --json} of release 0.5.0. */
+    @Test
+    void specOfRelease050IsAccepted() throws Exception {
+        String body = """
+                {"request_id":"request","spec":{"name":"job","parallelism":1,"min_parallelism":1,"max_parallelism":16,
+                "source":{"topic":"events","format":"JSON","schema":null,"event_time_field":null,
+                "max_out_of_orderness_ms":500,"max_clock_skew_ms":60000,"producer_timeout_ms":2000,
+                "failover_timeout_ms":75000,"mode":"LIVE","start_from_ms":-9223372036854775808,"retry_timeout_ms":2500,
+                "reconnect_timeout_ms":12000,"decoding":{"legacy_rules":false,"former_schemas":[],"registry":null,
+                "updates":{"out_of_orderness":[],"retentions":[],"live_from_ms":null,"backfill_end_ms":-2305843009213693952},
+                "reads_output":false,"rules":{"current_from_ms":-2305843009213693952,
+                "output_batch_times_until_ms":-2305843009213693952,"input_batch_times_until_ms":-2305843009213693952,
+                "input_delay_ms":0,"legacy_stages":[]}}},
+                "deduplicate":{"key_field":"id","retention_ms":60000,"output_topic":"unique"},"windows":[],
+                "exceptions_topic":"job-exceptions","output_retentions":[],"replicas":1}}
+                """;
+        String response = coordinator.exchangeText(
+                "POST /api/v1/commands/submit-job HTTP/1.1\nIf-Match: *\nHost: localhost\n"
+                        + "Content-Type: application/json\nContent-Length: " + body.length(),
+                body);
+
+        KnownIssue.expectFailure(
+                "G80",
+                "rules.legacy_stages is missing, unknown or invalid",
+                () -> assertThat(response).startsWith("HTTP/1.1 200"));
     }
 
     @ParameterizedTest

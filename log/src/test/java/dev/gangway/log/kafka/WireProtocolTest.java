@@ -8,6 +8,7 @@ import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Environment;
 import dev.gangway.simulatedruntime.Simulator;
+import dev.gangway.testsupport.KnownIssue;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -530,6 +532,18 @@ class WireProtocolTest {
                 .containsExactly("1@log", "0@log");
     }
 
+    /** ClickHouse's Kafka engine replaces both the name and the version of librdkafka. */
+    @Test
+    void librdkafkaWithTheNameOfItsApplicationIsRedirected() throws Exception {
+        RawClient client = connectThroughFailure("ClickHouse", "v25.8.1.1-lts");
+        List<String> endpoints = produceForEndpoints(client);
+
+        KnownIssue.expectFailure(
+                "G70",
+                "redirect of broker 1",
+                () -> assertThat(endpoints).as("redirect of broker 1").contains("1@log"));
+    }
+
     @Test
     void produceResponseWaitsForTheRedirectOfAFailoverInProgress() {
         cluster.addNode("other", new Address("other", 9092), clientEnvironment.loop());
@@ -846,6 +860,24 @@ class WireProtocolTest {
         assertThat(sendAndReceive(connectClient(), heartbeat, 2, HeartbeatResponseData.class)
                         .errorCode())
                 .isEqualTo(expectedError.code());
+    }
+
+    @Test
+    void describedMemberHasTheHostOfItsClient() throws Exception {
+        RawClient client = connectClient();
+        syncAssignment(client, sendAndReceive(client, createJoin(), 3, JoinGroupResponseData.class), (byte) 1);
+
+        var request = new DescribeGroupsRequestData().setGroups(List.of("group"));
+        var members = sendAndReceive(client, request, 5, DescribeGroupsResponseData.class)
+                .groups()
+                .get(0)
+                .members();
+        assertThat(members).hasSize(1);
+
+        KnownIssue.expectFailure(
+                "G86",
+                "clientHost",
+                () -> assertThat(members.get(0).clientHost()).as("clientHost").isNotEmpty());
     }
 
     @Test

@@ -12,6 +12,8 @@ import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.protocol.log.ProducerIntervals;
 import dev.gangway.protocol.log.WatermarkHold;
 import dev.gangway.testsupport.KnownIssue;
+import java.util.Arrays;
+import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,6 +96,30 @@ class SteadyProducerTest extends PartitionDriver {
         appendEvents(nowMs - delayMs);
         advanceTime(1000);
         assertHeldByProducer();
+    }
+
+    /** Beside a prompt producer, another one sends two events every 10 ms, which are 0 to 20 s old. */
+    @Test
+    void producerWhoseRecordsAreMostlyLateDoesNotDelayAPromptOne() throws Exception {
+        Random random = new Random(1);
+        long[] lagsMs = new long[4_500];
+        for (int index = 0; index < lagsMs.length; index++) {
+            advanceTime(10);
+            baseSequence = 2 * index;
+            producerId = 7;
+            appendEvents(nowMs, nowMs);
+            producerId = 8;
+            appendEvents(random.longs(2, nowMs - 20_000, nowMs).toArray());
+            lagsMs[index] = nowMs - watermark.getWatermark();
+        }
+        assertThat(lateCount).isGreaterThan(lagsMs.length);
+        Arrays.sort(lagsMs);
+        long medianLagMs = lagsMs[lagsMs.length / 2];
+
+        KnownIssue.expectFailure(
+                "G71",
+                "medianLagMs",
+                () -> assertThat(medianLagMs).as("medianLagMs").isLessThan(250));
     }
 
     @Test

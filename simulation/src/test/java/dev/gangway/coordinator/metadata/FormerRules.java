@@ -75,6 +75,20 @@ public final class FormerRules {
         });
     }
 
+    /** Commits the job as release 0.5.0 stored it: without corrections and their topic. */
+    public static void removeCorrections(ConsensusGroup consensus, String jobName) {
+        consensus.injectCommand(commands -> {
+            Metadata metadata = replayCommands(commands);
+            Job job = Objects.requireNonNull(metadata.findJob(jobName));
+            Topic topic = Objects.requireNonNull(metadata.findCorrectionsTopic(job.id()));
+            JobDefinition definition = job.definition().replaceSpec(job.spec().replaceCorrections(null));
+            List<Change> changes = List.of(
+                    new Change.DefineJob(job.id(), definition, 0),
+                    new Change.DeleteTopic(topic.info().id()));
+            return MetadataCodec.encodeValue(new Command(1, metadata.getLastCommandId(), changes));
+        });
+    }
+
     /** Makes a cluster that has not started yet one of version 7, as it is during an upgrade from release 0.6.0. */
     public static void beginAtFirstVersion(ConsensusGroup consensus) {
         consensus.injectCommand(commands -> MetadataCodec.encodeValue(
