@@ -76,13 +76,13 @@ An upgraded job keeps the rules of 0.6.0 for that input, and has no reset point 
 nothing is deleted, and has a `Coverage` line otherwise. That needs no new format, and acts as soon as a worker of this release reads a partition. A job that is submitted afterwards has reset points in all input.
 
 A job that 0.6.0 started with `start_from` may itself differ from a reader of all input. So it gets the line too, once a stage or a rebuild has read all input (`InputRange.hasUncheckedStart`).
-The metadata does not show the same of a job whose state 0.6.0 has rebuilt, after it has been rebuilt again.
+The metadata does not show the same of a job whose state 0.6.0 has rebuilt, after it has been rebuilt again ([second-rebuild](../bugs/job-updates/bug-second-rebuild.md)).
 
 ## Deleted input
 
 The check counts from the first retained record. If that is too late for a second read, a failure gives the job a `Coverage` line, and no commit passes it before. Retention deletes fault reports with
 their segments, so the check also lets the longest hold of an unread report pass. It cannot see a report that was deleted although it follows the read-back's beginning, which needs a shard without a record
-from there to the end of the retention, nor a lack of space or a bridge's silence that has lasted longer than the retention.
+from there to the end of the retention, nor a lack of space or a bridge's silence that has lasted longer than the retention ([deleted-fault-report](../bugs/job-updates/bug-deleted-fault-report.md)).
 
 ## `latest`
 

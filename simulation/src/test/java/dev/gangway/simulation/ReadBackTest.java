@@ -9,6 +9,7 @@ import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.simulation.CountingFixture.Event;
+import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -248,5 +249,32 @@ class ReadBackTest {
         fixture.base.runForSeconds(15);
 
         assertThat(saysThatRowsMayDiffer("job")).isTrue();
+    }
+
+    /** The first rebuild begins at offset 0, where no reader checks its watermark. So it stores what one by release 0.6.0 does. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readerOfAllInputSaysThatItMayDifferFromAnUncheckedRebuild(boolean losesState) throws Exception {
+        fixture = new CountingFixture(RecoveryFixture.createBeforeFinalization(1, 1));
+        fixture.submitJob(createJob("job", EARLIEST, CARDS));
+        fixture.startTraffic();
+        fixture.base.runForSeconds(5);
+        fixture.loseChangelogs("cards");
+        fixture.base.runForSeconds(100);
+        assertThat(saysThatRowsMayDiffer("job")).isFalse();
+        if (losesState) {
+            fixture.loseChangelogs("cards");
+        } else {
+            fixture.updateJob(createJob("job", EARLIEST, CARDS, ADDED));
+        }
+        fixture.base.runForSeconds(15);
+
+        KnownIssue.Check check = () ->
+                assertThat(saysThatRowsMayDiffer("job")).as("rows may differ").isTrue();
+        if (losesState) {
+            KnownIssue.expectFailure("second-rebuild", "rows may differ", check);
+        } else {
+            check.assertPromise();
+        }
     }
 }

@@ -15,8 +15,14 @@ import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.protocol.job.UpdateHistory;
 import dev.gangway.protocol.job.UpdatedDuration.FormerValue;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.log.Fault;
+import dev.gangway.protocol.log.FaultReport;
+import dev.gangway.protocol.log.LogEvent;
+import dev.gangway.protocol.log.RecordBatches;
+import dev.gangway.testsupport.KnownIssue;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,6 +94,50 @@ class ReadBackPropertyTest {
             count += countLateRecords(entries, new Reader(source));
         }
         assertThat(count).isLessThan(formerCount);
+    }
+
+    /** The log reports only the time of the last deleted record, which on an idle shard is long before the deleted report. */
+    @Test
+    void readerThatLacksADeletedFaultReportHasItsHoldOrFailsItsCheck() throws Exception {
+        long reportMs = START_MS + 600_000;
+        FaultReport report = new FaultReport(Set.of(), Set.of(Fault.RECONNECT), true, 0, 0);
+        LogEvent event = new LogEvent(LogEvent.Kind.FAULTS, reportMs, reportMs - 1, report.encodeReport());
+        assertKnownDifference(
+                createSource(Watermarks.MIN).buildSource(),
+                List.of(createBatch(START_MS, START_MS), new Entry(reportMs, 0, 0, 0, 0, new long[0], event)),
+                createBatch(reportMs + 5_000, reportMs));
+    }
+
+    @Test
+    void readerThatLacksABridgesDeletedProgressHasItsWatermarkOrFailsItsCheck() throws Exception {
+        JobSpec.Source source =
+                createSource(Watermarks.MIN).setMode(JobSpec.Mode.BRIDGED).buildSource();
+        assertKnownDifference(
+                source, List.of(createBatch(START_MS, START_MS)), createBatch(START_MS + 600_000, START_MS - 5_000));
+    }
+
+    private static Entry createBatch(long appendTimeMs, long eventTimeMs) {
+        return new Entry(
+                appendTimeMs, appendTimeMs, 7, 0, RecordBatches.FAULT_REPORTS_FLAG, new long[] {eventTimeMs}, null);
+    }
+
+    /** The first of {@code deletedEntries} is their only batch. */
+    private static void assertKnownDifference(JobSpec.Source source, List<Entry> deletedEntries, Entry batch)
+            throws Exception {
+        Reader reference = new Reader(source);
+        deletedEntries.forEach(reference::readEntry);
+        long expectedMs = Math.max(batch.eventTimesMs()[0], reference.readEntry(batch));
+        Reader reader = new Reader(source);
+        reader.watermark.beginCheck(deletedEntries.get(0).timeMs() + 1);
+        long effectiveTimeMs = Math.max(batch.eventTimesMs()[0], reader.readEntry(batch));
+        boolean isChecked = reader.watermark.getUncheckedFromMs() == Long.MAX_VALUE;
+
+        KnownIssue.expectFailure(
+                "deleted-fault-report",
+                "differs after the check",
+                () -> assertThat(isChecked && effectiveTimeMs != expectedMs)
+                        .as("differs after the check: effectiveTimeMs=%d expectedMs=%d", effectiveTimeMs, expectedMs)
+                        .isFalse());
     }
 
     private static long countLateRecords(List<Entry> entries, Reader reader) {
