@@ -155,6 +155,7 @@ The [manual](../README.md) describes the present.
 
 - [audit](measurements/audit.md): Code audit.
 - [baseline](measurements/baseline.md): The baseline.
+- [cost-of-0.7.0-fixes](measurements/cost-of-0.7.0-fixes.md): The main job before and after the fixes of wrong answers and of the log's memory.
 - [damage-check](measurements/damage-check.md): An independent check of damage, loss and upgrades.
 - [design-review-0.4.0](measurements/design-review-0.4.0.md): Design review and manual after release 0.3.0.
 - [feature-check](measurements/feature-check.md): Updates, bridges and the registry in the simulation.

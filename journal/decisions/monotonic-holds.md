@@ -47,6 +47,9 @@ A closed client is unseen until it reconnects, and librdkafka doubles its backof
 | end the hold after 75 s of closes | rejected: every producer that is refused afterwards would be late, however short its wait |
 | **limit the age to 75 s** | chosen. Results then trail by 77.5 s for as long as the node stays at its limit, and never stop |
 
+The period first lasted 1.5 s plus twice its length, on the assumption that a backoff doubles. A model tester measured gaps of 0.3, 1.1, 4.7 and 8.7 s, and about 300 late records of 985 after 16 s at the limit.
+It now lasts 11.5 s after each close. So one close at a limit delays results by 14 s instead of 4.
+
 A certificate that may write no topic holds nothing. A malformed request holds only the topics that its connection has written, so a port scan holds nothing.
 The close of such a certificate after a pause of the node counted as a timeout, which inherits earlier holds; it no longer does.
 Closes for isolation do not mark producers as irregular: that would turn the short hold of steady producers after a partition into 12 s.

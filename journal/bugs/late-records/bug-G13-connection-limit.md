@@ -7,6 +7,8 @@ the retriable errors of batch validation. And a report did not cross a broken li
 
 **Fix.** `KafkaConnection.abortConnection` takes a reason, and reports it. `ProduceHandler` reports every `RetriableException`. [The design](../../decisions/monotonic-holds.md#closed-connections). The reproduction exits with 0.
 
+The first fix assumed that reconnect backoffs double, and ended the hold too early for a real librdkafka client; `connectionLimitHoldsThroughAnyBackoff` shows that.
+
 **Tests.** `RefusalHoldsTest`, `WireProtocolTest.reportsTheCloseOfAStalledConsumerOnlyIfItHasProduced`, and `NettyRuntimeTest` for incomplete frames.
 
 **Not reported:** a frame above 16 MiB, which no retry delivers; and the closes of a node without a topology, which knows no topic. The `reconnect` or `leader_change` hold of its restart covers its producers.

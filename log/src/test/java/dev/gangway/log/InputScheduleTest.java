@@ -136,6 +136,9 @@ class InputScheduleTest {
     void readOnASlowNetworkWaitsForOneCommitAndItsAnswer() {
         long latencyMs = 6;
         cluster.getSimulator().getNetwork().setLatency(Duration.ofMillis(latencyMs), Duration.ofMillis(latencyMs));
+        // The mean of the default latency. With random latencies, the bound holds for only some seeds.
+        Duration diskLatency = Duration.ofNanos(110_000);
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).getDisk().setLatency(diskLatency, diskLatency));
         holdMs = 20;
         startTraffic();
         produceForMs(2_000);

@@ -10,6 +10,7 @@ import dev.gangway.protocol.log.Fault;
 import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.runtime.Connection;
+import dev.gangway.testsupport.KnownIssue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
@@ -19,6 +20,7 @@ import java.util.Random;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
@@ -232,6 +234,21 @@ class RefusalHoldsTest {
                 .allMatch(Hold::isIrregular);
     }
 
+    /** A real client's attempts were about four times further apart each, so any gap up to its largest backoff may follow. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void connectionLimitHoldsThroughAnyBackoff(long seed) {
+        Random random = new Random(seed);
+        fillConnections();
+        long waitStartMs = getTimeMs();
+        for (int count = 0; count < 4; count++) {
+            assertThat(isRefused()).isTrue();
+            assertHeldAt(waitStartMs, random.nextLong(100, 10_000));
+        }
+
+        assertReleasedAfter(14_500);
+    }
+
     @Test
     void clientThatKeepsReconnectingDelaysTheWatermarkWithoutStoppingIt() {
         fillConnections();
@@ -241,6 +258,23 @@ class RefusalHoldsTest {
         }
 
         assertThat(getTimeMs() - findHeldClockMs()).isBetween(70_000L, 75_000 + RETRY_TIMEOUT_MS + 100);
+    }
+
+    /** The node closes the connection before it has read a request, and so takes the client for a producer. */
+    @Test
+    void consumerAtTheConnectionLimitHoldsNothing() throws Exception {
+        fillConnections();
+        short version = 11;
+        RequestHeader header = new RequestHeader(ApiKeys.FETCH, version, "consumer", 1);
+        cluster.connectKafkaClient("log1", new Client())
+                .sendFrame(Unpooled.wrappedBuffer(RequestUtils.serialize(
+                        header.data(), header.headerVersion(), new FetchRequestData(), version)));
+        collectHolds(500);
+
+        KnownIssue.expectFailure(
+                "refused-consumer-stall",
+                "Expecting empty",
+                () -> assertThat(holds).isEmpty());
     }
 
     @Test

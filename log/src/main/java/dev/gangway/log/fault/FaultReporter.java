@@ -53,7 +53,7 @@ public final class FaultReporter {
         if (clockAgeMs >= 0) {
             reportedTimesMs.values().removeIf(timeMs -> timeMs >= lastEntryMs);
             pendingFaults.add(Fault.LEADER_CHANGE);
-            boolean restarted = detector.getStartTimeMs() > lastEntryMs;
+            boolean restarted = detector.getStartTimeMs() >= lastEntryMs;
             addIf(pendingFaults, Fault.RECONNECT, restarted);
             detector.checkForReboot(topic, clockAgeMs);
             if (restarted) {

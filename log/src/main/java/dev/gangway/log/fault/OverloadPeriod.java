@@ -8,7 +8,7 @@ final class OverloadPeriod {
     /** Below any useful {@code retry_timeout}. */
     private static final long REPORT_INTERVAL_MS = 250;
 
-    /** librdkafka's {@code reconnect.backoff.max.ms}. Below it, a backoff is at most twice the sum of the earlier ones. */
+    /** librdkafka's {@code reconnect.backoff.max.ms}. Its earlier attempts do not bound the next gap. */
     private static final long MAX_BACKOFF_MS = 10_000;
 
     private long startMs;
@@ -20,7 +20,7 @@ final class OverloadPeriod {
             startMs = nowMs;
             reportMs = nowMs;
         }
-        endMs = nowMs + RefusalAges.RETRY_INTERVAL_MS + Math.min(2 * (nowMs - startMs), MAX_BACKOFF_MS);
+        endMs = nowMs + RefusalAges.RETRY_INTERVAL_MS + MAX_BACKOFF_MS;
     }
 
     /** The age to report now, or -1. Its limit bounds the delay of results while the period continues. */
