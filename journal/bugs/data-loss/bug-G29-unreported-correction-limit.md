@@ -3,4 +3,4 @@
 - **Found by** a model tester. 402 rows stayed wrong.
 - **Cause:** the line was only for rebuilt jobs, and vanished after `max_lateness`.
 - **Fix:** `MissingInput` derives it from the range, for every definition, and it stays. The corrections are still withheld: without the watermark's history, a held backlog would count as expired, and they could lower right rows. See [read-ranges](../../decisions/read-ranges.md).
-- **Test:** `ReadRangeTest.successorNamesTheRowsThatItCannotCorrect`, `RandomRangesTest`.
+- **Test:** `ReadRangeTest.successorNamesTheRowsThatItCannotCorrect`, `RandomRangesTest`. `ReadRangeTest.successorCorrectsARowBeforeItsStart` is the expected failure for the withheld corrections.

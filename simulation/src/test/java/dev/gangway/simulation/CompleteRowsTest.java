@@ -261,12 +261,13 @@ class CompleteRowsTest {
         assertThat(status.coverage())
                 .singleElement()
                 .satisfies(limit -> assertThat(limit.detail()).contains("may be incomplete"));
-        base.simulator.runFor(
-                Duration.ofMillis(10_000 + createLiveJob(CARDS).source().computeWatermarkHistoryMs()));
+        long historyMs = createLiveJob(CARDS).source().computeWatermarkHistoryMs();
+        base.simulator.runFor(Duration.ofMillis(10_000 + historyMs));
         fixture.stopSending("job");
+        // This input has no hold, so the rows that lack only the watermark's history are exact too.
         assertThat(fixture.readRows("cards"))
                 .containsAll(
-                        fixture.recountRows("card", status.coverage().get(0).untilMs() + 1));
+                        fixture.recountRows("card", status.coverage().get(0).untilMs() - historyMs + 1));
         assertThat(status.coverage().get(0).untilMs()).isLessThan(fixture.getTimeMs() - 1_000);
     }
 
@@ -367,6 +368,35 @@ class CompleteRowsTest {
         IntStream.range(1, timesMs.size())
                 .forEach(index ->
                         assertThat(timesMs.get(index) - timesMs.get(index - 1)).isBetween(3_001L, 3_460L));
+    }
+
+    /** The rebuild's own read-back is retained and unambiguous. */
+    @Test
+    void rebuildAndUpdateKeepTheLineThatRowsMayDiffer() {
+        fixture.startSending(() -> fixture.sendCopy(new CountingFixture.Event(-1, 1, 1, fixture.getTimeMs())));
+        deleteOldInput();
+        fixture.submitJob(createJob("job", null, Mode.LIVE, JobSpec.Source.LATEST, CARDS));
+        base.runForSeconds(5);
+        fixture.stopSending("job");
+        base.callAdmin((service, requestId) -> service.alterTopic(
+                new AdminRequest.AlterTopic(requestId, RecoveryFixture.TOPIC, 86_400_000L, null, null)));
+        for (int eventCount = 0; eventCount < 120; eventCount++) {
+            fixture.sendEventToAllPartitions(fixture.getTimeMs());
+            base.runForSeconds(1);
+        }
+        assertThat(base.getJob("job").coverage())
+                .anyMatch(limit -> limit.detail().contains("may differ"));
+
+        for (int rebuildCount = 0; rebuildCount < 2; rebuildCount++) {
+            fixture.loseChangelogs("cards");
+            fixture.stopSending("job");
+            assertThat(base.getJob("job").coverage())
+                    .anyMatch(limit -> limit.detail().contains("may differ"));
+        }
+        fixture.updateJob(createJob("job", null, Mode.LIVE, JobSpec.Source.LATEST, CARDS, MERCHANTS));
+        fixture.stopSending("job");
+        assertThat(base.getJob("job").coverage())
+                .anyMatch(limit -> limit.detail().contains("may differ"));
     }
 
     /** The copy makes the job read its input again, of which the topic retains less than one window. */

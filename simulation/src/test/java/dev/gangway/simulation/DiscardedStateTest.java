@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.AdminService;
+import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -124,6 +126,62 @@ class DiscardedStateTest {
                 .singleElement()
                 .asString()
                 .contains("emits only the windows that end after");
+    }
+
+    /** Retention deletes a part of the stage's read-back during the suspension. The job then catches up at once. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void undoInASuspendedJobSkipsOnlyTheRowsThatThePlanAndTheStatusName(long seed) {
+        random.setSeed(seed * 7_919);
+        long sizeSeconds = 10L + random.nextInt(20);
+        startJob(sizeSeconds, READ_BACK_SECONDS + sizeSeconds + 10);
+        base.callAdmin((service, id) -> service.suspendJob(new AdminRequest.ChangeJob(id, "job")));
+        long suspensionMs = fixture.getTimeMs();
+        fixture.updateJob(createJob(0));
+        sendEvents(20 + seed % 8 * 15);
+
+        String plan = fixture.planUpdate(createJob(sizeSeconds)).get(0);
+        fixture.updateJob(createJob(sizeSeconds));
+        sendEvents(2);
+        List<JobStatus.Coverage> coverage = base.getJob("job").coverage();
+        base.callAdmin((service, id) -> service.resumeJob(new AdminRequest.ChangeJob(id, "job")));
+        sendEvents(sizeSeconds + 5);
+        fixture.stopSending("job");
+
+        List<String> rows = fixture.readRows("cards");
+        if (!plan.contains("end after about ")) {
+            assertThat(rows).isEqualTo(fixture.recountRows("card", sizeSeconds, EARLIEST));
+            return;
+        }
+        long plannedMs =
+                Instant.parse(plan.substring(plan.lastIndexOf(' ') + 1)).toEpochMilli();
+        // The plan allows 5 s for further deletions.
+        assertThat(plannedMs).isLessThanOrEqualTo(suspensionMs + sizeSeconds * 1_000 + 5_000);
+        assertThat(rows)
+                .containsAll(fixture.recountRows("card", sizeSeconds, plannedMs))
+                .isSubsetOf(fixture.recountRows("card", sizeSeconds, EARLIEST));
+        assertThat(coverage).singleElement().satisfies(limit -> {
+            assertThat(limit.detail()).contains("cards gets its first row");
+            assertThat(limit.untilMs())
+                    .isBetween(plannedMs - 5_001, plannedMs + 1)
+                    .isLessThanOrEqualTo(suspensionMs + sizeSeconds * 1_000);
+            assertThat(rows).containsAll(fixture.recountRows("card", sizeSeconds, limit.untilMs()));
+        });
+    }
+
+    /** The first window of the added stage ends 600 s ahead, but the input of its replacement is retained. */
+    @Test
+    void replacementDoesNotInheritTheGapOfALongerWindow() {
+        startJob(0, READ_BACK_SECONDS + 20);
+        fixture.updateJob(createJob(600));
+        sendEvents(3);
+
+        long updateMs = fixture.getTimeMs();
+        fixture.updateJobDiscardingState(createJob(4));
+        sendEvents(5);
+        fixture.stopSending("job");
+
+        assertThat(fixture.readRows("cards")).containsAll(fixture.recountRows("card", 4, updateMs));
     }
 
     /** The outputs of the writer share their shards. */

@@ -21,6 +21,7 @@ import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.job.WindowRules;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulation.scenario.Experiments;
+import dev.gangway.testsupport.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -241,6 +242,64 @@ class ReadRangeTest {
                 .hasSize(fixture.getLastEvent().id() + 1)
                 .doesNotHaveDuplicates();
         assertThat(listSplicedRows("job-unique")).isEqualTo(listSplicedRows("reader-unique"));
+    }
+
+    /** The writer's old topic has every row of the reader's windows, whatever the writer's own input retains. */
+    @ParameterizedTest(name = "isInputDeleted={0}")
+    @ValueSource(booleans = {false, true})
+    void successorOfAReaderCountsTheRowsOfItsOldInputTopic(boolean isInputDeleted) throws Exception {
+        setInputRetention(isInputDeleted ? 45_000 : 86_400_000);
+        fixture.submitJob(createJob(Mode.LIVE));
+        fixture.submitJob(createReader(Mode.LIVE, CARDS));
+        fixture.startTraffic();
+        base.runForSeconds(50);
+        suspendJob("reader");
+        base.runForSeconds(10);
+        fixture.stopSending("job");
+
+        loseShardEnds(TopicKind.INPUT, () -> fixture.appendValue(0, "lost".getBytes(UTF_8)));
+        resumeJob("reader.successor-1");
+        fixture.stopSending("reader");
+
+        List<String> rows = listSplicedRows("cards");
+        List<String> expected = fixture.recountRows("card", EARLIEST);
+        assertThat(rows).hasSameSizeAs(expected);
+        KnownIssue.Check check =
+                () -> assertThat(rows).as("counts of the reader").isEqualTo(expected);
+        if (isInputDeleted) {
+            KnownIssue.expectFailure("G26", "counts of the reader", check);
+        } else {
+            check.assertPromise();
+        }
+    }
+
+    /** Retention deletes the beginning of the correction's read-back, and none of its window. */
+    @ParameterizedTest(name = "isInputDeleted={0}")
+    @ValueSource(booleans = {false, true})
+    void successorCorrectsARowBeforeItsStart(boolean isInputDeleted) throws Exception {
+        setInputRetention(isInputDeleted ? 60_000 : 86_400_000);
+        fixture.submitJob(replaceRetention(createJob(Mode.LIVE, CARDS), 60_000));
+        fixture.startTraffic();
+        base.runForSeconds(70);
+        fixture.stopSending("job");
+        long eventTimeMs = fixture.getTimeMs() - 10_000;
+
+        loseShardEnds(TopicKind.INPUT, () -> fixture.appendValue(0, "lost".getBytes(UTF_8)));
+        base.awaitReplication();
+        fixture.sendEvent(77, eventTimeMs);
+        base.runForSeconds(2);
+        fixture.stopSending("job");
+
+        assertThat(base.getJob("job").successor().overlapFromMs()).isGreaterThan(eventTimeMs + 1);
+        List<String> corrections = fixture.readRows("job-corrections.successor-1");
+        KnownIssue.Check check = () -> assertThat(corrections)
+                .as("correction of the late event")
+                .anyMatch(row -> row.endsWith("\"card\":77,\"window_end\":" + (eventTimeMs + 1) + ",\"count_4s\":1}"));
+        if (isInputDeleted) {
+            KnownIssue.expectFailure("G29", "correction of the late event", check);
+        } else {
+            check.assertPromise();
+        }
     }
 
     private List<String> listSplicedRows(String topic) {

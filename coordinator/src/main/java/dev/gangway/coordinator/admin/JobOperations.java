@@ -245,6 +245,7 @@ final class JobOperations {
         if (update.equals(job.spec())) {
             return;
         }
+        DiscardedState discardedState = new DiscardedState(metadata, new ShardHealth(membership), job);
         JobSpec spec = SchemaDelays.delayNewSchema(metadata, job, update, membership.estimateLogTimeOrWallClockMs());
         boolean schemaChanged =
                 !Objects.equals(spec.source().schema(), job.spec().source().schema());
@@ -278,7 +279,8 @@ final class JobOperations {
                 JobSwitches.beginSwitch(transaction, job, null, "updating", clock.getWallClockMs());
             }
         }
-        JobDefinition definition = JobDefinitions.redefineJob(transaction, metadata.getJob(job.id()), spec);
+        JobDefinition definition =
+                discardedState.limitStarts(JobDefinitions.redefineJob(transaction, metadata.getJob(job.id()), spec));
         if (job.needsSlots()) {
             requireCompleteMembership();
             requireSlotsForUpdate(metadata, job, spec);

@@ -54,13 +54,8 @@ public final class MissingInput {
 
     /** Whether the job or its writer has found its read-back ambiguous, and lacks the earlier input or cannot repeat its first reading. */
     private static boolean mayDiffer(Metadata metadata, InputRange range) {
-        JobDefinition definition = range.job().definition();
-        Job writer = metadata.findWriter(definition.inputTopicId());
-        boolean continuesUncheckedRows = definition.startMs() > InputRange.findRequestedStartMs(metadata, range.job())
-                && InputRange.hasUncheckedStart(metadata, range.job());
-        return definition.readBack() == JobDefinition.ReadBack.INCOMPLETE
-                || (definition.readBack() == JobDefinition.ReadBack.ALL
-                        && (range.missingThroughMs() != Watermarks.MIN || continuesUncheckedRows))
+        Job writer = metadata.findWriter(range.job().definition().inputTopicId());
+        return range.mayDiffer(metadata)
                 || (writer != null && mayDiffer(metadata, InputRange.findRange(metadata, writer)));
     }
 

@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * writes the added stages' changelogs and rows until it has caught up, and the parent continues them after a switch.
  */
 public final class StageBootstraps {
+    /** Retention continues until the log has the update's pin. */
+    public static final long DELETION_MARGIN_MS = 5_000;
+
     private StageBootstraps() {}
 
     /**
@@ -96,7 +99,8 @@ public final class StageBootstraps {
                 parent.firstCopyId(),
                 List.of(),
                 false,
-                readBack);
+                readBack,
+                false);
         transaction.addChange(new Change.DefineJob(bootstrapId, bootstrap, timeMs));
         transaction.addChange(new Change.InheritCheckpoints(bootstrapId, parent.id()));
 
@@ -207,7 +211,7 @@ public final class StageBootstraps {
                 .replaceReplicas(1);
     }
 
-    /** Starts the stages with the first windows that the retained input covers completely. */
+    /** Starts the stages with the first windows that the retained input covers completely. {@code timeMs} is of the log's clock. */
     public static void startStages(Transaction transaction, Job parent, Job bootstrap, long timeMs) {
         long missingThroughMs =
                 InputRange.findRange(transaction.getMetadata(), bootstrap).missingThroughMs();
@@ -215,8 +219,10 @@ public final class StageBootstraps {
                 bootstrap.definition().findCompleteFromMs(stage, missingThroughMs),
                 findAbsentFieldsEndMs(bootstrap.definition()));
         long watermark = parent.findCommittedEpoch().watermark();
+        // A parent that lags advances towards timeMs until a switch stops it, so a short delay costs fewer rows.
+        long maxSwitchMs = Math.max(watermark, Math.min(timeMs, watermark + DELETION_MARGIN_MS));
         if (bootstrap.definition().listBootstrappingStages().stream()
-                        .anyMatch(stage -> historyStarts.applyAsLong(stage) > watermark)
+                        .anyMatch(stage -> historyStarts.applyAsLong(stage) > maxSwitchMs)
                 && watermark >= parent.definition().startMs()
                 && !hasFormerStage(parent, bootstrap)) {
             abandonBootstrap(transaction, parent, timeMs);

@@ -136,6 +136,23 @@ public record InputRange(Job job, long missingThroughMs, Cause cause) {
                 stage.formerRows() == null ? Watermarks.MIN : stage.formerRows().incompleteUntilMs());
     }
 
+    /** Whether the job has ever found its read-back ambiguous, and has lacked the earlier input or could not repeat its first reading. */
+    public boolean mayDiffer(JobView metadata) {
+        JobDefinition definition = job.definition();
+        boolean continuesUncheckedRows =
+                definition.startMs() > findRequestedStartMs(metadata, job) && hasUncheckedStart(metadata, job);
+        return definition.formerRowsMayDiffer()
+                || definition.readBack() == JobDefinition.ReadBack.INCOMPLETE
+                || (definition.readBack() == JobDefinition.ReadBack.ALL
+                        && (missingThroughMs != Watermarks.MIN || continuesUncheckedRows));
+    }
+
+    /** {@link JobDefinition#formerRowsMayDiffer} for a new start of {@code job}. */
+    public static boolean findFormerRowsMayDiffer(Metadata metadata, Job job) {
+        return metadata.getClusterVersion() >= VersionRange.VERSION_8
+                && findRange(metadata, job).mayDiffer(metadata);
+    }
+
     /** Whether the job has started again, and lacks input that its corrections would need. It has written none since. */
     public boolean lacksCorrectionInput() {
         JobDefinition definition = job.definition();
@@ -150,8 +167,9 @@ public record InputRange(Job job, long missingThroughMs, Cause cause) {
             return definition;
         }
         InputRange range = findRange(metadata, job.replaceDefinition(definition));
-        return definition.replaceStages(
-                stage -> stage.bootstrapping() || stage.historyStart() == JobDefinition.Stage.NEXT_SWITCH
+        return definition
+                .replaceFormerRowsMayDiffer(findFormerRowsMayDiffer(metadata, job))
+                .replaceStages(stage -> stage.bootstrapping() || stage.historyStart() == JobDefinition.Stage.NEXT_SWITCH
                         ? stage
                         : stage.replaceFormerRows(new JobDefinition.FormerRows(
                                 definition.findRowsStartMs(stage), range.findIncompleteUntilMs(stage))));

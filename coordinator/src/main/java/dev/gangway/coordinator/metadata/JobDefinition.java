@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param parentId the job whose added stages this one bootstraps, or 0
  * @param removedStages whose output topics an update may continue
  * @param rebuilt whether the job has lost its state, and has started again at {@code startMs}
+ * @param formerRowsMayDiffer whether {@link InputRange#mayDiffer} was true before the job started again
  */
 public record JobDefinition(
         JobSpec spec,
@@ -39,7 +40,8 @@ public record JobDefinition(
         long parentId,
         List<RemovedStage> removedStages,
         boolean rebuilt,
-        ReadBack readBack) {
+        ReadBack readBack,
+        @Since(VersionRange.VERSION_8) boolean formerRowsMayDiffer) {
 
     /** How much input before {@code startMs} the job reads. */
     public enum ReadBack {
@@ -344,7 +346,26 @@ public record JobDefinition(
                 parentId,
                 removedStages,
                 rebuilt,
-                newReadBack);
+                newReadBack,
+                formerRowsMayDiffer);
+    }
+
+    JobDefinition replaceFormerRowsMayDiffer(boolean newFormerRowsMayDiffer) {
+        return new JobDefinition(
+                spec,
+                inputTopicId,
+                inputPartitionCount,
+                exceptionsTopicId,
+                stages,
+                lastStageId,
+                outputShardIds,
+                changelogShardIds,
+                startMs,
+                parentId,
+                removedStages,
+                rebuilt,
+                readBack,
+                newFormerRowsMayDiffer);
     }
 
     public JobDefinition replaceSpec(JobSpec newSpec) {
@@ -374,23 +395,26 @@ public record JobDefinition(
                 parentId,
                 newRemovedStages,
                 rebuilt,
-                readBack);
+                readBack,
+                formerRowsMayDiffer);
     }
 
     /** The stages of a successor, without their topics. It writes the rows from {@code timeMs} on, and corrects the earlier ones too. */
     public JobDefinition continueInSuccessor(long timeMs) {
-        return restartAt(timeMs, mapChangelogIds()).replaceStages(stage -> {
-            JobSpec.Window window = findWindow(stage);
-            long historyStart = window == null ? Watermarks.MIN : window.findWindowStart(timeMs);
-            return new Stage(
-                            stage.stageId(),
-                            Deployment.NO_TOPIC,
-                            Deployment.NO_TOPIC,
-                            historyStart,
-                            stage.historyMs(),
-                            false)
-                    .replaceCorrectionsStart(stage.correctionsStart());
-        });
+        return restartAt(timeMs, mapChangelogIds())
+                .replaceFormerRowsMayDiffer(false)
+                .replaceStages(stage -> {
+                    JobSpec.Window window = findWindow(stage);
+                    long historyStart = window == null ? Watermarks.MIN : window.findWindowStart(timeMs);
+                    return new Stage(
+                                    stage.stageId(),
+                                    Deployment.NO_TOPIC,
+                                    Deployment.NO_TOPIC,
+                                    historyStart,
+                                    stage.historyMs(),
+                                    false)
+                            .replaceCorrectionsStart(stage.correctionsStart());
+                });
     }
 
     /**
@@ -426,6 +450,7 @@ public record JobDefinition(
                 parentId,
                 removedStages,
                 true,
-                ReadBack.CHECKED);
+                ReadBack.CHECKED,
+                formerRowsMayDiffer);
     }
 }

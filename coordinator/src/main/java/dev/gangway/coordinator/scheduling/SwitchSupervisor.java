@@ -351,7 +351,7 @@ public final class SwitchSupervisor {
             return null;
         } else if (!StageBootstraps.hasStarted(bootstrap)
                 && bootstrap.findCommittedEpoch().epoch() > 0) {
-            return transaction -> StageBootstraps.startStages(transaction, job, bootstrap, nowMs);
+            return transaction -> StageBootstraps.startStages(transaction, job, bootstrap, estimateLogTimeMs());
         } else if (StageBootstraps.hasStarted(bootstrap)
                 && BootstrapProgress.findEndWatermark(bootstrap) != Watermarks.MAX
                 && bootstrap.findRowWatermark() >= BootstrapProgress.findEndWatermark(bootstrap)) {

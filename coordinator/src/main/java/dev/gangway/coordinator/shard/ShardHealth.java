@@ -63,6 +63,16 @@ public final class ShardHealth {
                 .reduce(Watermarks.MIN, Math::max);
     }
 
+    /** A lower bound of {@link #estimateDeletedThroughMs}: the deletions in {@code topic} that its serving leaders have reported. */
+    public long findReportedDeletionMs(Metadata metadata, TopicInfo topic) {
+        return topic.shardIds().stream()
+                .flatMap(shardId -> Stream.ofNullable(metadata.findShard(shardId)))
+                .flatMap(shard -> Stream.ofNullable(findServingReport(shard)))
+                .filter(report -> report.deletedThroughMs() != 0)
+                .mapToLong(report -> readDeletedThroughMs(report, topic, Watermarks.MIN))
+                .reduce(Watermarks.MIN, Math::max);
+    }
+
     /** Before cluster version 8, the report of an output shard may be of another topic, and {@code maxDeletedMs} bounds it. */
     private static long readDeletedThroughMs(ShardReport report, TopicInfo topic, long maxDeletedMs) {
         Map<Integer, Long> timesMs = report.deletedThroughMsByTopicId();

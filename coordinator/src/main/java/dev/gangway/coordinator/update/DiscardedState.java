@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.update;
 
+import static dev.gangway.coordinator.lifecycle.StageBootstraps.DELETION_MARGIN_MS;
 import static java.util.Objects.requireNonNull;
 
 import dev.gangway.coordinator.lifecycle.JobSwitches;
@@ -21,11 +22,11 @@ import org.jspecify.annotations.Nullable;
  * skip no row, and the previous file undoes the update.
  */
 public final class DiscardedState {
-    /** Retention continues until the log has the update's pin. */
-    private static final long DELETION_MARGIN_MS = 5_000;
-
     private final Job job;
     private final long missingThroughMs;
+    /** Unlike {@code missingThroughMs}, a lower bound. */
+    private final long minMissingThroughMs;
+
     private final boolean isInputReported;
 
     /** {@code firstCopy} is the job before the update. */
@@ -33,9 +34,11 @@ public final class DiscardedState {
         job = metadata.findNewestCopy(firstCopy);
         TopicInfo input = metadata.getTopic(job.definition().inputTopicId()).info();
         long deletedThroughMs = health.estimateDeletedThroughMs(metadata, input);
+        long writerGapMs = InputRange.findWriterGapMs(metadata, input.id(), unused -> Watermarks.MIN);
+        minMissingThroughMs = Math.max(health.findReportedDeletionMs(metadata, input), writerGapMs);
         missingThroughMs = Math.max(
                 deletedThroughMs == Watermarks.MIN ? deletedThroughMs : deletedThroughMs + DELETION_MARGIN_MS,
-                InputRange.findWriterGapMs(metadata, input.id(), unused -> Watermarks.MIN));
+                writerGapMs);
         isInputReported = input.shardIds().stream()
                 .map(metadata::findShard)
                 .allMatch(shard -> shard != null && health.isServing(shard));
@@ -93,13 +96,43 @@ public final class DiscardedState {
                         + Instant.ofEpochMilli(missingThroughMs);
     }
 
+    /**
+     * Starts each stage that {@code update} adds with the first window that the deleted input allows. A stage starts empty at the
+     * switch if a bootstrap would start later. That cannot be left to the bootstrap: a job that lags has passed the switch by then.
+     */
+    public JobDefinition limitStarts(JobDefinition update) {
+        long watermark = job.findCommittedEpoch().watermark();
+        boolean canStartEmpty = JobSwitches.hasStarted(job) && watermark >= update.startMs();
+        return update.replaceStages(stage -> {
+            if (!stage.bootstrapping()
+                    || job.definition().findStage(stage.stageId()) != null
+                    || minMissingThroughMs == Watermarks.MIN
+                    || mayHavePendingRows(stage.outputTopicId())) {
+                return stage;
+            }
+            long completeFromMs = update.findCompleteFromMs(stage, minMissingThroughMs);
+            return canStartEmpty && completeFromMs > watermark
+                    ? stage.replaceHistory(JobDefinition.Stage.NEXT_SWITCH, false)
+                    : stage.limitStart(completeFromMs);
+        });
+    }
+
+    /** Whether a bootstrap may still write earlier rows of the topic. */
+    private boolean mayHavePendingRows(int outputTopicId) {
+        return job.listAllStages().stream()
+                .anyMatch(stage -> stage.bootstrapping() && stage.outputTopicId() == outputTopicId);
+    }
+
     /** About the first window end of the new {@code stage}, if missing input delays that. Otherwise null. */
     @Nullable
     Instant findDelayedStart(JobDefinition update, JobDefinition.Stage stage) {
         JobSpec.Window window = update.findWindow(stage.stageId());
+        if (stage.historyStart() == JobDefinition.Stage.NEXT_SWITCH) {
+            return isBackfill() ? null : Instant.ofEpochMilli(window.findRowTime(findSwitchMs()));
+        }
         long exactFromMs = update.findFirstExactRowMs(window, missingThroughMs);
         return stage.bootstrapping() && exactFromMs > window.findRowTime(stage.historyStart())
-                ? Instant.ofEpochMilli(Math.min(exactFromMs, window.findRowTime(findSwitchMs())))
+                ? Instant.ofEpochMilli(exactFromMs)
                 : null;
     }
 

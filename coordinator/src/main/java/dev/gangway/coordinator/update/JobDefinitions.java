@@ -89,7 +89,8 @@ public final class JobDefinitions {
                 0,
                 List.of(),
                 false,
-                JobDefinition.ReadBack.CHECKED);
+                JobDefinition.ReadBack.CHECKED,
+                false);
     }
 
     /** {@code spec} comes from {@link JobUpdates#mergeUpdate}. The output topic of a removed stage stays. */
@@ -136,7 +137,8 @@ public final class JobDefinitions {
                 0,
                 List.copyOf(removedStages),
                 old.rebuilt(),
-                old.readBack());
+                old.readBack(),
+                old.formerRowsMayDiffer());
     }
 
     /** A lower bound suffices: the positions of the partitions keep a later stage from repeating rows. */
@@ -146,7 +148,11 @@ public final class JobDefinitions {
         if (stage.historyStart() != JobDefinition.Stage.NEXT_SWITCH) {
             missingFrom = stage.bootstrapping() ? stage.historyStart() : Math.max(missingFrom, stage.historyStart());
         }
-        return new JobDefinition.RemovedStage(window, stage.outputTopicId(), missingFrom);
+        // A stage with a shorter window may have the input of the rows that this one has skipped.
+        long switchMs =
+                Math.max(job.findCommittedEpoch().watermark(), job.definition().startMs());
+        return new JobDefinition.RemovedStage(
+                window, stage.outputTopicId(), Math.min(missingFrom, window.findWindowStart(switchMs)));
     }
 
     /**

@@ -1,6 +1,7 @@
 package dev.gangway.coordinator.update;
 
 import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.InputRange;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Metadata;
@@ -108,7 +109,8 @@ public final class LiveContinuation {
                         0,
                         old.removedStages(),
                         true,
-                        JobDefinition.ReadBack.CHECKED),
+                        JobDefinition.ReadBack.CHECKED,
+                        InputRange.findFormerRowsMayDiffer(transaction.getMetadata(), job)),
                 timeMs));
         transaction.addChange(new Change.FenceJob(job.id(), null));
         TopicOperations.applyOutputRetentions(transaction, update);

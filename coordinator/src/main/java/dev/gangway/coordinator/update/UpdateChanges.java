@@ -166,11 +166,11 @@ public final class UpdateChanges {
                 old.listCurrentStages().stream().anyMatch(former -> former.outputTopicId() == stage.outputTopicId());
         String topic =
                 replaces ? "it keeps its topic" : continues ? "it continues in its old topic" : "its topic is new";
-        if (stage.historyStart() == JobDefinition.Stage.NEXT_SWITCH) {
-            return topic + ", and it emits only the windows that start after the update";
-        } else if (delayedStart != null) {
+        if (delayedStart != null) {
             return topic + ", but input that it needs is deleted, so it emits only the windows that end after about "
                     + delayedStart;
+        } else if (stage.historyStart() == JobDefinition.Stage.NEXT_SWITCH) {
+            return topic + ", and it emits only the windows that start after the update";
         }
         return topic + (continues ? ", and the rows since its removal are" : ", and its windows are")
                 + " computed from retained input";

@@ -108,7 +108,8 @@ class MetadataStateMachineTest {
                 0,
                 List.of(),
                 false,
-                JobDefinition.ReadBack.CHECKED);
+                JobDefinition.ReadBack.CHECKED,
+                false);
         stateMachine.applyCommand(proposeChanges(
                 createTopic(1), createTopic(2), new Change.DefineJob(1, job, 0), createAttempt(), createCommit(1, 5)));
     }

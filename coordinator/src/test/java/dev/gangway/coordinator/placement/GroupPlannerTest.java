@@ -49,7 +49,20 @@ class GroupPlannerTest {
                 .mapToObj(stageId -> new JobDefinition.Stage(stageId, 0, 0, 0, 0, false))
                 .toList();
         JobDefinition definition = new JobDefinition(
-                spec, 1, 7, 2, stages, 2, List.of(), List.of(), 0, 0, List.of(), false, JobDefinition.ReadBack.CHECKED);
+                spec,
+                1,
+                7,
+                2,
+                stages,
+                2,
+                List.of(),
+                List.of(),
+                0,
+                0,
+                List.of(),
+                false,
+                JobDefinition.ReadBack.CHECKED,
+                false);
         Job job = new Job(
                 1,
                 1,

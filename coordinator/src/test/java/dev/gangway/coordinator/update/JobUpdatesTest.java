@@ -33,7 +33,8 @@ class JobUpdatesTest {
                         0,
                         List.of(),
                         false,
-                        JobDefinition.ReadBack.CHECKED),
+                        JobDefinition.ReadBack.CHECKED,
+                        false),
                 new AdminRequest.UpdateJob("request", update, List.of(explicitFields)));
     }
 
