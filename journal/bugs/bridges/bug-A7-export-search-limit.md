@@ -6,4 +6,5 @@
   That replaces the estimate of other tasks' rows after an election.
 - **Costs:** a `ListOffsets` request each second, and a header of one entry for each target partition, which 0.6.0 ignores. A first run, and the first start after 0.6.0, reads each partition that has no row of the task.
   A later start reads what others have written there since the last position.
+- **A regression of the first fix:** a model tester's export never started, since retention deleted the beginning of the target during each long search. The search now continues at the new beginning (`LastRecordsTest`).
 - **Tests:** `BridgeNodeLossTest.exportFindsItsLastRowBehindManyRecordsOfAnotherWriter`, `TargetEndsTest`.

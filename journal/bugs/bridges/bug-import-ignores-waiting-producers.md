@@ -7,5 +7,8 @@
   So an ISR size is sufficient once a partition with it has accepted a record. An older broker that accepts `acks=1` below the minimum defeats that for other producers with `acks=all`.
 - **Costs:** two more round trips for each probe, and a request to each broker outside the ISRs. Any broker's crash delays results as that of a replica does. An idle topic without `DescribeConfigs` waits while a replica is out of sync.
   A broker without a route from the import delays its first progress by 20 s and the hold that follows. The 63 s for a silent broker apply only if `DescribeProducers` shows a transactional producer, or fails.
+- **A regression of the first fix:** it required every broker's answer for any topic. A model tester cut the import off from a broker without a replica, and results stopped for good. The brokers are now pinged only while the topic may have a transactional producer,
+  which is checked every second. So the first transaction of a topic is not covered. `listedBrokerIsIgnoredOnlyIfItHasNeverAnswered` now has such a producer.
+- **Open, import-idle-isr:** the same tester measured the wait without `DescribeConfigs`: 73 s and growing, against 3 s in 0.6.0.
 - **Not observable:** a producer's quota, and the transaction log without `Describe` on it.
 - **Tests:** `WaitingProducersTest`, `TransactionCoordinatorsTest`.

@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 
@@ -57,7 +58,7 @@ final class LastRecords {
                 end.setValue(Math.max(startOffsets.getOrDefault(end.getKey(), 0L), end.getValue() - stepCount));
                 consumer.seek(end.getKey(), end.getValue());
             }
-            search.searchUntil(stepEnds);
+            search.searchRetainedRecords(stepEnds);
             unsearchedEnds
                     .entrySet()
                     .removeIf(end -> search.records.containsKey(end.getKey().partition())
@@ -96,6 +97,23 @@ final class LastRecords {
                 settings,
                 "retention may have deleted the bridge's position in " + partition
                         + ", so starting again at --from could repeat or skip records");
+    }
+
+    /** Retention may delete the beginning of a partition during a long search. */
+    private void searchRetainedRecords(Map<TopicPartition, Long> stepEnds) {
+        while (true) {
+            try {
+                searchUntil(stepEnds);
+                return;
+            } catch (OffsetOutOfRangeException error) {
+                consumer.beginningOffsets(error.partitions()).forEach((partition, startOffset) -> {
+                    if (startOffset <= error.offsetOutOfRangePartitions().getOrDefault(partition, startOffset)) {
+                        throw error;
+                    }
+                    consumer.seek(partition, startOffset);
+                });
+            }
+        }
     }
 
     private void searchUntil(Map<TopicPartition, Long> stepEnds) {

@@ -27,6 +27,8 @@ final class TransactionCoordinators implements AutoCloseable {
     /** The broker that answers the first check after a fault may not know its consequences yet. */
     private static final long LOG_RECHECK_DELAY_MS = 1_000;
 
+    private static final long PRODUCER_CHECK_INTERVAL_MS = 1_000;
+
     private final Endpoint source;
     private final BrokerClient client;
     private final Map<Node, Long> firstListedMs = new HashMap<>();
@@ -37,13 +39,15 @@ final class TransactionCoordinators implements AutoCloseable {
 
     private final Set<Node> removedBrokers = new HashSet<>();
     private long logRecheckMs = Long.MAX_VALUE;
+    private long producerCheckMs = Long.MIN_VALUE;
+    private boolean mayHaveTransactionalProducer;
 
     TransactionCoordinators(Endpoint source) {
         this.source = source;
         client = new BrokerClient(source, LogEndReader.MAX_REQUEST_TIMEOUT_MS);
     }
 
-    /** Throws a {@link KafkaException} unless every broker answers. The ISRs of {@code topic} must just have answered. */
+    /** Throws a {@link KafkaException} if {@code topic} may have a transactional producer, and a broker does not answer. The ISRs of {@code topic} must just have answered. */
     void checkBrokers(TopicDescription topic, long nowMs) {
         Set<Node> brokers = new HashSet<>(source.fetchBrokers());
         brokers.forEach(broker -> firstListedMs.putIfAbsent(broker, nowMs));
@@ -57,6 +61,13 @@ final class TransactionCoordinators implements AutoCloseable {
             reachedBrokers.addAll(info.isr());
             info.isr().forEach(brokers::remove);
         });
+        if (!brokers.isEmpty() && nowMs >= producerCheckMs) {
+            mayHaveTransactionalProducer = source.mayHaveTransactionalProducer(topic);
+            producerCheckMs = nowMs + PRODUCER_CHECK_INTERVAL_MS;
+        }
+        if (!mayHaveTransactionalProducer) {
+            return;
+        }
         for (Node broker : brokers) {
             if (!reachedBrokers.contains(broker)
                     && !unroutableBrokers.contains(broker)

@@ -9,12 +9,33 @@ import java.io.IOException;
 import java.util.Map;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class TransactionCoordinatorsTest {
+    @Test
+    void brokerWithoutAReplicaIsAwaitedOnlyWithATransactionalProducer() throws IOException {
+        try (FakeKafkaBroker leader = new FakeKafkaBroker();
+                Endpoint source =
+                        new Endpoint("Kafka", FakeKafkaBroker.TOPIC, Map.of("bootstrap.servers", leader.getAddress()));
+                TransactionCoordinators coordinators = new TransactionCoordinators(source)) {
+            TopicDescription topic = source.describeTopic();
+            try (FakeKafkaBroker other = new FakeKafkaBroker()) {
+                leader.setOtherBrokers(other);
+                coordinators.checkBrokers(topic, 0);
+            }
+
+            assertThat(catchThrowable(() -> coordinators.checkBrokers(topic, 1)))
+                    .isNull();
+            leader.enableTransactionalProducer();
+            assertThat(catchThrowable(() -> coordinators.checkBrokers(topic, 2_000)))
+                    .isInstanceOf(KafkaException.class);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void listedBrokerIsIgnoredOnlyIfItHasNeverAnswered(boolean hasAnswered) throws IOException {
@@ -22,6 +43,7 @@ class TransactionCoordinatorsTest {
                 Endpoint source =
                         new Endpoint("Kafka", FakeKafkaBroker.TOPIC, Map.of("bootstrap.servers", leader.getAddress()));
                 TransactionCoordinators coordinators = new TransactionCoordinators(source)) {
+            leader.enableTransactionalProducer();
             TopicDescription topic = source.describeTopic();
             try (FakeKafkaBroker other = new FakeKafkaBroker()) {
                 leader.setOtherBrokers(other);
