@@ -14,3 +14,6 @@ It still derives the entry's age from the log's clock, so a backward step of all
 | with them, and each disk at the mean of the drawn latencies | 0 | 1,955 |
 
 So the writes delay no fetch. The test now has the constant latency, with the same seed, load and bound. The longest delay is exactly 23 ms, so any further millisecond fails it.
+
+A model that had not written this checked it with mutations. The constant latency alone was less strict: it missed a `ReadClock` retry of 5 ms, and only 4 of 19 constant latencies meet the bound.
+So a second test keeps the random latencies, over 30 seeds and with a bound of 26 ms. None of 130 seeds exceeded that, and 32 did with that mutation.

@@ -14,8 +14,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A producer with {@code linger.ms=5} writes a record to shard 1 in every millisecond, and a source reads it every 20 ms. */
@@ -23,8 +25,8 @@ class InputScheduleTest {
     private static final long BARRIER_INTERVAL_MS = 20;
     private static final int FETCH_COUNT = 3;
 
-    private final LogCluster cluster = new LogCluster(3, 3, config -> config.withSegmentBytes(16 << 10));
-    private final LimitedProducer producer = new LimitedProducer(cluster);
+    private LogCluster cluster = createCluster(3);
+    private LimitedProducer producer = new LimitedProducer(cluster);
 
     private final List<Long> fetchDelaysMs = new ArrayList<>();
     private final List<LogEvent> events = new ArrayList<>();
@@ -33,6 +35,14 @@ class InputScheduleTest {
     private long lastSendMs;
     private long offset;
     private long clockMs;
+
+    private static LogCluster createCluster(long seed) {
+        return new LogCluster(seed, 3, config -> config.withSegmentBytes(16 << 10));
+    }
+
+    static LongStream listSeeds() {
+        return LongStream.rangeClosed(1, 30);
+    }
 
     private long getTimeMs() {
         return cluster.getSimulator().getCurrentTimeMs();
@@ -131,19 +141,33 @@ class InputScheduleTest {
         assertThat(fetchDelaysMs).hasSizeGreaterThan(98).allMatch(delayMs -> delayMs <= 5);
     }
 
-    /** The producer reaches its limit before most commits. */
+    /** The disks have the mean of the default latency. */
     @Test
     void readOnASlowNetworkWaitsForOneCommitAndItsAnswer() {
-        long latencyMs = 6;
-        cluster.getSimulator().getNetwork().setLatency(Duration.ofMillis(latencyMs), Duration.ofMillis(latencyMs));
-        // The mean of the default latency. With random latencies, the bound holds for only some seeds.
         Duration diskLatency = Duration.ofNanos(110_000);
         cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).getDisk().setLatency(diskLatency, diskLatency));
+
+        assertReadDelayOnASlowNetwork(5);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void readOnASlowNetworkWaitsForOneCommitWithRandomDiskLatencies(long seed) {
+        cluster = createCluster(seed);
+        producer = new LimitedProducer(cluster);
+
+        assertReadDelayOnASlowNetwork(8);
+    }
+
+    /** The producer reaches its limit before most commits. */
+    private void assertReadDelayOnASlowNetwork(long marginMs) {
+        long latencyMs = 6;
+        cluster.getSimulator().getNetwork().setLatency(Duration.ofMillis(latencyMs), Duration.ofMillis(latencyMs));
         holdMs = 20;
         startTraffic();
         produceForMs(2_000);
 
-        assertThat(fetchDelaysMs).hasSizeGreaterThan(98).allMatch(delayMs -> delayMs <= 3 * latencyMs + 5);
+        assertThat(fetchDelaysMs).hasSizeGreaterThan(98).allMatch(delayMs -> delayMs <= 3 * latencyMs + marginMs);
     }
 
     @Test

@@ -17,6 +17,7 @@ import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulation.RangeModel.SentEvent;
 import dev.gangway.simulation.client.History;
+import dev.gangway.testsupport.KnownIssue;
 import dev.gangway.verifier.recount.LogRecord;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A writer and the reader of its unique rows get random updates, suspensions and accepted losses. The input's retention is ample, or
@@ -46,6 +48,14 @@ class RandomRangesTest {
         return LongStream.concat(
                 LongStream.of(1010, 1184),
                 LongStream.range(firstSeed, firstSeed + Long.getLong("gangway.rangeSeedCount", 5)));
+    }
+
+    /** Before cluster version 8, a job that began amid its input cannot show that a later reading of it agrees. */
+    @ParameterizedTest(name = "seed={0}")
+    @ValueSource(longs = {100_690, 100_735})
+    void repeatedLossBeforeTheFinalizationIsExactWithRetainedInput(long seed) throws Exception {
+        KnownIssue.expectFailure(
+                "unfinalized-coverage", "rows may differ", () -> resultsAreExactOrNamedByCoverage(seed));
     }
 
     @ParameterizedTest(name = "seed={0}")
