@@ -10,10 +10,13 @@ import org.jspecify.annotations.Nullable;
 public final class BatchSummary {
     private final EventTimeWindow latestTimes = new EventTimeWindow();
     private final LateRecordWindow lateRecords = new LateRecordWindow();
+    private final EventTimeWindow lateTimes = new EventTimeWindow();
     private long producerId;
     private long appendTimeMs;
     private int baseSequence;
     private int attributes;
+    private int recordCount;
+    private int lateRecordCount;
     private int recentRecordCount;
     private int futureRecordCount;
     private long oldestRecentTimeMs;
@@ -42,6 +45,9 @@ public final class BatchSummary {
         recentRecordCount = 0;
         futureRecordCount = 0;
         lateRecords.clearRecords();
+        lateTimes.clearTimes();
+        recordCount = 0;
+        lateRecordCount = 0;
         latestTimes.clearTimes();
         oldestRecentTimeMs = appendTimeMs;
         newestTimeMs = Watermarks.MIN;
@@ -75,6 +81,7 @@ public final class BatchSummary {
         if (mirror != null) {
             mirror.addEventTime(eventTimeMs, mirror.mirrorWatermark);
         }
+        recordCount++;
         if (eventTimeMs < watermark || eventTimeMs > appendTimeMs || futureRecordCount > 0) {
             addUnusualTime(eventTimeMs, watermark);
             return;
@@ -88,6 +95,10 @@ public final class BatchSummary {
     }
 
     private void addUnusualTime(long eventTimeMs, long watermark) {
+        if (eventTimeMs < watermark) {
+            lateRecordCount++;
+            lateTimes.addTime(eventTimeMs);
+        }
         if (eventTimeMs <= appendTimeMs + ProducerIntervals.REGULAR_GAP_MS) {
             lateRecords.addRecord(eventTimeMs < watermark);
         }
@@ -190,6 +201,17 @@ public final class BatchSummary {
     /** Like {@link #getLatestTimes}, it leaves future times out. */
     public LateRecordWindow getLateRecords() {
         return lateRecords;
+    }
+
+    /** The share of the records that are late and before {@code timeMs}, estimated from the last late ones. */
+    double estimateLateShareBefore(long timeMs) {
+        int sampleCount = lateTimes.getCount();
+        return sampleCount == 0
+                ? 0
+                : (double) lateRecordCount
+                        * (sampleCount - lateTimes.countTimesFrom(timeMs))
+                        / sampleCount
+                        / recordCount;
     }
 
     int getRecentRecordCount() {

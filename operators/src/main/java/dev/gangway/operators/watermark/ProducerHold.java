@@ -16,6 +16,7 @@ import dev.gangway.protocol.log.WatermarkHold;
 /**
  * One producer in one partition. It holds the watermark at its {@link ProducerPosition} while it is steady and at most {@code
  * producer_timeout} behind, or while the backlog that a fault caused is arriving. No timeout ends during a fault's hold.
+ * A producer without {@link HoldCredit} holds nothing.
  *
  * <p>A continuous producer with few records for each partition is nearly always inside an idle gap in one of them. Its
  * hold follows the clock through such gaps, and stands still while the log reports that it has paused.
@@ -28,6 +29,11 @@ final class ProducerHold {
 
     /** A backlog that does not shrink by this much within {@code failover_timeout} is the producer's own delay. */
     private static final long MIN_CATCH_UP_MS = 1000;
+
+    private static final int KNOWN_BY_CONNECTION_FLAG = 1;
+
+    /** Never set before version 8's rules apply, so that release 0.6.0 can read the state. */
+    private static final int HAS_CREDIT_FLAG = 2;
 
     private final JobSpec.Source source;
     private final long producerId;
@@ -62,6 +68,9 @@ final class ProducerHold {
     /** The age of the backlog at {@code catchUpTimeMs}. */
     private long catchUpLagMs;
 
+    /** See {@link HoldCredit}. */
+    private long creditMs = HoldCredit.INITIAL_CREDIT_MS;
+
     ProducerHold(JobSpec.Source source, BatchSummary firstBatch) {
         this.source = source;
         producerId = firstBatch.getProducerId();
@@ -87,7 +96,9 @@ final class ProducerHold {
             position.acceptTime(lastBatchTimeMs, lastAppendMs);
         } else {
             deferredBatchCount = input.readByte();
-            knownByConnection = input.readByte() != 0;
+            int flags = input.readByte();
+            knownByConnection = (flags & KNOWN_BY_CONNECTION_FLAG) != 0;
+            creditMs = (flags & HAS_CREDIT_FLAG) != 0 ? input.readZigzag() : creditMs;
             leaderChangeMs = readTime(input, clockMs);
             position.readState(input, clockMs);
         }
@@ -103,7 +114,11 @@ final class ProducerHold {
         output.writeZigzag(catchUpLagMs);
         output.writeZigzag(estimatedLagMs);
         output.writeByte(deferredBatchCount);
-        output.writeByte(knownByConnection ? 1 : 0);
+        boolean hasCredit = creditMs != HoldCredit.INITIAL_CREDIT_MS;
+        output.writeByte((knownByConnection ? KNOWN_BY_CONNECTION_FLAG : 0) | (hasCredit ? HAS_CREDIT_FLAG : 0));
+        if (hasCredit) {
+            output.writeZigzag(creditMs);
+        }
         writeTime(output, leaderChangeMs, clockMs);
         position.writeState(output, clockMs);
     }
@@ -164,6 +179,7 @@ final class ProducerHold {
         long availableUntilMs = findAvailableUntilMs(clockMs, faultStartMs);
         long timeMs = position.getTimeMs();
         return timeMs != NONE
+                && creditMs >= 0
                 && ((isSteady() && availableUntilMs - Math.max(timeMs, lastBatchTimeMs) <= source.producerTimeoutMs())
                         || hasBacklog(availableUntilMs, timeMs));
     }
@@ -235,6 +251,14 @@ final class ProducerHold {
         boolean isIdleGap = estimatedLagMs >= 0 && appendTimeMs - getEstimateMs(appendTimeMs) <= LONG_GAP_MS;
         position.observeBatch(batch, maxPromptAgeMs, isIdleGap);
         knownByConnection = batch.getBaseSequence() < 0;
+        boolean hasVersion8Rules = source.decoding().rules().hasVersion8Rules(appendTimeMs);
+        if (hasVersion8Rules) {
+            double unorderedShare = position.isCurrent() || previousMs == NONE
+                    ? 0
+                    : batch.estimateLateShareBefore(previousMs - maxPromptAgeMs);
+            creditMs = HoldCredit.updateCredit(
+                    source, creditMs, appendTimeMs - lastAppendMs, unorderedShare, hadBacklog || duringFault);
+        }
         boolean seemsIdle = seemsIdle(batch);
         if (seemsIdle && deferredBatchCount + 1 < EventTimeWindow.MIN_QUORUM_COUNT) {
             deferredBatchCount++;
@@ -246,7 +270,7 @@ final class ProducerHold {
                 appendTimeMs - lastAppendMs,
                 batch.getDelayMs() > maxPromptAgeMs,
                 duringFault && !seemsIdle,
-                source.decoding().rules().hasVersion8Rules(appendTimeMs));
+                hasVersion8Rules);
         deferredBatchCount = 0;
         lastAppendMs = appendTimeMs;
         lastBatchTimeMs = batch.usesMedian() ? batch.getTypicalTimeMs() : position.getTimeMs();

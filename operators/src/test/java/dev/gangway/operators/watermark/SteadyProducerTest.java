@@ -14,6 +14,7 @@ import dev.gangway.protocol.log.WatermarkHold;
 import dev.gangway.testsupport.KnownIssue;
 import java.util.Arrays;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,28 +99,59 @@ class SteadyProducerTest extends PartitionDriver {
         assertHeldByProducer();
     }
 
-    /** Beside a prompt producer, another one sends two events every 10 ms, which are 0 to 20 s old. */
-    @Test
-    void producerWhoseRecordsAreMostlyLateDoesNotDelayAPromptOne() throws Exception {
-        Random random = new Random(1);
-        long[] lagsMs = new long[4_500];
+    /** Returns the sorted lags of the watermark, while a prompt producer and another one each send a batch every 10 ms. */
+    private long[] produceBesidePromptProducer(int batchCount, Supplier<LongStream> eventTimes) {
+        long[] lagsMs = new long[batchCount];
         for (int index = 0; index < lagsMs.length; index++) {
             advanceTime(10);
-            baseSequence = 2 * index;
             producerId = 7;
             appendEvents(nowMs, nowMs);
             producerId = 8;
-            appendEvents(random.longs(2, nowMs - 20_000, nowMs).toArray());
+            appendEvents(eventTimes.get().toArray());
             lagsMs[index] = nowMs - watermark.getWatermark();
         }
-        assertThat(lateCount).isGreaterThan(lagsMs.length);
         Arrays.sort(lagsMs);
-        long medianLagMs = lagsMs[lagsMs.length / 2];
+        return lagsMs;
+    }
 
-        KnownIssue.expectFailure(
-                "G71",
-                "medianLagMs",
-                () -> assertThat(medianLagMs).as("medianLagMs").isLessThan(250));
+    @ParameterizedTest
+    @CsvSource({"1, 20000", "2, 20000", "10, 20000", "30, 20000", "100, 20000", "1, 3000", "2, 1000", "10, 300000"})
+    void producerWhoseRecordsAreMostlyLateDoesNotDelayAPromptOne(int batchSize, long maxAgeMs) {
+        Random random = new Random(1);
+        Supplier<LongStream> eventTimes = () -> random.longs(batchSize, nowMs - maxAgeMs, nowMs);
+        produceBesidePromptProducer(1_000, eventTimes);
+        long[] lagsMs = produceBesidePromptProducer(4_500, eventTimes);
+
+        assertThat(lateCount).isGreaterThan(lagsMs.length * batchSize / 2);
+        assertThat(lagsMs[lagsMs.length * 99 / 100]).as("p99LagMs").isLessThan(250);
+    }
+
+    @Test
+    void producerThatIsBehindHoldsAgainOnceItsRecordsAreOrdered() {
+        Random random = new Random(1);
+        produceBesidePromptProducer(1_000, () -> random.longs(2, nowMs - 20_000, nowMs));
+        produceBesidePromptProducer(2_000, () -> LongStream.of(nowMs - 1_500));
+        lateCount = 0;
+        produceBesidePromptProducer(1_000, () -> LongStream.of(nowMs - 1_500));
+
+        assertThat(lateCount).isZero();
+    }
+
+    /** Three of four records are resent copies, before the pause and in its backlog. */
+    @Test
+    void pauseOfAProducerThatResendsMostRecordsIsCovered() {
+        long[] lagMs = {0};
+        Supplier<LongStream> eventTimes = () -> {
+            lagMs[0] = Math.max(0, lagMs[0] - 10);
+            return LongStream.of(nowMs - 60_000, nowMs - 50_000, nowMs - lagMs[0], nowMs - 40_000);
+        };
+        produceBesidePromptProducer(1_000, eventTimes);
+        lagMs[0] = 1_500;
+        advanceTime(lagMs[0]);
+        lateCount = 0;
+        produceBesidePromptProducer(500, eventTimes);
+
+        assertThat(lateCount).isEqualTo(3 * 500);
     }
 
     @Test
