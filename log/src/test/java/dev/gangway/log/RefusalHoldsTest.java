@@ -10,7 +10,6 @@ import dev.gangway.protocol.log.Fault;
 import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.runtime.Connection;
-import dev.gangway.testsupport.KnownIssue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
@@ -201,7 +200,7 @@ class RefusalHoldsTest {
 
     private boolean isRefused() {
         Client client = new Client();
-        cluster.connectKafkaClient("log1", client);
+        cluster.connectKafkaClient("log1", client).sendFrame(encodeRequest(1, createRecords(Compression.NONE, 10)));
         cluster.runForMs(10);
         return client.isClosed;
     }
@@ -260,21 +259,58 @@ class RefusalHoldsTest {
         assertThat(getTimeMs() - findHeldClockMs()).isBetween(70_000L, 75_000 + RETRY_TIMEOUT_MS + 100);
     }
 
-    /** The node closes the connection before it has read a request, and so takes the client for a producer. */
-    @Test
-    void consumerAtTheConnectionLimitHoldsNothing() throws Exception {
+    /** Silent connections may have used up the excess connections too. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 255})
+    void consumerAtTheConnectionLimitHoldsNothing(int excessCount) {
         fillConnections();
+        Stream.generate(Client::new).limit(excessCount).forEach(client -> cluster.connectKafkaClient("log1", client));
         short version = 11;
         RequestHeader header = new RequestHeader(ApiKeys.FETCH, version, "consumer", 1);
-        cluster.connectKafkaClient("log1", new Client())
-                .sendFrame(Unpooled.wrappedBuffer(RequestUtils.serialize(
-                        header.data(), header.headerVersion(), new FetchRequestData(), version)));
-        collectHolds(500);
+        for (int count = 0; count < 5; count++) {
+            Client consumer = new Client();
+            cluster.connectKafkaClient("log1", consumer)
+                    .sendFrame(Unpooled.wrappedBuffer(RequestUtils.serialize(
+                            header.data(), header.headerVersion(), new FetchRequestData(), version)));
+            collectHolds(500);
+            assertThat(consumer.isClosed).isTrue();
+        }
 
-        KnownIssue.expectFailure(
-                "refused-consumer-stall",
-                "Expecting empty",
-                () -> assertThat(holds).isEmpty());
+        assertThat(holds).isEmpty();
+    }
+
+    @Test
+    void oldestExcessConnectionIsClosedWithAHold() {
+        fillConnections();
+        List<Client> clients = Stream.generate(Client::new).limit(257).toList();
+        long waitStartMs = 0;
+        for (Client client : clients) {
+            waitStartMs = getTimeMs();
+            cluster.connectKafkaClient("log1", client);
+            cluster.runForMs(5);
+        }
+
+        assertHeldAt(waitStartMs, 10_000);
+        assertThat(clients).filteredOn(client -> client.isClosed).containsExactly(clients.get(0));
+    }
+
+    @Test
+    void excessConnectionProducesOnceAnotherHasClosed() {
+        Connection firstConnection = cluster.connectKafkaClient("log1", new Client());
+        for (int count = 1; count < CONNECTION_LIMIT; count++) {
+            cluster.connectKafkaClient("log1", new Client());
+        }
+        cluster.runForMs(10);
+        Client client = new Client();
+        Connection connection = cluster.connectKafkaClient("log1", client);
+        cluster.runForMs(10);
+        firstConnection.close();
+        cluster.runForMs(10);
+        connection.sendFrame(encodeRequest(1, createRecords(Compression.NONE, 10)));
+        cluster.runForMs(10);
+
+        assertThat(client.isClosed).isFalse();
+        assertThat(isRefused()).isTrue();
     }
 
     @Test

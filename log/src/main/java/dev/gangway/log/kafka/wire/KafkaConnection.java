@@ -13,6 +13,7 @@ import dev.gangway.runtime.Permissions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.message.RequestHeaderData;
@@ -53,6 +54,9 @@ final class KafkaConnection implements Connection.Listener {
     private final ResponseBudget.Account responseAccount;
     private final Supplier<Runnable> blockListener;
     private final ClientQueue clientQueue;
+    /** Whether the connection may produce and fetch. It is asked before the first such request. */
+    private final BooleanSupplier admission;
+
     private final Consumer<AbortReason> abortListener;
     private final CloseListener closeListener;
     private final ArrayDeque<ByteBuf> waitingFrames = new ArrayDeque<>();
@@ -83,6 +87,7 @@ final class KafkaConnection implements Connection.Listener {
             Supplier<Runnable> blockListener,
             ClientQueue clientQueue,
             ChangeSender changeSender,
+            BooleanSupplier admission,
             Consumer<AbortReason> abortListener,
             CloseListener closeListener) {
         this.id = id;
@@ -92,6 +97,7 @@ final class KafkaConnection implements Connection.Listener {
         responseAccount = responses.openAccount(this::getUnsentBytes, () -> abortConnection(AbortReason.OVERLOAD));
         this.blockListener = blockListener;
         this.clientQueue = clientQueue;
+        this.admission = admission;
         this.abortListener = abortListener;
         this.closeListener = closeListener;
         this.changeSender = changeSender;
@@ -319,9 +325,14 @@ final class KafkaConnection implements Connection.Listener {
         ApiMessage body = LegacyProduce.isLegacy(key, version)
                 ? LegacyProduce.readRequest(reader)
                 : reader.readMessage(key.messageType.newRequest(), version);
-        KafkaRequest<?> request = new KafkaRequest<>(this, header, body, reader);
+        boolean wasAdmitted = produced || fetched;
         produced |= key == ApiKeys.PRODUCE;
         fetched |= key == ApiKeys.FETCH;
+        if (!wasAdmitted && (produced || fetched) && !closed && !admission.getAsBoolean()) {
+            abortConnection(AbortReason.OVERLOAD);
+            return;
+        }
+        KafkaRequest<?> request = new KafkaRequest<>(this, header, body, reader);
         runningRequests.add(request);
         runningBytes += request.getSizeInBytes();
         if (key == ApiKeys.PRODUCE) {

@@ -18,6 +18,10 @@ import org.slf4j.LoggerFactory;
 public final class KafkaServer {
     private static final Logger LOG = LoggerFactory.getLogger(KafkaServer.class);
     private static final int MAX_CONNECTIONS = 4096;
+
+    /** Connections beyond {@link #MAX_CONNECTIONS} stay until they produce or fetch, since only a producer's refusal needs a hold. */
+    private static final int MAX_EXCESS_CONNECTIONS = 256;
+
     private static final long MAX_WAITING_REQUEST_BYTES = 64 << 20;
     private static final long MAX_RESPONSE_BYTES = 128 << 20;
     private static final int RESPONSE_SHARE_COUNT = 16;
@@ -29,6 +33,9 @@ public final class KafkaServer {
     private final ResponseBudget responses;
     private final ConnectionBudget requests = new ConnectionBudget(MAX_WAITING_REQUEST_BYTES);
     private final Map<Long, KafkaConnection> connectionsById = new LinkedHashMap<>();
+
+    /** Oldest first. They are in {@link #connectionsById} too. */
+    private final Map<Long, KafkaConnection> excessConnectionsById = new LinkedHashMap<>();
 
     public KafkaServer(Environment environment, ApiTable apis, PartitionService service) {
         this.environment = environment;
@@ -63,10 +70,12 @@ public final class KafkaServer {
                 service::addBlockedProducer,
                 service.createClientQueue(),
                 new ChangeSender(connectionId, connection, service, environment.loop()),
+                () -> admitConnection(connectionId),
                 reason -> service.reportAbort(
                         connectionId, connection.getPeerIdentity().permissions(), reason),
                 (produced, orderly) -> {
                     connectionsById.remove(connectionId);
+                    excessConnectionsById.remove(connectionId);
                     if (connection.getPeerIdentity().permissions().hasRole(Role.PRODUCE)) {
                         service.recordClientClose();
                     }
@@ -79,13 +88,34 @@ public final class KafkaServer {
             // This node could only answer that no topic exists, or name former leaders. The client tries another node
             // instead.
             client.abortConnection(AbortReason.STALE_METADATA);
-        } else if (connectionsById.size() > MAX_CONNECTIONS) {
-            LOG.warn("Refusing a Kafka client: the limit of {} connections is reached", MAX_CONNECTIONS);
-            client.abortConnection(AbortReason.OVERLOAD);
         } else if (client.getPermissions().roles().isEmpty()) {
             LOG.warn("Refusing a Kafka client whose certificate grants no role");
             client.abortWithoutHold();
+        } else if (getAdmittedCount() > MAX_CONNECTIONS) {
+            excessConnectionsById.put(connectionId, client);
+            if (excessConnectionsById.size() > MAX_EXCESS_CONNECTIONS) {
+                logRefusal();
+                excessConnectionsById.values().iterator().next().abortConnection(AbortReason.OVERLOAD);
+            }
         }
         return client;
+    }
+
+    private int getAdmittedCount() {
+        return connectionsById.size() - excessConnectionsById.size();
+    }
+
+    /** Returns whether the connection may produce and fetch. */
+    private boolean admitConnection(long connectionId) {
+        if (getAdmittedCount() >= MAX_CONNECTIONS && excessConnectionsById.containsKey(connectionId)) {
+            logRefusal();
+            return false;
+        }
+        excessConnectionsById.remove(connectionId);
+        return true;
+    }
+
+    private static void logRefusal() {
+        LOG.warn("Refusing a Kafka client: the limit of {} connections is reached", MAX_CONNECTIONS);
     }
 }
