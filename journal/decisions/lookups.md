@@ -22,7 +22,7 @@ Forwarded lookups share the shuffle port, so no node file, firewall rule or port
 A worker gets routes only after its first client, since they would otherwise lengthen every restart. The unused thread had one wake-up a second, because Netty wakes a thread that has no timer. With one distant
 timer it has none (0 context switches in 5 s).
 
-Netty decodes the Redis protocol, but its aggregators buffer 512 MiB for an argument, and its encoder lacks RESP3, which Lettuce asks for by default. So those two parts are ours.
+Netty's Redis decoder [refuses a bare line feed](../bugs/lookups/bug-G85-inline-line-feed.md), its aggregators buffer 512 MiB for an argument, and its encoder lacks RESP3, which Lettuce asks for by default. So the codec is ours.
 `MULTI` exists because redis-py wraps every pipeline in it by default.
 
 ## A window end must not decrease

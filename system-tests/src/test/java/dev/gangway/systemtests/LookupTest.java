@@ -191,13 +191,9 @@ class LookupTest {
         assertThat(exchangeBytes("MGET" + (" " + key).repeat(1025) + "\r\nPING\r\n"))
                 .endsWith("the limit is 1024\r\n+PONG\r\n");
         assertThat(exchangeBytes("*2\r\n$4\r\nECHO\r\n$0\r\n\r\n")).isEqualTo("$0\r\n\r\n");
+        assertThat(exchangeBytes(":1\r\n")).startsWith("-ERR unknown command").hasLineCount(1);
         for (String input : List.of(
-                "*1\r\n$2000000\r\n",
-                "*100000\r\n",
-                "*1\r\n*1\r\n",
-                "*x\r\n",
-                "*1\r\n$1\r\n" + CARD_ID + "\r\n",
-                ":1\r\n")) {
+                "*1\r\n$2000000\r\n", "*100000\r\n", "*1\r\n*1\r\n", "*x\r\n", "*1\r\n$1\r\n" + CARD_ID + "\r\n")) {
             assertThat(exchangeBytes("PING\r\n" + input))
                     .startsWith("+PONG\r\n-ERR Protocol error")
                     .hasLineCount(2);

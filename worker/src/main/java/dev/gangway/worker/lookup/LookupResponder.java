@@ -35,10 +35,14 @@ public final class LookupResponder {
 
     private static final int MAX_WAITING_COUNT = 1 << 15;
 
-    /** The measured costs, with the system calls that a timer around the work would miss. */
+    /** The measured cost of the system calls that a timer around the work misses. */
     private static final long FRAME_COST_NS = 10_000;
 
-    private static final long QUERY_COST_NS = 500;
+    /** The measured cost of the cheapest query, with its decoding. */
+    private static final long MIN_QUERY_COST_NS = 500;
+
+    /** A longer time for one query includes a pause of the thread, which must not stop lookups for three times as long. */
+    private static final long MAX_QUERY_COST_NS = 50_000;
 
     /** Queries may cost this fraction of the elapsed time. */
     private static final int TIME_SHARE_DIVISOR = 4;
@@ -102,6 +106,8 @@ public final class LookupResponder {
         if (waitingCount == 0) {
             return;
         }
+        long startNs = environment.loop().getNanoTime();
+        int previousCount = waitingCount;
         Map<Connection, ByteBuf> frames = new LinkedHashMap<>();
         waitingQueries.forEach((id, queue) -> {
             VersionedKeyGroup state = queue.isEmpty() ? null : states.findKeyGroup(id.jobId, id.keyGroup);
@@ -111,12 +117,17 @@ public final class LookupResponder {
                     && hasReached(windowEnd, queue.element().query.minWindowEnd())) {
                 WaitingQuery waiting = queue.remove();
                 waitingCount--;
-                creditNs -= QUERY_COST_NS;
                 readReply(waiting.query, state, windowEnd)
                         .writeReply(frames.computeIfAbsent(waiting.connection, unused -> createFrame(false)));
             }
         });
+        chargeQueries(previousCount - waitingCount, startNs);
         frames.forEach(Connection::sendFrameNow);
+    }
+
+    private void chargeQueries(int queryCount, long startNs) {
+        long elapsedNs = environment.loop().getNanoTime() - startNs;
+        creditNs -= Math.max(MIN_QUERY_COST_NS * queryCount, Math.min(elapsedNs, MAX_QUERY_COST_NS * queryCount));
     }
 
     static boolean hasReached(long windowEnd, long minWindowEnd) {
@@ -129,11 +140,13 @@ public final class LookupResponder {
         creditTimeNs = nowNs;
         while (creditNs >= 0 && !batches.isEmpty()) {
             Batch batch = batches.remove();
-            creditNs -= FRAME_COST_NS + QUERY_COST_NS * batch.queries.size();
+            long startNs = environment.loop().getNanoTime();
             ByteBuf frame = createFrame(true);
             for (Query query : batch.queries) {
                 answerQuery(batch.connection, query, nowNs).writeReply(frame);
             }
+            creditNs -= FRAME_COST_NS;
+            chargeQueries(batch.queries.size(), startNs);
             // A write at the end of the task could wait for a quantum that the same poll has scheduled.
             batch.connection.sendFrameNow(frame);
         }

@@ -16,11 +16,15 @@ public final class LookupSession {
     /** Above this many undelivered keys or requests, the connection should stop reading. */
     private static final int MAX_BACKLOG = 512;
 
+    /** So it should above this many bytes of undelivered requests. */
+    private static final int MAX_BACKLOG_BYTES = 1 << 20;
+
     private static final class Entry {
         final Consumer<List<byte[]>> onAnswers;
         final Consumer<LookupError> onError;
         final Lookup[] lookups;
         final List<byte[]> answers;
+        long requestBytes;
 
         @Nullable
         LookupError error;
@@ -40,6 +44,7 @@ public final class LookupSession {
     private final Runnable deliveryTask = this::deliverAnswers;
     private Runnable deliveryListener = () -> {};
     private int keyCount;
+    private long requestBytes;
     private boolean deliveryScheduled;
     private boolean refusing;
 
@@ -71,12 +76,22 @@ public final class LookupSession {
         }
     }
 
+    /** Adds memory that the last submitted request retains until its callback. */
+    public void addRequestBytes(long byteCount) {
+        entries.getLast().requestBytes += byteCount;
+        requestBytes += byteCount;
+    }
+
+    public long getRequestBytes() {
+        return requestBytes;
+    }
+
     public void setRefusing(boolean refusing) {
         this.refusing = refusing;
     }
 
     public boolean hasBacklog() {
-        return Math.max(keyCount, entries.size()) > MAX_BACKLOG;
+        return Math.max(keyCount, entries.size()) > MAX_BACKLOG || requestBytes > MAX_BACKLOG_BYTES;
     }
 
     /** Drops the pending requests without a callback. */
@@ -152,6 +167,7 @@ public final class LookupSession {
             }
         }
         keyCount -= entry.lookups.length;
+        requestBytes -= entry.requestBytes;
         router.releaseKeys(entry.lookups.length);
         return entry;
     }

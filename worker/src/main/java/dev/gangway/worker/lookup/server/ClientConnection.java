@@ -65,6 +65,14 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         requestBytes = byteCount;
     }
 
+    /** The memory of the last submitted request, which counts until its response is written. */
+    void addSubmittedBytes(long byteCount) {
+        if (!closing) {
+            session.addRequestBytes(byteCount);
+            updateAutoRead();
+        }
+    }
+
     void setInputWaiting(boolean waiting) {
         inputWaiting = waiting;
         updateAutoRead();
@@ -144,6 +152,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void updateAccount() {
-        account.setBufferedBytes(channel.isActive() ? requestBytes + channel.bytesBeforeWritable() : 0);
+        account.setBufferedBytes(
+                channel.isActive() ? requestBytes + session.getRequestBytes() + channel.bytesBeforeWritable() : 0);
     }
 }

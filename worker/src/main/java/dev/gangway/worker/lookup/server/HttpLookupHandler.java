@@ -68,6 +68,7 @@ final class HttpLookupHandler extends SimpleChannelInboundHandler<HttpObject> {
                         "min_window_end and timeout_ms must be integers, and the URL must be percent-encoded",
                         keepAlive);
             }
+            client.addSubmittedBytes(request.uri().length());
             if (!keepAlive) {
                 client.closeAfterResponses();
             }
@@ -156,12 +157,20 @@ final class HttpLookupHandler extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void writeError(HttpResponseStatus status, String message, boolean keepAlive) {
-        String body =
-                JsonNodeFactory.instance.objectNode().put("message", message).toString();
-        writeResponse(status, Unpooled.copiedBuffer(body, UTF_8), keepAlive);
+        client.getChannel().write(createErrorResponse(status, message, keepAlive));
     }
 
     private void writeResponse(HttpResponseStatus status, ByteBuf body, boolean keepAlive) {
+        client.getChannel().write(createResponse(status, body, keepAlive));
+    }
+
+    static FullHttpResponse createErrorResponse(HttpResponseStatus status, String message, boolean keepAlive) {
+        String body =
+                JsonNodeFactory.instance.objectNode().put("message", message).toString();
+        return createResponse(status, Unpooled.copiedBuffer(body, UTF_8), keepAlive);
+    }
+
+    private static FullHttpResponse createResponse(HttpResponseStatus status, ByteBuf body, boolean keepAlive) {
         FullHttpResponse response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, body);
         response.headers()
                 .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
@@ -169,6 +178,6 @@ final class HttpLookupHandler extends SimpleChannelInboundHandler<HttpObject> {
                 .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
                 .set(HttpHeaderNames.CONNECTION, keepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE)
                 .set("x-content-type-options", "nosniff");
-        client.getChannel().write(response);
+        return response;
     }
 }

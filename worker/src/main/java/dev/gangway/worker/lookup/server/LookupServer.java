@@ -24,8 +24,9 @@ import io.netty.channel.IoEventLoop;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.codec.redis.RedisDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
@@ -40,6 +41,14 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // A failure closes the channel.
 public final class LookupServer {
     private static final int MAX_CONNECTIONS = 4096;
+
+    /** Further connections that may wait for their first bytes, so that their refusal is in their own protocol. */
+    private static final int MAX_EXCESS_CONNECTIONS = 256;
+
+    private static final long EXCESS_CONNECTION_TIMEOUT_MS = 1_000;
+
+    /** Redis's text, after which its clients retry. */
+    private static final String LIMIT_MESSAGE = "max number of clients reached";
 
     /** For the incomplete requests and unsent responses of all connections. */
     private static final long MAX_BUFFERED_BYTES = 32 << 20;
@@ -58,6 +67,7 @@ public final class LookupServer {
     private final Transport transport = Transport.selectAvailable();
     private final InputGate.Queue inputQueue;
     private int connectionCount;
+    private int excessConnectionCount;
 
     /** {@code router} runs on an event loop of a {@link NettyRuntime}. With {@code credentials}, clients need a certificate. */
     public LookupServer(LookupRouter router, @Nullable TlsCredentials credentials) {
@@ -98,34 +108,63 @@ public final class LookupServer {
     }
 
     private void acceptConnection(SocketChannel channel) {
-        channel.closeFuture().addListener(closed -> connectionCount--);
-        if (++connectionCount > MAX_CONNECTIONS) {
-            // A TLS client reports these bytes as a failed handshake.
-            channel.writeAndFlush(Unpooled.copiedBuffer(
-                            "-ERR this server has " + MAX_CONNECTIONS + " connections\r\n", US_ASCII))
-                    .addListener(ChannelFutureListener.CLOSE);
-            return;
+        if (connectionCount < MAX_CONNECTIONS) {
+            connectionCount++;
+            channel.closeFuture().addListener(closed -> connectionCount--);
+            transport.configureSocket(channel.config());
+            serveChannel(channel);
+        } else if (excessConnectionCount < MAX_EXCESS_CONNECTIONS) {
+            excessConnectionCount++;
+            channel.closeFuture().addListener(closed -> excessConnectionCount--);
+            channel.eventLoop().schedule(() -> channel.close(), EXCESS_CONNECTION_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+            addHandlers(channel, true);
+        } else {
+            channel.close();
         }
-        transport.configureSocket(channel.config());
-        serveChannel(channel);
     }
 
     /** The handlers of {@code channel} must run on the router's thread. */
     void serveChannel(Channel channel) {
+        addHandlers(channel, false);
+    }
+
+    private void addHandlers(Channel channel, boolean isExcess) {
         if (sslContext != null) {
             channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
         }
-        channel.pipeline().addLast(new ProtocolDetector());
+        channel.pipeline().addLast(new ProtocolDetector(isExcess));
+    }
+
+    private static void refuseConnection(ChannelHandlerContext context, boolean isHttp) {
+        Object response;
+        if (isHttp) {
+            context.pipeline().addLast(new HttpResponseEncoder());
+            response =
+                    HttpLookupHandler.createErrorResponse(HttpResponseStatus.SERVICE_UNAVAILABLE, LIMIT_MESSAGE, false);
+        } else {
+            response = Unpooled.copiedBuffer("-ERR " + LIMIT_MESSAGE + "\r\n", US_ASCII);
+        }
+        context.channel().writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
     }
 
     /** With TLS, it gets bytes only after the handshake. */
     private final class ProtocolDetector extends ByteToMessageDecoder {
+        private final boolean isExcess;
+
+        ProtocolDetector(boolean isExcess) {
+            this.isExcess = isExcess;
+        }
+
         @Override
         protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
             Matcher start = HTTP_START.matcher(input.toString(
                     input.readerIndex(), Math.min(input.readableBytes(), MAX_HTTP_START_BYTES), US_ASCII));
             boolean isHttp = start.lookingAt();
             if (!isHttp && start.hitEnd() && input.readableBytes() < MAX_HTTP_START_BYTES) {
+                return;
+            } else if (isExcess) {
+                input.skipBytes(input.readableBytes());
+                refuseConnection(context, isHttp);
                 return;
             }
             SslHandler tls = context.pipeline().get(SslHandler.class);
@@ -140,7 +179,7 @@ public final class LookupServer {
                                 new HttpServerCodec(HttpLookupHandler.createDecoderConfig()),
                                 new HttpLookupHandler(client));
             } else {
-                context.pipeline().addLast(new RedisDecoder(true), new RedisCommandReader(client));
+                context.pipeline().addLast(new RedisCommandReader(client));
             }
             context.pipeline().addLast(client).remove(this);
         }

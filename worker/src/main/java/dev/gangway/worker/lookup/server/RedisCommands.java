@@ -166,9 +166,7 @@ final class RedisCommands {
         if (name.equals("MULTI")) {
             throw new InvalidCommandException("ERR MULTI calls can not be nested");
         } else if (!name.equals("EXEC") && !name.equals("DISCARD")) {
-            queuedBytes += command.stream()
-                    .mapToLong(argument -> argument.length + RedisCommandReader.ARGUMENT_OVERHEAD_BYTES)
-                    .sum();
+            queuedBytes += RedisCommandReader.computeMemoryBytes(command);
             commands.add(command);
             if (commands.size() > MAX_QUEUED_COMMANDS || queuedBytes > RedisCommandReader.MAX_COMMAND_BYTES) {
                 replyError("ERR MULTI may have " + MAX_QUEUED_COMMANDS + " commands and "

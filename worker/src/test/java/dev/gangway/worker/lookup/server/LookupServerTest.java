@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.netty.NettyRuntime;
-import dev.gangway.testsupport.KnownIssue;
 import dev.gangway.testsupport.TestPorts;
 import dev.gangway.worker.lookup.LookupRouter;
 import java.io.BufferedReader;
@@ -45,13 +44,10 @@ class LookupServerTest {
     @Test
     void inlineCommandMayEndWithALineFeed() throws Exception {
         assertThat(sendRequest("PING\r\n")).isEqualTo("+PONG");
-        String reply = sendRequest("PING\n");
-
-        KnownIssue.expectFailure(
-                "G85", "-ERR Protocol error", () -> assertThat(reply).isEqualTo("+PONG"));
+        assertThat(sendRequest("PING\n")).isEqualTo("+PONG");
     }
 
-    /** Redis clients retry only after Redis's own error text. An HTTP client accepts a status or a close. */
+    /** Redis clients retry only after Redis's own error text. A client that sends nothing is closed. */
     @Test
     void replyAtTheConnectionLimitIsOneThatClientsRetry() throws Exception {
         for (int index = 0; index < MAX_CONNECTION_COUNT; index++) {
@@ -60,10 +56,9 @@ class LookupServerTest {
         String redisReply = sendRequest("PING\r\n");
         String httpReply = sendRequest("GET / HTTP/1.1\r\nHost: localhost\r\n\r\n");
 
-        String actualError = "-ERR this server has 4096 connections";
-        KnownIssue.expectFailure(
-                "G84", actualError, () -> assertThat(redisReply).isIn("-ERR max number of clients reached", ""));
-        KnownIssue.expectFailure("G84", actualError, () -> assertThat(httpReply).matches("(HTTP/1\\.1 (429|503) .*)?"));
+        assertThat(redisReply).isEqualTo("-ERR max number of clients reached");
+        assertThat(httpReply).startsWith("HTTP/1.1 503 ");
+        assertThat(sendRequest("")).isEmpty();
     }
 
     /** Uses a new connection, which stays open. Returns the reply's first line, or "" after a close without one. */

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.simulatedruntime.Simulator;
-import dev.gangway.testsupport.KnownIssue;
 import dev.gangway.worker.lookup.LookupRouter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -12,7 +11,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-/** An open bug in which the commands behind a waiting lookup are bounded by their number, but not by their bytes. */
+/** The commands behind a waiting lookup are bounded by their bytes. */
 class PipelineBufferLimitTest {
     private static final int ARGUMENT_BYTES = 1_000_000;
 
@@ -40,13 +39,7 @@ class PipelineBufferLimitTest {
         }
         channel.finishAndReleaseAll();
 
-        long bufferedBytes = unansweredBytes;
-        KnownIssue.expectFailure(
-                "G60",
-                "bytes of unanswered commands",
-                () -> assertThat(bufferedBytes)
-                        .as("bytes of unanswered commands")
-                        .isLessThanOrEqualTo(MAX_BUFFERED_BYTES));
+        assertThat(unansweredBytes).as("bytes of unanswered commands").isLessThanOrEqualTo(MAX_BUFFERED_BYTES);
     }
 
     /** Returns the number of bytes that the server has sent since the last call. */
