@@ -38,7 +38,7 @@ class Recount:
 
     def load_events(self, topic: str, exceptions_topic: str) -> None:
         """Creates the table of canonical copies. Only a late canonical copy reports its effective time, and no other needs one."""
-        libraries = next(path for path in (REPOSITORY / "verifier/target/lib", REPOSITORY / "verifier-lib") if path.exists())
+        libraries = next(path for path in (REPOSITORY / "verifier/target/lib", REPOSITORY / "lib/current/verifier-lib") if path.exists())
         servers = self.cluster.fetch_status()["bootstrap_servers"]
         command = ["java", "-Xmx512m", "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn", "-cp", libraries / "*", Path(__file__).with_name("ExportEvents.java"), servers, topic]
         self.load_table(command, f"""

@@ -24,7 +24,11 @@ class ReleaseArchiveTest {
     static Path directory;
 
     @BeforeAll
-    static void unpackArchive() throws IOException {
+    static void unpackArchiveOverOtherReleases() throws IOException {
+        Files.createDirectories(directory.resolve("lib/0.0.1/lib"));
+        Files.createFile(directory.resolve("lib/0.0.1/lib/gangway-log-0.0.1.jar"));
+        Files.createSymbolicLink(directory.resolve("lib/current"), Path.of("0.0.1"));
+        Files.createFile(directory.resolve("lib/gangway-log-0.6.0.jar"));
         String archive = Command.runProgram("deploy/build-release")
                 .requireExitCode(0)
                 .stdout()
@@ -51,6 +55,22 @@ class ReleaseArchiveTest {
                 }
             }
         }
+    }
+
+    /** Release 0.6.0 loads every jar of {@code lib}. */
+    @Test
+    void sharesNoClassPathWithAnotherRelease() throws IOException {
+        String settings = Command.runProgram(
+                        "env",
+                        "GANGWAY_JAVA_OPTIONS=-XshowSettings:properties",
+                        directory.resolve("bin/gangway").toString(),
+                        "--version")
+                .requireExitCode(0)
+                .stderr();
+
+        assertThat(settings).contains("gangway-log-").doesNotContain("gangway-log-0.6.0", "gangway-log-0.0.1");
+        assertThat(directory.resolve("lib").toFile().list((parent, name) -> name.endsWith(".jar")))
+                .containsExactly("gangway-log-0.6.0.jar");
     }
 
     @Test

@@ -44,7 +44,11 @@ final class RequestDecoder {
                     .filter(Objects::nonNull)
                     .map(name -> "." + name)
                     .collect(Collectors.joining());
-            throw new AdminException(AdminError.Kind.INVALID, "body" + field + " is missing, unknown or invalid");
+            String remedy = field.startsWith(".spec.")
+                    ? "; print the spec again with `gangway job validate --json` of the cluster's release"
+                    : "";
+            throw new AdminException(
+                    AdminError.Kind.INVALID, "body" + field + " is missing, unknown or invalid" + remedy);
         } catch (IOException e) {
             throw new AdminException(AdminError.Kind.INVALID, "the body is not valid JSON");
         } catch (ReflectiveOperationException e) {

@@ -7,7 +7,6 @@ import static org.awaitility.Awaitility.await;
 
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.runtime.netty.Transport;
-import dev.gangway.testsupport.KnownIssue;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
@@ -62,7 +61,7 @@ class AdminHttpServerTest {
 
     /** The spec is the output of {@code job validate --json} of release 0.5.0. */
     @Test
-    void specOfRelease050IsAccepted() throws Exception {
+    void refusalOfASpecOfRelease050NamesTheUpgradeStep() throws Exception {
         String body = """
                 {"request_id":"request","spec":{"name":"job","parallelism":1,"min_parallelism":1,"max_parallelism":16,
                 "source":{"topic":"events","format":"JSON","schema":null,"event_time_field":null,
@@ -81,10 +80,9 @@ class AdminHttpServerTest {
                         + "Content-Type: application/json\nContent-Length: " + body.length(),
                 body);
 
-        KnownIssue.expectFailure(
-                "G80",
-                "rules.legacy_stages is missing, unknown or invalid",
-                () -> assertThat(response).startsWith("HTTP/1.1 200"));
+        assertThat(response)
+                .startsWith("HTTP/1.1 400")
+                .contains("rules.legacy_stages is missing, unknown or invalid", "job validate --json");
     }
 
     @ParameterizedTest
