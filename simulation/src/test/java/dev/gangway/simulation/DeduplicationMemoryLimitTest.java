@@ -27,8 +27,7 @@ class DeduplicationMemoryLimitTest {
 
         fixture.base.cluster.getWorkers().stream().skip(1).forEach(SimulatedHost::killProcess);
 
-        KnownIssue.expectFailure(
-                "G48", "on one worker: worker worker-0: state of", () -> fixture.assertJobCatchesUp("on one worker"));
+        fixture.assertJobCatchesUp("on one worker");
     }
 
     @Test
@@ -40,10 +39,7 @@ class DeduplicationMemoryLimitTest {
 
         fixture.base.cluster.setMemoryLimit(4 << 20);
 
-        KnownIssue.expectFailure(
-                "G49",
-                "on the smaller worker: worker worker-0: state of",
-                () -> fixture.assertJobCatchesUp("on the smaller worker"));
+        fixture.assertJobCatchesUp("on the smaller worker");
     }
 
     /** The new retention is too short for a cold tier, and the former one decides how many ids are restored. */
@@ -62,10 +58,7 @@ class DeduplicationMemoryLimitTest {
         fixture.resumeJob();
         fixture.advanceEventTime(10_000);
 
-        KnownIssue.expectFailure(
-                "G53",
-                "after the resume: worker worker-0: state of",
-                () -> fixture.assertJobCatchesUp("after the resume"));
+        fixture.assertJobCatchesUp("after the resume");
     }
 
     /** The size of the hot set is estimated with the bytes per id of the previous run. */
@@ -79,8 +72,7 @@ class DeduplicationMemoryLimitTest {
         String suffix = "x".repeat(240);
         fixture.importEvents(20_000, 10, index -> "\"id\":\"" + index + suffix + "\"");
 
-        KnownIssue.expectFailure(
-                "G54", "with long ids: worker worker-0: state of", () -> fixture.assertJobCatchesUp("with long ids"));
+        fixture.assertJobCatchesUp("with long ids");
     }
 
     /** No job has half of the limit, so all start to spill at 87% of it. */
@@ -94,10 +86,7 @@ class DeduplicationMemoryLimitTest {
         }
         fixture.importEvents(25_000, 10, DeduplicationMemoryLimitTest::formatLongId);
 
-        KnownIssue.expectFailure(
-                "G55",
-                "with three jobs: worker worker-0: state of",
-                () -> fixture.assertJobsCatchUp("with three jobs", jobNames));
+        fixture.assertJobsCatchUp("with three jobs", jobNames);
     }
 
     private static JobSpec createDeduplication(Duration retention, JobSpec.Window... windows) {

@@ -34,10 +34,7 @@ class LogOutageMemoryLimitTest {
         base.getLogNode(0).restartProcess();
 
         long watermark = fixture.counting.getTimeMs() + 15_000;
-        KnownIssue.expectFailure(
-                "hold-fails-job-with-many-rules",
-                "during the hold: worker worker-0: state of",
-                () -> fixture.assertJobCommits("during the hold", JOB, watermark));
+        fixture.assertJobCommits("during the hold", JOB, watermark);
     }
 
     /** The rows of one window end have about 300 KB, but those of all window ends of the outage form one range. */
@@ -65,10 +62,7 @@ class LogOutageMemoryLimitTest {
         base.getLogNode(0).restartProcess();
 
         long watermark = fixture.counting.getTimeMs();
-        KnownIssue.expectFailure(
-                "catch-up-of-wide-rows-fails-job",
-                "the rows of keyGroup=0 for one time exceed",
-                () -> fixture.assertJobCommits("after the outage", JOB, watermark));
+        fixture.assertJobCommits("after the outage", JOB, watermark);
     }
 
     private void submitLiveJob(JobSpec job) {

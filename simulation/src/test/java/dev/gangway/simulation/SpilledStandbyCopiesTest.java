@@ -41,12 +41,9 @@ class SpilledStandbyCopiesTest {
         }
 
         long stateBytes = fixture.base.getJob(JOB).metrics().stateBytes();
-        KnownIssue.expectFailure(
-                "G57",
-                "stateBytes with a copy of each key",
-                () -> assertThat(stateBytes)
+        assertThat(stateBytes)
                         .as("stateBytes with a copy of each key")
-                        .isGreaterThan(2L * KEY_COUNT * KEY_PREFIX.length()));
+                        .isGreaterThan(2L * KEY_COUNT * KEY_PREFIX.length());
     }
 
     private static String formatKey(int index) {

@@ -55,10 +55,7 @@ class WindowMemoryLimitTest {
 
         fixture.base.cluster.getWorkers().forEach(SimulatedHost::restartProcess);
 
-        KnownIssue.expectFailure(
-                "G47",
-                "after the restart: worker worker-0: state of",
-                () -> fixture.assertJobCatchesUp("after the restart"));
+        fixture.assertJobCatchesUp("after the restart");
     }
 
     /** All key groups reach the snapshot age at one watermark, and keep their chunks until a commit. */

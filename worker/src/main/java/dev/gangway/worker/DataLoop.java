@@ -1,5 +1,6 @@
 package dev.gangway.worker;
 
+import dev.gangway.worker.state.SpillBudget;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.control.CoordinatorMessage;
@@ -30,6 +31,7 @@ final class DataLoop {
     private final LoopServices services;
     private final Consumer<NodeMessage.AttemptReport> reports;
     private final Map<Long, JobHost> hostsByJobId = new TreeMap<>();
+    private final SpillBudget spillBudget;
     private final MemoryGrowth memoryGrowth;
     private final LookupResponder lookups;
     private final PathMonitor paths;
@@ -49,6 +51,7 @@ final class DataLoop {
                 MemoryAccount.createRoot(
                         config.memoryLimitBytes() / config.loopAddresses().size()));
         paths = new PathMonitor(environment, reports);
+        spillBudget = new SpillBudget(config.policy().getSpillPolicy(), services.memory());
         memoryGrowth = new MemoryGrowth(services.memoryLimitBytes());
         lookups = new LookupResponder(environment, this::findKeyGroup, services.scheduler()::shortenQuanta);
     }
@@ -152,7 +155,7 @@ final class DataLoop {
     }
 
     private JobHost getOrCreateHost(long jobId) {
-        return hostsByJobId.computeIfAbsent(jobId, key -> new JobHost(services, config.standbyCopies(), reports));
+        return hostsByJobId.computeIfAbsent(jobId, key -> new JobHost(services, spillBudget, config.standbyCopies(), reports));
     }
 
     /** An operator is in the middle of an update, so the check follows as a task. */
@@ -166,12 +169,7 @@ final class DataLoop {
     /** Drops copies first. If owned state alone is too large, a bootstrap or else the job that grew fails and keeps its changelog. */
     private void enforceMemoryLimit() {
         memoryCheckScheduled = false;
-        for (JobHost host : hostsByJobId.values()) {
-            boolean hasCopy = true;
-            while (hasCopy && exceedsStandbyShare()) {
-                hasCopy = host.dropStandbyCopy();
-            }
-        }
+        hostsByJobId.values().forEach(host -> host.dropStandbyCopies(this::exceedsStandbyShare));
         if (services.memory().getUsedBytes() <= services.memoryLimitBytes()) {
             return;
         }

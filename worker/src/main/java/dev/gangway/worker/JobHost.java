@@ -1,5 +1,7 @@
 package dev.gangway.worker;
 
+import dev.gangway.worker.state.SpillBudget;
+import java.util.function.BooleanSupplier;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.worker.state.KeyGroupId;
@@ -39,15 +41,15 @@ final class JobHost {
     private @Nullable Standbys standbys;
     private @Nullable Preload preload;
     private List<KeyGroupId> standbyIds = List.of();
-    private List<KeyGroupId> preloadedIds = List.of();
+    private Set<KeyGroupId> preloadedIds = Set.of();
 
     /** {@code reports} receives the messages for the coordinator. */
-    JobHost(LoopServices loopServices, boolean keepsStandbyCopies, Consumer<NodeMessage.AttemptReport> reports) {
+    JobHost(LoopServices loopServices, SpillBudget spillBudget, boolean keepsStandbyCopies, Consumer<NodeMessage.AttemptReport> reports) {
         this.loopServices = loopServices;
         this.reports = reports;
         services = loopServices;
         this.keepsStandbyCopies = keepsStandbyCopies;
-        state = new KeyGroupStore(loopServices.memory(), loopServices.policy().getSpillPolicy());
+        state = new KeyGroupStore(spillBudget);
     }
 
     @Nullable
@@ -132,7 +134,8 @@ final class JobHost {
             activateDeployment(deployment);
         }
         closePreload();
-        preloadedIds = ids.stream().filter(id -> !state.isOwned(id)).toList();
+        List<KeyGroupId> missingIds = ids.stream().filter(id -> !state.isOwned(id)).toList();
+        preloadedIds = new HashSet<>(missingIds);
         Set<KeyGroupId> copyIds = new HashSet<>(standbyIds);
         copyIds.addAll(preloadedIds);
         state.retainCopies(copyIds);
@@ -140,7 +143,7 @@ final class JobHost {
         if (preloadedIds.isEmpty()) {
             completionListener.run();
         } else {
-            preload = new Preload(services, state, deployment, preloadedIds, sharesLoop, completionListener);
+            preload = new Preload(services, state, deployment, missingIds, sharesLoop, completionListener);
         }
     }
 
@@ -158,19 +161,19 @@ final class JobHost {
         }
     }
 
-    /**
-     * Frees one standby copy, of the last stage first: only missing ids stall the whole group. False if there is none.
-     */
-    boolean dropStandbyCopy() {
-        for (int index = standbyIds.size() - 1; index >= 0; index--) {
+    /** Frees standby copies while {@code lacksMemory}, of the last stage first: only missing ids stall the whole group. */
+    void dropStandbyCopies(BooleanSupplier lacksMemory) {
+        boolean hasDropped = false;
+        for (int index = standbyIds.size() - 1; index >= 0 && state.hasCopies() && lacksMemory.getAsBoolean(); index--) {
             KeyGroupId id = standbyIds.get(index);
             if (state.hasReplica(id) && !preloadedIds.contains(id)) {
                 state.dropCopy(id);
-                restartStandbys();
-                return true;
+                hasDropped = true;
             }
         }
-        return false;
+        if (hasDropped) {
+            restartStandbys();
+        }
     }
 
     /** Frees the replicas that no running attempt owns. */
@@ -235,6 +238,6 @@ final class JobHost {
             preload.close();
             preload = null;
         }
-        preloadedIds = List.of();
+        preloadedIds = Set.of();
     }
 }

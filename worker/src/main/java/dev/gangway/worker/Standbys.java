@@ -1,5 +1,7 @@
 package dev.gangway.worker;
 
+import java.util.HashMap;
+import java.util.Map;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.worker.state.ChangelogFollower;
 import dev.gangway.worker.state.KeyGroupId;
@@ -39,6 +41,12 @@ final class Standbys implements ChangelogFollower.Policy {
     private final GroupMember member;
     private final List<KeyGroupId> ids;
 
+    /** The number of a stage's key groups that this member takes over if their owner fails. */
+    private final Map<Long, Integer> countsByStageAndOwner = new HashMap<>();
+
+    /** Computed at most once in each pass. */
+    private @Nullable Map<Integer, Double> replicaBytesByStageId;
+
     private final long startNs;
     private final ChangelogFollower follower;
     private long passStartNs = Long.MIN_VALUE;
@@ -50,7 +58,7 @@ final class Standbys implements ChangelogFollower.Policy {
         this.ids = ids;
         this.store = store;
         this.member = member;
-
+        ids.forEach(id -> countsByStageAndOwner.merge(encodeStageAndOwner(id), 1, Integer::sum));
         startNs = services.loop().getNanoTime();
         follower = new ChangelogFollower(services.loop(), services.log(), store, member.getDeployment(), ids, this);
         follower.start();
@@ -85,17 +93,15 @@ final class Standbys implements ChangelogFollower.Policy {
 
     @Override
     public long getMaxStoredBytes(VersionedKeyGroup copy) {
-        return copy.getState().getMaxPromotedBytes() / countPromotedTogether(copy.getId());
+        return copy.getState().getMaxPromotedBytes() / countsByStageAndOwner.getOrDefault(encodeStageAndOwner(copy.getId()), 1);
     }
 
-    /** The number of the stage's key groups that this member takes over if the owner of {@code id} fails. */
-    private int countPromotedTogether(KeyGroupId id) {
-        int[] owners = member.getDeployment().findStage(id.stageId()).keyGroupOwners();
-        int count = 0;
-        for (KeyGroupId other : ids) {
-            count += other.stageId() == id.stageId() && owners[other.keyGroup()] == owners[id.keyGroup()] ? 1 : 0;
-        }
-        return count;
+    private long encodeStageAndOwner(KeyGroupId id) {
+        return (long) id.stageId() << Integer.SIZE | findOwner(id);
+    }
+
+    private int findOwner(KeyGroupId id) {
+        return member.getDeployment().findStage(id.stageId()).keyGroupOwners()[id.keyGroup()];
     }
 
     @Override
@@ -118,6 +124,7 @@ final class Standbys implements ChangelogFollower.Policy {
 
     @Override
     public void onPassEnd() {
+        replicaBytesByStageId = null;
         previousPassStartNs = passStartNs;
         passStartNs = services.loop().getNanoTime();
     }
@@ -126,10 +133,10 @@ final class Standbys implements ChangelogFollower.Policy {
     void indexCopies(List<String> workerIds) {
         Deployment deployment = member.getDeployment();
         for (KeyGroupId id : ids) {
-            int owner = deployment.findStage(id.stageId()).keyGroupOwners()[id.keyGroup()];
             VersionedKeyGroup copy = store.findKeyGroup(id);
             if (copy != null
-                    && workerIds.contains(deployment.members().get(owner).workerId())) {
+                    && workerIds.contains(deployment.members().get(findOwner(id)).workerId())
+                    && fitsBelowShare((double) copy.getState().estimateIndexBytes(), MAX_MEMORY_SHARE)) {
                 copy.indexStoredEntries();
             }
         }
@@ -145,8 +152,16 @@ final class Standbys implements ChangelogFollower.Policy {
     }
 
     private boolean canAddCopy(KeyGroupId id) {
-        return services.loop().getNanoTime() - startNs >= LOAD_DELAY_NS
-                && (double) (services.memory().getUsedBytes() + store.estimateReplicaBytes(id.stageId()))
-                        <= ADMISSION_MEMORY_SHARE * (double) services.memoryLimitBytes();
+        if (services.loop().getNanoTime() - startNs < LOAD_DELAY_NS) {
+            return false;
+        }
+        if (replicaBytesByStageId == null) {
+            replicaBytesByStageId = store.estimateReplicaBytes();
+        }
+        return fitsBelowShare(replicaBytesByStageId.getOrDefault(id.stageId(), 0.0), ADMISSION_MEMORY_SHARE);
+    }
+
+    private boolean fitsBelowShare(double byteCount, double share) {
+        return (double) services.memory().getUsedBytes() + byteCount <= share * (double) services.memoryLimitBytes();
     }
 }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <p>When the hot set exceeds its budget, the owner:
  *
  * <ol>
+ *   <li>waits for a permit, which bounds the memory of the runs that the loop writes at once;
  *   <li>adopts the runs that others have written;
  *   <li>reads the committed changelog from {@code coldThrough} on, until it has enough ids;
  *   <li>writes them as a run, and starts again.
@@ -33,9 +34,19 @@ public final class ColdIds implements ColdTier {
     /** An id in the hot set takes about this many times its size in a run. */
     private static final int HOT_SIZE_FACTOR = 2;
 
+    /** A hot set far above its budget, as in a restore, gives runs that are larger by up to this: about one changelog batch. */
+    private static final int MAX_EXTRA_RUN_BYTES = 512 << 10;
+
+    /** A builder has the ids in pages, in blocks, and in the chunks that it appends. */
+    private static final int BUILDER_SIZE_FACTOR = 3;
+
     /** The ids in memory. */
     public interface HotSet {
-        long getIdCount();
+        /** The encoded size of the ids, which is close to their size in a run. */
+        long countIdBytes();
+
+        /** What the hot set has yet to allocate for ids that it has. */
+        long estimateIndexBytes();
 
         /** No copy at or after {@code watermark} duplicates an id below the result. */
         long findHistoryStart(long watermark);
@@ -63,8 +74,13 @@ public final class ColdIds implements ColdTier {
     private long inspectedThrough = Watermarks.MIN;
 
     private long maxHotBytes = Long.MAX_VALUE;
-    private long storedBytesPerId = Key.MAX_ENCODED_BYTES;
     private boolean isBusy;
+
+    /** Null without a permit. */
+    private @Nullable Runnable permitRelease;
+
+    /** The filters that are being loaded. */
+    private long loadingBytes;
 
     /** {@code stateMemory} has only the hot set so far. */
     public ColdIds(HotSet hotSet, MemoryAccount stateMemory) {
@@ -78,7 +94,9 @@ public final class ColdIds implements ColdTier {
         store = newStore;
         discardBuilder();
         endLookup();
+        setLoadingBytes(0);
         isBusy = false;
+        permitRelease = null;
         inspectedThrough = Watermarks.MIN;
     }
 
@@ -88,8 +106,13 @@ public final class ColdIds implements ColdTier {
 
     @Override
     public void loadState(long position, LongConsumer callback) {
-        coldThrough = Math.max(coldThrough, hotSet.findHistoryStart(position));
+        skipLoad(position);
         adoptRuns(position, isExhausted -> callback.accept(coldThrough));
+    }
+
+    @Override
+    public void skipLoad(long position) {
+        coldThrough = Math.max(coldThrough, hotSet.findHistoryStart(position));
     }
 
     /** Declares that the hot set has every id from {@code coldThrough} up to {@code watermark}, and that no undo goes below it. */
@@ -108,23 +131,39 @@ public final class ColdIds implements ColdTier {
     @Override
     public void maintainTier(long newMaxHotBytes) {
         maxHotBytes = newMaxHotBytes;
-        if (!isBusy && inspectedThrough < committedThrough && (!getStore().isWritable() || exceedsBudget())) {
+        if (isBusy || inspectedThrough >= committedThrough) {
+            return;
+        }
+        if (!getStore().isWritable()) {
             isBusy = true;
             long watermark = committedThrough;
-            adoptRuns(watermark, isExhausted -> {
-                if (isExhausted && getStore().isWritable() && exceedsBudget() && coldThrough < watermark) {
-                    collectIds(builder != null ? builder : new IdRunBuilder(coldThrough, memory), watermark);
-                } else {
-                    finishWork(watermark);
-                }
+            adoptRuns(watermark, isExhausted -> finishWork(watermark));
+        } else if (exceedsBudget()) {
+            isBusy = true;
+            long maxRunBytes = Math.min(hotSet.countIdBytes(), getRunBytes() + MAX_EXTRA_RUN_BYTES);
+            getStore().acquireRunPermit(BUILDER_SIZE_FACTOR * maxRunBytes, release -> {
+                permitRelease = release;
+                startRun(maxRunBytes);
             });
         }
     }
 
+    private void startRun(long maxRunBytes) {
+        long watermark = committedThrough;
+        adoptRuns(watermark, isExhausted -> {
+            if (isExhausted && exceedsBudget() && coldThrough < watermark) {
+                long runBytes = Math.max(getRunBytes(), Math.min(maxRunBytes, hotSet.countIdBytes() - getRunBytes()));
+                collectIds(builder != null ? builder : new IdRunBuilder(coldThrough, memory), runBytes, watermark);
+            } else {
+                finishWork(watermark);
+            }
+        });
+    }
+
     /** A hot set may keep the memory of evicted ids for a while. */
     private boolean exceedsBudget() {
-        return stateMemory.getUsedBytes() - memory.getUsedBytes() > maxHotBytes
-                && hotSet.getIdCount() * storedBytesPerId > getRunBytes();
+        return stateMemory.getUsedBytes() - memory.getUsedBytes() + hotSet.estimateIndexBytes() > maxHotBytes
+                && hotSet.countIdBytes() > getRunBytes();
     }
 
     private long getRunBytes() {
@@ -134,6 +173,11 @@ public final class ColdIds implements ColdTier {
     private void finishWork(long watermark) {
         inspectedThrough = watermark;
         isBusy = false;
+        Runnable release = permitRelease;
+        permitRelease = null;
+        if (release != null) {
+            release.run();
+        }
         maintainTier(maxHotBytes);
         getStore().reportProgress();
     }
@@ -160,6 +204,7 @@ public final class ColdIds implements ColdTier {
     }
 
     private void loadFilters(List<IdRun> newRuns, Consumer<Boolean> callback) {
+        setLoadingBytes(newRuns.stream().mapToLong(IdRun::getMemoryBytes).sum());
         List<Consumer<byte[]>> loaders = new ArrayList<>();
         for (IdRun run : newRuns) {
             for (int index = 0; index < run.filter.countChunks(); index++) {
@@ -175,11 +220,17 @@ public final class ColdIds implements ColdTier {
                 MAX_FILTER_REQUEST_COUNT,
                 (chunk, index) -> loaders.get(index).accept(chunk),
                 isComplete -> {
+                    setLoadingBytes(0);
                     if (isComplete) {
                         newRuns.forEach(this::addRun);
                     }
                     callback.accept(isComplete);
                 });
+    }
+
+    private void setLoadingBytes(long byteCount) {
+        memory.addBytes(byteCount - loadingBytes);
+        loadingBytes = byteCount;
     }
 
     private void addRun(IdRun run) {
@@ -243,10 +294,10 @@ public final class ColdIds implements ColdTier {
         evictIds();
     }
 
-    /** The builder keeps its ids for a later commit if those up to {@code watermark} are too few. */
-    private void collectIds(IdRunBuilder target, long watermark) {
+    /** The builder keeps its ids for a later commit if those up to {@code watermark} are far too few. */
+    private void collectIds(IdRunBuilder target, long runBytes, long watermark) {
         builder = target;
-        int maxBytes = (int) Math.min(MAX_FETCH_BYTES, 1 + getRunBytes() / 4);
+        int maxBytes = (int) Math.min(MAX_FETCH_BYTES, 1 + runBytes / 4);
         getStore().readChangelog(target.getReadThrough(), watermark, maxBytes, changelog -> {
             if (changelog == null) {
                 discardBuilder();
@@ -254,14 +305,13 @@ public final class ColdIds implements ColdTier {
                 return;
             }
             target.addChangelog(changelog);
-            if (target.getByteCount() > getRunBytes()) {
-                storedBytesPerId = target.getByteCount() / target.getIdCount();
+            if (target.getByteCount() > (changelog.endTime() < watermark ? runBytes : getRunBytes() / 2)) {
                 target.writeRun(getStore(), () -> {
                     discardBuilder();
                     adoptRuns(committedThrough, isExhausted -> finishWork(Watermarks.MIN));
                 });
             } else if (changelog.endTime() < watermark) {
-                collectIds(target, watermark);
+                collectIds(target, runBytes, watermark);
             } else {
                 finishWork(watermark);
             }

@@ -40,6 +40,12 @@ public interface ColdStore {
     /** Reads about {@code maxBytes} of the changelog's whole steps from {@code fromTime} up to {@code toTime}, which is committed. */
     void readChangelog(long fromTime, long toTime, int maxBytes, Consumer<@Nullable Changelog> callback);
 
+    /**
+     * Waits until the writer of a run may allocate {@code byteCount}. {@code callback} may run inside this call. It receives
+     * the task that releases the permit; the end of the attempt does so too.
+     */
+    void acquireRunPermit(long byteCount, Consumer<Runnable> callback);
+
     /** Runs {@code slice} after the loop's other work. */
     void executeSlice(Runnable slice);
 

@@ -13,8 +13,11 @@ public interface ColdTier {
      */
     void loadState(long position, LongConsumer callback);
 
+    /** In place of {@link #loadState}, for a state that has had only the changelog since its restore to {@code position}. */
+    void skipLoad(long position);
+
     /**
-     * Starts the work that is due. Called after each commit.
+     * Starts the work that is due. Called after {@link #loadState}, after each commit, and when the loop's memory has become scarce.
      *
      * @param maxHotBytes the ids or entries beyond this size leave memory; {@link Long#MAX_VALUE} while all state fits
      */

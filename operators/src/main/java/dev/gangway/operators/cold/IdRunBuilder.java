@@ -63,10 +63,6 @@ final class IdRunBuilder {
         return byteCount;
     }
 
-    int getIdCount() {
-        return idCount;
-    }
-
     /** Requires an id. {@code callback} runs when the store has this run, or another writer's. */
     void writeRun(ColdStore store, Runnable callback) {
         new Output(store, callback).distributePage();

@@ -65,6 +65,11 @@ public final class DeduplicateKeyGroup implements KeyGroupState {
     }
 
     @Override
+    public long estimateIndexBytes() {
+        return ids.estimateIndexBytes();
+    }
+
+    @Override
     public long getMaxPromotedBytes() {
         return MAX_PROMOTED_BYTES;
     }
@@ -72,6 +77,11 @@ public final class DeduplicateKeyGroup implements KeyGroupState {
     @Override
     public long getHistoryMs() {
         return ids.getRetention().currentMs();
+    }
+
+    @Override
+    public long findMaxHistoryMs(long watermark) {
+        return ids.getRetention().findLargestFrom(watermark);
     }
 
     @Override
@@ -122,8 +132,13 @@ public final class DeduplicateKeyGroup implements KeyGroupState {
 
     private final class HotIds implements ColdIds.HotSet {
         @Override
-        public long getIdCount() {
-            return ids.getIdCount();
+        public long countIdBytes() {
+            return ids.countIdBytes();
+        }
+
+        @Override
+        public long estimateIndexBytes() {
+            return ids.estimateIndexBytes();
         }
 
         @Override

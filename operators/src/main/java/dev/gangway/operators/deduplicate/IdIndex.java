@@ -54,6 +54,10 @@ final class IdIndex {
         formerTable = table;
     }
 
+    static long estimateBytes(double idCount) {
+        return (long) (idCount / STEADY_LOAD * IdTable.BUCKET_BYTES);
+    }
+
     /** Requires a call of {@link #prepareForIds} or {@link #startLoad} since the last {@link #clearSlots}. */
     IdTable selectTable(int hash) {
         return (hash & 0xFFFFFFFFL) < movedEndHash ? table : formerTable;

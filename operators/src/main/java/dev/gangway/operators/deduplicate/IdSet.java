@@ -64,6 +64,18 @@ final class IdSet {
         return log.getEntryCount();
     }
 
+    long countIdBytes() {
+        return log.countBytesFrom(log.getHeadPosition());
+    }
+
+    /** What {@link #completeIndex} would allocate. */
+    long estimateIndexBytes() {
+        long unindexedBytes = log.countBytesFrom(unindexedPosition);
+        return unindexedBytes == 0
+                ? 0
+                : IdIndex.estimateBytes((double) log.getEntryCount() * unindexedBytes / countIdBytes());
+    }
+
     long getLastTime() {
         return log.getLastTime();
     }

@@ -20,6 +20,7 @@ final class IdTable {
     private static final int HASH_MASK = -1 << (POSITION_BITS - Integer.SIZE);
     private static final int CURSOR_SHIFT = Long.SIZE - 3;
     private static final int BUCKET_WORDS = 8;
+    static final int BUCKET_BYTES = BUCKET_WORDS * Long.BYTES;
     private static final int SLOT_COUNT = BUCKET_WORDS - 1;
     /** Just under 256 KiB: few array headers to cache, and no humongous object for the garbage collector. */
     private static final int MAX_PAGE_BUCKETS = 4000;

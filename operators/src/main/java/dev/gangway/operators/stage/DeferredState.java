@@ -14,7 +14,7 @@ public interface DeferredState extends KeyGroupState {
     /**
      * Writes rows in time order. All changelog batches up to {@code watermark} must have been applied.
      *
-     * @param maxWork the number of entries and rows after which the call stops, between two row times
+     * @param maxWork the number of entries and rows after which the call stops, between two row times. It also stops there once {@code rows} is full
      * @return true if all rows below {@code watermark} are written
      */
     boolean emitRows(long watermark, int maxWork, BatchSink rows);

@@ -27,11 +27,21 @@ public interface KeyGroupState {
     /** Builds now what the first barrier would otherwise build from the stored entries. */
     default void completeIndex() {}
 
+    /** What {@link #completeIndex} would allocate. */
+    default long estimateIndexBytes() {
+        return 0;
+    }
+
     /** The size of stored entries that one thread indexes or counts in about 300 ms. See journal/decisions/standby-state.md. */
     long getMaxPromotedBytes();
 
     /** The length of the changelog that a restore applies, unless an update has changed it recently. */
     long getHistoryMs();
+
+    /** The longest history that the state has at or after {@code watermark}. */
+    default long findMaxHistoryMs(long watermark) {
+        return getHistoryMs();
+    }
 
     /** A restore to {@code watermark} applies the batches whose timestamp is above the result. */
     default long findHistoryStart(long watermark) {

@@ -85,6 +85,13 @@ public final class MemoryAccount {
         pool.recycleBuffer(buffer);
     }
 
+    /** Moves this account and its children to {@code newParent}, which has the same root. */
+    public void setParent(MemoryAccount newParent) {
+        close();
+        parent = newParent;
+        newParent.addBytes(usedBytes);
+    }
+
     /** Removes this account and its children from the parent, as their memory becomes garbage. Idempotent. */
     public void close() {
         if (parent != null) {

@@ -46,7 +46,10 @@ final class ColdWindow implements ColdTier {
     private final WindowSnapshots snapshots;
     private @Nullable ColdStore store;
     private WindowSnapshots.@Nullable Snapshot loadingSnapshot;
-    private long maxHotBytes = Long.MAX_VALUE;
+
+    /** A restore reads ahead before the first {@link #maintainTier}, and then as little as possible. */
+    private long maxHotBytes;
+
     private long committedThrough = Watermarks.MIN;
 
     /** The position of the restore. No undo goes below it. */
@@ -100,6 +103,11 @@ final class ColdWindow implements ColdTier {
 
     private ColdStore getStore() {
         return Objects.requireNonNull(store, "store");
+    }
+
+    @Override
+    public void skipLoad(long position) {
+        startPosition = position;
     }
 
     @Override

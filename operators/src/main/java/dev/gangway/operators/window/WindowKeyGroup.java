@@ -224,7 +224,7 @@ public final class WindowKeyGroup implements DeferredState {
         if (windowEnd <= targetEnd) {
             scratch.rows.start(rows, keyGroup, 0);
             try {
-                windowEnd = writeWindowEnds(windowEnd, targetEnd, workLimit);
+                windowEnd = writeWindowEnds(windowEnd, targetEnd, workLimit, rows);
                 scratch.rows.finishBatch();
             } finally {
                 // The writer outlives jobs, and the sink refers to all of a job's state.
@@ -237,7 +237,7 @@ public final class WindowKeyGroup implements DeferredState {
     }
 
     /** Returns the next window end that may have a row. */
-    private long writeWindowEnds(long windowEnd, long targetEnd, long workLimit) {
+    private long writeWindowEnds(long windowEnd, long targetEnd, long workLimit, BatchSink rows) {
         do {
             if (windowEnd - slidingWindow.getHorizon() > SUPPRESSED_STEP_MS
                     && !expireThrough(windowEnd - window.slideMs(), workLimit + MAX_EXTRA_EXPIRY_WORK)) {
@@ -250,7 +250,7 @@ public final class WindowKeyGroup implements DeferredState {
                 slidingWindow.writeEventRows(targetEnd, rowWriter);
             }
             windowEnd = findNextRowEnd();
-        } while (windowEnd <= targetEnd && countWork() < workLimit);
+        } while (windowEnd <= targetEnd && countWork() < workLimit && !rows.isFull());
         return windowEnd;
     }
 

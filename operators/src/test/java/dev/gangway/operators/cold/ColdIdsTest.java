@@ -49,8 +49,13 @@ class ColdIdsTest {
         }
 
         @Override
-        public long getIdCount() {
-            return hotCount;
+        public long countIdBytes() {
+            return hotCount * HOT_BYTES_PER_ID / 8;
+        }
+
+        @Override
+        public long estimateIndexBytes() {
+            return 0;
         }
 
         @Override

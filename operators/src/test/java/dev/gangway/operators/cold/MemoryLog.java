@@ -116,6 +116,11 @@ public final class MemoryLog {
         }
 
         @Override
+        public void acquireRunPermit(long byteCount, Consumer<Runnable> callback) {
+            executeSlice(() -> callback.accept(() -> {}));
+        }
+
+        @Override
         public void readChunk(long address, Consumer<byte[]> callback) {
             chunkReadCount++;
             executeSlice(() -> callback.accept(address < deletedCount ? null : entries.get((int) address).value));

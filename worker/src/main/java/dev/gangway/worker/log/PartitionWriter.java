@@ -37,6 +37,9 @@ public final class PartitionWriter implements BatchSink {
     /** {@link RowCutter} keeps the rows, an index of them, and a sorted copy. */
     private static final int CUT_MEMORY_FACTOR = 3;
 
+    /** A writer is full with this part of the memory limit in open batches. */
+    private static final int OPEN_DIVISOR = 64;
+
     private final OutputAppender.ShardAppender shard;
     private final int topicId;
     private final int partition;
@@ -103,6 +106,12 @@ public final class PartitionWriter implements BatchSink {
                 requireMemoryForCut();
             }
         }
+    }
+
+    /** The open batches then need no cut, unless the rows of one time are that large. */
+    @Override
+    public boolean isFull() {
+        return openBytes > 0 && openBytes >= Math.min(MAX_RANGE_BYTES / 2, shard.getLoopMemory().getLimitBytes() / OPEN_DIVISOR);
     }
 
     /** Operators cannot pause within the rows of one time. No account counts them, so they may use the heap's reserve. */

@@ -1,5 +1,6 @@
 package dev.gangway.worker.state;
 
+import java.util.function.BiConsumer;
 import dev.gangway.operators.state.ChangelogBatches;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.log.LogRequest;
@@ -38,14 +39,12 @@ public final class ChangelogFetcher {
         coldSlices = new SliceQueue(loop);
     }
 
-    /** Applies the next entries below {@code watermark}, which is durable. */
-    public void fetchBatches(VersionedKeyGroup replica, long watermark, Consumer<Result> callback) {
-        requestBatches(
-                replica.getId(),
-                replica.getAppliedThrough(),
-                watermark,
-                FETCH_BYTES,
-                batches -> callback.accept(batches.applyTo(replica)));
+    /** Applies about {@code maxBytes} of the next entries below {@code watermark}, which is durable, to an owned replica. */
+    public void fetchBatches(VersionedKeyGroup replica, long watermark, long maxBytes, Consumer<Result> callback) {
+        requestWithPermit(replica, replica.getAppliedThrough(), watermark, maxBytes, (batches, release) -> {
+            callback.accept(batches.applyTo(replica));
+            release.run();
+        });
     }
 
     /**
@@ -69,17 +68,40 @@ public final class ChangelogFetcher {
 
     private void restoreAfter(VersionedKeyGroup replica, long afterTimestamp, Consumer<Result> callback) {
         Deployment.CommittedEpoch base = deployment.base();
-        requestBatches(replica.getId(), afterTimestamp, base.watermark(), FETCH_BYTES, batches -> {
+        requestWithPermit(replica, afterTimestamp, base.watermark(), FETCH_BYTES, (batches, release) -> {
             if (batches.result() == Result.PARTIAL) {
-                replica.runWhenReady(() -> restoreAfter(replica, batches.getLastTimestamp(), callback));
+                restoreAfter(replica, batches.getLastTimestamp(), callback);
             }
             // Tasks run in order, so the request is flushed first, and the responses are applied in order.
             loop.executeTask(() -> {
                 if (!closed) {
                     callback.accept(batches.applyTo(replica));
+                    release.run();
                 }
             });
         });
+    }
+
+    /** {@code callback} also receives the task that releases the response's permit. */
+    private void requestWithPermit(
+            VersionedKeyGroup replica,
+            long afterTimestamp,
+            long maxTimestamp,
+            long maxBytes,
+            BiConsumer<Batches, Runnable> callback) {
+        JobBudget budget = replica.getTierConnection().getBudget();
+        int fetchBytes = (int) Math.min(Math.min(maxBytes, FETCH_BYTES), budget.computeMaxFetchBytes());
+        budget.getRestorePermits().acquirePermit(fetchBytes, release -> {
+            if (!closed) {
+                requestBatches(
+                        replica.getId(), afterTimestamp, maxTimestamp, fetchBytes, batches -> callback.accept(batches, release));
+            }
+        });
+    }
+
+    /** False if the job has ended or lost the stage. The topology says so just before the message that ends the attempt. */
+    boolean hasChangelog(KeyGroupId id) {
+        return log.hasTopic(deployment.findStage(id.stageId()).changelogTopicId());
     }
 
     void requestBatches(
@@ -89,11 +111,10 @@ public final class ChangelogFetcher {
 
     private void requestBatches(
             KeyGroupId id, long afterTimestamp, int maxBytes, StepCollector steps, Consumer<Batches> callback) {
-        int topicId = deployment.findStage(id.stageId()).changelogTopicId();
-        if (!log.hasTopic(topicId)) {
-            // The job has ended or lost the stage. The topology says so just before the message that ends the attempt.
+        if (!hasChangelog(id)) {
             return;
         }
+        int topicId = deployment.findStage(id.stageId()).changelogTopicId();
         int shardId = log.getTopic(topicId).findShardId(id.keyGroup());
         log.submitRequest(
                 this,

@@ -34,6 +34,9 @@ public final class ChangelogFollower {
     private EventLoop.@Nullable Timer timer;
     private int nextIndex;
 
+    /** The copy whose cold tier the pass waits for. */
+    private @Nullable VersionedKeyGroup loadingReplica;
+
     /** What distinguishes the kinds of copies. */
     public interface Policy {
         /** Returns the copy to update now, or null to skip the key group in this pass. */
@@ -88,8 +91,20 @@ public final class ChangelogFollower {
         if (replica == null) {
             moveToNextKeyGroup();
         } else {
-            replica.attachFetcher(changelog, false, () -> {}, () -> store.dropCopy(replica.getId()));
-            replica.runWhenReady(() -> fetchBatches(replica, replica.getAppliedThrough()));
+            replica.attachFetcher(changelog, false, () -> {}, () -> handleDeletion(replica));
+            loadingReplica = replica;
+            replica.runWhenReady(() -> {
+                loadingReplica = null;
+                fetchBatches(replica, replica.getAppliedThrough());
+            });
+        }
+    }
+
+    private void handleDeletion(VersionedKeyGroup replica) {
+        store.dropCopy(replica.getId());
+        if (replica.equals(loadingReplica)) {
+            loadingReplica = null;
+            moveToNextKeyGroup();
         }
     }
 

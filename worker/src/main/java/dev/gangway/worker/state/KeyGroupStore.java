@@ -1,5 +1,6 @@
 package dev.gangway.worker.state;
 
+import java.util.stream.Collectors;
 import dev.gangway.operators.plan.JobPlan;
 import dev.gangway.operators.stage.KeyGroupState;
 import dev.gangway.operators.state.MemoryAccount;
@@ -20,18 +21,21 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyGroupStore {
     private final Map<KeyGroupId, VersionedKeyGroup> replicas = new LinkedHashMap<>();
-    private final MemoryAccount memory;
-    private final SpillBudget spillBudget;
+    private final MemoryAccount ownedMemory;
+    private final MemoryAccount copyMemory;
+    private final JobBudget budget;
     private List<VersionedKeyGroup> ownedReplicas = List.of();
     private Set<KeyGroupId> ownedIds = new HashSet<>();
 
+    /** For the only job of a loop. */
     public KeyGroupStore(MemoryAccount loopMemory) {
-        this(loopMemory, SpillPolicy.DEFAULT);
+        this(new SpillBudget(SpillPolicy.DEFAULT, loopMemory));
     }
 
-    public KeyGroupStore(MemoryAccount loopMemory, SpillPolicy spillPolicy) {
-        spillBudget = new SpillBudget(spillPolicy, loopMemory, () -> ownedReplicas);
-        memory = loopMemory.createChild();
+    public KeyGroupStore(SpillBudget loopBudget) {
+        budget = new JobBudget(loopBudget);
+        ownedMemory = loopBudget.ownedMemory.createChild();
+        copyMemory = loopBudget.copyMemory.createChild();
     }
 
     /**
@@ -39,7 +43,7 @@ public final class KeyGroupStore {
      * is in memory, and drops the rest unless it is in {@code copyIds}.
      */
     public List<VersionedKeyGroup> acquireReplicas(Deployment deployment, int memberIndex, Set<KeyGroupId> copyIds) {
-
+        releaseReplicas();
         replicas.values().forEach(replica -> replica.getState().adoptSpec(deployment.spec()));
         Map<KeyGroupId, Long> positions =
                 KeyGroupId.indexPositions(deployment.base().emitPositions(), false);
@@ -55,8 +59,7 @@ public final class KeyGroupStore {
                 }
             }
         }
-        ownedIds = new HashSet<>(owned.stream().map(VersionedKeyGroup::getId).toList());
-        ownedReplicas = owned;
+        setOwnedReplicas(owned);
         retainCopies(copyIds);
         // An attempt that has ended may have left uncommitted entries in a former owner. After a loss, a copy may hold
         // commits that no longer exist.
@@ -79,26 +82,32 @@ public final class KeyGroupStore {
 
     /** Keeps the replicas in memory for a later attempt or preload. */
     public void releaseReplicas() {
-        ownedIds = new HashSet<>();
-        ownedReplicas = List.of();
+        setOwnedReplicas(List.of());
+    }
+
+    private void setOwnedReplicas(List<VersionedKeyGroup> owned) {
+        ownedReplicas.forEach(replica -> replica.getState().getMemory().setParent(copyMemory));
+        owned.forEach(replica -> replica.getState().getMemory().setParent(ownedMemory));
+        ownedReplicas = owned;
+        ownedIds = new HashSet<>(owned.stream().map(VersionedKeyGroup::getId).toList());
+        budget.setOwnedTiers(owned.stream().map(VersionedKeyGroup::getTierConnection).toList());
     }
 
     public long getMemoryBytes() {
-        return memory.getUsedBytes();
+        return ownedMemory.getUsedBytes() + copyMemory.getUsedBytes();
     }
 
     /** The part of {@link #getMemoryBytes} that cannot be dropped. */
     public long getOwnedBytes() {
-        return replicas.values().stream()
-                .filter(replica -> isOwned(replica.getId()))
-                .mapToLong(replica -> replica.getState().getMemory().getUsedBytes())
-                .sum();
+        return ownedMemory.getUsedBytes();
     }
 
     /** Drops all replicas. The store is not used again. */
     public void close() {
+        releaseReplicas();
         replicas.clear();
-        memory.close();
+        ownedMemory.close();
+        copyMemory.close();
     }
 
     public @Nullable VersionedKeyGroup findKeyGroup(KeyGroupId id) {
@@ -109,17 +118,20 @@ public final class KeyGroupStore {
         return ownedIds.contains(id);
     }
 
+    public boolean hasCopies() {
+        return replicas.size() > ownedReplicas.size();
+    }
+
     public boolean hasReplica(KeyGroupId id) {
         return replicas.containsKey(id);
     }
 
-    /** The mean size of the stage's owned replicas, which predicts the size of a copy; 0 if there are none. */
-    public long estimateReplicaBytes(int stageId) {
-        return (long) replicas.values().stream()
-                .filter(replica -> replica.getId().stageId() == stageId && isOwned(replica.getId()))
-                .mapToLong(replica -> replica.getState().getMemory().getUsedBytes())
-                .average()
-                .orElse(0);
+    /** By stage id, the mean size of the owned replicas, which predicts the size of a copy. */
+    public Map<Integer, Double> estimateReplicaBytes() {
+        return ownedReplicas.stream()
+                .collect(Collectors.groupingBy(
+                        replica -> replica.getId().stageId(),
+                        Collectors.averagingLong(replica -> replica.getState().getMemory().getUsedBytes())));
     }
 
     /**
@@ -159,13 +171,13 @@ public final class KeyGroupStore {
         Deployment.Stage stage = deployment.findStage(id.stageId());
         KeyGroupState state = JobPlan.compileJob(deployment.spec())
                 .findStage(id.stageId())
-                .createState(id.keyGroup(), stage.historyStart(), memory);
+                .createState(id.keyGroup(), stage.historyStart(), copyMemory);
         VersionedKeyGroup replica = new VersionedKeyGroup(
                 id,
                 Objects.requireNonNull(state, "state"),
                 stage.changelogTopicId(),
                 stage.historyStart(),
-                spillBudget);
+                budget);
         replica.getState().adoptSpec(deployment.spec());
         replica.startAt(position);
         closeReplica(replicas.put(id, replica));

@@ -36,6 +36,7 @@ final class LogColdStore implements ColdStore {
     private final KeyGroupId id;
     private final TopicInfo topic;
     private final int shardId;
+    private final JobBudget budget;
     private final Listener listener;
     private final boolean isWritable;
     private long nextAddress = Watermarks.MIN;
@@ -47,7 +48,8 @@ final class LogColdStore implements ColdStore {
         void onDeletion();
     }
 
-    LogColdStore(ChangelogFetcher fetcher, KeyGroupId id, boolean isWritable, Listener listener) {
+    LogColdStore(ChangelogFetcher fetcher, KeyGroupId id, boolean isWritable, JobBudget budget, Listener listener) {
+        this.budget = budget;
         this.fetcher = fetcher;
         this.id = id;
         this.isWritable = isWritable;
@@ -56,8 +58,8 @@ final class LogColdStore implements ColdStore {
         shardId = topic.findShardId(id.keyGroup());
     }
 
-    boolean usesFetcher(ChangelogFetcher other) {
-        return fetcher.equals(other);
+    boolean isOpen() {
+        return !closed && !fetcher.closed;
     }
 
     void close() {
@@ -65,7 +67,7 @@ final class LogColdStore implements ColdStore {
     }
 
     private void runIfOpen(Runnable task) {
-        if (!closed && !fetcher.closed) {
+        if (isOpen()) {
             task.run();
         }
     }
@@ -145,7 +147,7 @@ final class LogColdStore implements ColdStore {
     }
 
     private void submitRequest(LongFunction<LogRequest> factory, ByteBuf payload, LogClient.Callback callback) {
-        if (closed || fetcher.closed) {
+        if (!isOpen()) {
             payload.release();
             return;
         }
@@ -235,6 +237,11 @@ final class LogColdStore implements ColdStore {
                                 case DELETED -> null;
                             });
                 })));
+    }
+
+    @Override
+    public void acquireRunPermit(long byteCount, Consumer<Runnable> callback) {
+        budget.getRunPermits().acquirePermit(byteCount, release -> runIfOpen(() -> callback.accept(release)));
     }
 
     @Override

@@ -1,50 +1,90 @@
 package dev.gangway.worker.state;
 
-import dev.gangway.operators.cold.ColdTier;
-import dev.gangway.operators.stage.KeyGroupState;
 import dev.gangway.operators.state.MemoryAccount;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 
-/** Applies a {@link SpillPolicy} to one job's state on one data loop. */
-final class SpillBudget {
-    /** Once a job spills, the ids and entries of its key groups take this part of the limit. */
-    private static final int HOT_DIVISOR = 8;
-
-    /** The assumed number of key groups on a loop that owns none yet. */
-    private static final int PRELOADED_COUNT = 32;
-
-    /** Above this share, input waits for spilling. */
+/**
+ * Applies a {@link SpillPolicy} to the state of all jobs on one data loop. Each has an equal {@link JobBudget} of it.
+ * The totals are always current, so a check takes constant time. See journal/decisions/loop-budget.md.
+ */
+public final class SpillBudget {
+    /** Above this share of owned state, input and restores wait for spilling. */
     private static final double EXHAUSTED_SHARE = 0.65;
 
-    /** Copies are dropped below this share, so the memory above it belongs to running jobs. */
-    private static final double SHARED_LOOP_SHARE = 0.87;
+    /** Above this share of owned state, the stages with a short history spill too. */
+    private static final double CRITICAL_SHARE = 0.75;
 
-    private final SpillPolicy policy;
+    /** If state and buffers together exceed this share, the state counts as exceeding every other. */
+    private static final double MAX_REQUIRED_SHARE = 0.87;
+
+    /** How scarce the loop's memory is, in ascending order. */
+    enum Pressure {
+        NONE,
+        SPILLING,
+        CRITICAL
+    }
+
+    final SpillPolicy policy;
+
+    /** The replicas that running attempts own. */
+    final MemoryAccount ownedMemory;
+
+    /** The other replicas, which can be dropped. */
+    final MemoryAccount copyMemory;
+
     private final MemoryAccount loopMemory;
-    private final Supplier<List<VersionedKeyGroup>> ownedReplicas;
 
-    SpillBudget(SpillPolicy policy, MemoryAccount loopMemory, Supplier<List<VersionedKeyGroup>> ownedReplicas) {
+    /** The jobs that own replicas. */
+    private final List<JobBudget> jobs = new ArrayList<>();
+
+    /** What the owned replicas will allocate to index their restored entries. */
+    private long indexBytes;
+
+    /** The pressure at the last {@link #checkPressure}. */
+    private Pressure previousPressure = Pressure.NONE;
+
+    public SpillBudget(SpillPolicy policy, MemoryAccount loopMemory) {
         this.policy = policy;
         this.loopMemory = loopMemory;
-        this.ownedReplicas = ownedReplicas;
+        ownedMemory = loopMemory.createChild();
+        copyMemory = loopMemory.createChild();
     }
 
-    boolean maySpill(KeyGroupState state) {
-        return state.getHistoryMs() >= policy.minHistoryMs();
+    /** The other jobs' shares shrink, which they learn at the next {@link #checkPressure}. */
+    void addJob(JobBudget job) {
+        jobs.add(job);
+        previousPressure = Pressure.NONE;
     }
 
-    /** When one owned key group spills, all do, so that a restart replays little of any. */
-    long computeMaxHotBytes(ColdTier tier) {
-        boolean spills = tier.hasColdState() || exceedsShare(policy.memoryShare());
-        int tierCount = 0;
-        for (VersionedKeyGroup replica : ownedReplicas.get()) {
-            ColdTier other = replica.findColdTier();
-            tierCount += other == null ? 0 : 1;
-            spills |= other != null && other.hasColdState();
+    void removeJob(JobBudget job) {
+        jobs.remove(job);
+    }
+
+    void addIndexBytes(long byteCount) {
+        indexBytes += byteCount;
+    }
+
+    long getLimitBytes() {
+        return loopMemory.getLimitBytes();
+    }
+
+    /** One job's part of {@code byteCount}. */
+    long divideAmongJobs(long byteCount) {
+        return byteCount / Math.max(1, jobs.size());
+    }
+
+    /** Tells all jobs when the pressure has risen, since an idle or restored key group has no commit that would. */
+    Pressure checkPressure() {
+        Pressure pressure = exceedsShare(CRITICAL_SHARE)
+                ? Pressure.CRITICAL
+                : exceedsShare(policy.memoryShare()) ? Pressure.SPILLING : Pressure.NONE;
+        boolean hasRisen = pressure.compareTo(previousPressure) > 0;
+        previousPressure = pressure;
+        if (hasRisen) {
+            jobs.forEach(job -> job.handlePressure(pressure));
         }
-        long hotBytes = Math.min(policy.maxHotBytes(), loopMemory.getLimitBytes() / HOT_DIVISOR);
-        return spills ? hotBytes / (tierCount == 0 ? PRELOADED_COUNT : tierCount) : Long.MAX_VALUE;
+        return pressure;
     }
 
     boolean isExhausted() {
@@ -53,14 +93,8 @@ final class SpillBudget {
 
     private boolean exceedsShare(double share) {
         double limitBytes = (double) loopMemory.getLimitBytes();
-        if ((double) loopMemory.getUsedBytes() <= share * limitBytes) {
-            return false;
-        }
-        long ownedBytes = 0;
-        for (VersionedKeyGroup replica : ownedReplicas.get()) {
-            ownedBytes += replica.getState().getMemory().getUsedBytes();
-        }
-        return (double) ownedBytes > share * limitBytes
-                || (double) loopMemory.getUsedBytes() > SHARED_LOOP_SHARE * limitBytes;
+        long requiredBytes = loopMemory.getUsedBytes() - copyMemory.getUsedBytes() + indexBytes;
+        return (double) (ownedMemory.getUsedBytes() + indexBytes) > share * limitBytes
+                || (double) requiredBytes > MAX_REQUIRED_SHARE * limitBytes;
     }
 }

@@ -52,7 +52,7 @@ public final class VersionedKeyGroup {
     /** Whether the state may also have a part of the step at {@link #appliedThrough}, which an undo removes. */
     private boolean hasIncompleteStep;
 
-    VersionedKeyGroup(KeyGroupId id, KeyGroupState state, int changelogTopicId, long historyStart, SpillBudget budget) {
+    VersionedKeyGroup(KeyGroupId id, KeyGroupState state, int changelogTopicId, long historyStart, JobBudget budget) {
         this.id = id;
         this.state = state;
         this.changelogTopicId = changelogTopicId;
@@ -73,7 +73,15 @@ public final class VersionedKeyGroup {
         }
     }
 
-    /** Null if the history is too short to leave memory. */
+    TierConnection getTierConnection() {
+        return tier;
+    }
+
+    long findHistoryMs() {
+        return state.findMaxHistoryMs(jobWatermark);
+    }
+
+    /** Null for a window that has not been allowed to spill. */
     public @Nullable ColdTier findColdTier() {
         return tier.getTier();
     }
@@ -160,6 +168,12 @@ public final class VersionedKeyGroup {
         }
     }
 
+    /** Indexes the restored entries of an owned replica that {@link #acceptsEntries}. */
+    public void completeIndex() {
+        state.completeIndex();
+        tier.reportUsage();
+    }
+
     private void addBatch(byte[] batch, boolean storeOnly) {
         for (byte[] slice : ChangelogBatches.sliceBatch(batch, appliedThrough, Long.MAX_VALUE)) {
             if (storeOnly) {
@@ -177,6 +191,12 @@ public final class VersionedKeyGroup {
     public void markApplied(long watermark) {
         hasIncompleteStep &= watermark <= appliedThrough;
         appliedThrough = Math.max(appliedThrough, watermark);
+    }
+
+    /** Records that the cold tier has loaded every entry below {@code watermark}. It stores only committed ones. */
+    void markLoaded(long watermark) {
+        markApplied(watermark);
+        committedThrough = appliedThrough;
     }
 
     /** The window end for which a lookup may read the state, {@link #AWAITS_COMMIT} or {@link DeferredState#NO_WINDOW_END}. */
@@ -199,8 +219,13 @@ public final class VersionedKeyGroup {
         committedThrough = Math.min(appliedThrough, watermark);
         jobWatermark = Math.max(jobWatermark, watermark);
         releasedThrough = Math.max(releasedThrough, Math.min(appliedThrough, position));
+        repeatCommit();
+    }
+
+    /** Frees the memory behind the last commit, under the current budget. */
+    public void repeatCommit() {
         state.releaseUndoHistory(releasedThrough);
-        tier.handleCommit();
+        tier.maintainTier();
     }
 
     /** Makes a new replica skip the part of the changelog that no output after {@code position} depends on. */

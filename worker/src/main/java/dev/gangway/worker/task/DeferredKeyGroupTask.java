@@ -96,7 +96,7 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
             VersionedKeyGroup replica,
             DeferredState state,
             CorrectionScheduler corrections,
-            MemberBudget budget) {
+            long maxBufferedBytes) {
         this.context = context;
         this.changelog = changelog;
         this.processor = processor;
@@ -109,7 +109,7 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
                         replica.getId().stageId(),
                         replica.getId().keyGroup(),
                         context::scheduleDecoding);
-        maxBufferedBytes = budget.computeKeyGroupQueueBytes();
+        this.maxBufferedBytes = maxBufferedBytes;
         Deployment.Stage placement =
                 context.getDeployment().findStage(replica.getId().stageId());
         long keyGroupCount = (long) placement.keyGroupOwners().length
@@ -277,7 +277,7 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
     private void fetchBatches() {
         fetching = true;
         long watermark = queueStart;
-        changelog.fetchBatches(replica, watermark, result -> {
+        changelog.fetchBatches(replica, watermark, maxBufferedBytes, result -> {
             fetching = false;
             if (result == ChangelogFetcher.Result.COMPLETE) {
                 replica.markApplied(watermark);

@@ -39,9 +39,9 @@ record MemberBudget(long memoryLimitBytes, int memberCount, int sourceFactor) {
         return (int) Math.min(computeEpochBytes() / 16, 64 << 10);
     }
 
-    /** The input that one lagging window key group keeps in memory. */
-    long computeKeyGroupQueueBytes() {
-        return Math.min(memoryLimitBytes / 256, MIB);
+    /** The input that each of {@code keyGroupCount} lagging window key groups queues, applies ahead of its rows, and fetches at once. */
+    long computeKeyGroupQueueBytes(int keyGroupCount) {
+        return Math.min(1 + memoryLimitBytes / 16 / Math.max(16, keyGroupCount), MIB);
     }
 
     /** The changelog entries that corrections keep in memory. */

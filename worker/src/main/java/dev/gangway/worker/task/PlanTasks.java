@@ -39,6 +39,7 @@ final class PlanTasks {
     private final ChangelogFetcher changelog;
     private final BarrierStopwatch stopwatch;
     private final MemberBudget budget;
+    private final long keyGroupQueueBytes;
     private final CorrectionScheduler corrections;
     private final StepCounts counts = new StepCounts();
     private final StartCheck startCheck = new StartCheck();
@@ -77,11 +78,14 @@ final class PlanTasks {
         counts.setStartMs(context.getDeployment().bounds().startMs());
         startCheck.setUntilMs(context.getDeployment().bounds().checkUntilMs());
         Map<KeyGroupId, VersionedKeyGroup> replicas = new HashMap<>();
+        int deferredCount = 0;
         for (VersionedKeyGroup replica : ownedReplicas) {
             replicas.put(replica.getId(), replica);
+            deferredCount += replica.getState() instanceof DeferredState ? 1 : 0;
             replica.attachFetcher(
                     changelog, true, context::schedulePoll, () -> context.failForDeletedChangelog(replica.getId()));
         }
+        keyGroupQueueBytes = budget.computeKeyGroupQueueBytes(deferredCount);
         for (List<Stage> stages : context.getPlan().getRounds()) {
             rounds.add(createRound(stages, replicas));
         }
@@ -163,7 +167,7 @@ final class PlanTasks {
         processorsByStageId[stage.getStageId()][keyGroup] = processor;
         if (replica != null && replica.getState() instanceof DeferredState state) {
             DeferredKeyGroupTask task =
-                    new DeferredKeyGroupTask(context, changelog, stage, processor, replica, state, corrections, budget);
+                    new DeferredKeyGroupTask(context, changelog, stage, processor, replica, state, corrections, keyGroupQueueBytes);
             deferredTasks.add(task);
             return task;
         } else if (replica != null) {
@@ -187,6 +191,8 @@ final class PlanTasks {
     /** Restores what the replicas lack that operators read. Barriers wait for it. */
     void startRestore() {
         for (VersionedKeyGroup replica : directReplicas) {
+            // Promoted copies may have to spill before they are indexed.
+            replica.repeatCommit();
             if (replica.getAppliedThrough() < context.getDeployment().base().watermark()) {
                 restoringCount++;
                 restoreReplica(replica);
@@ -238,8 +244,8 @@ final class PlanTasks {
     /** The oldest barrier comes first, with its rows. Lagging key groups and then corrections get the time that remains. */
     Progress runSlice() {
         wasAppenderFull = !context.getAppender().isWritable();
-        if (!unindexedReplicas.isEmpty()) {
-            unindexedReplicas.remove().getState().completeIndex();
+        if (!unindexedReplicas.isEmpty() && unindexedReplicas.element().acceptsEntries()) {
+            unindexedReplicas.remove().completeIndex();
             return Progress.PARTIAL;
         } else if (!context.getAppender().canWriteRows()) {
             return Progress.NONE;

@@ -43,7 +43,7 @@ class ChangelogFetcherTest {
         VersionedKeyGroup replica = VersionedKeyGroupTest.createReplica(MemoryAccount.createUnlimited());
         List<ChangelogFetcher.Result> results = new ArrayList<>();
 
-        new ChangelogFetcher(environment.loop(), log, deployment).fetchBatches(replica, 2_000, results::add);
+        new ChangelogFetcher(environment.loop(), log, deployment).fetchBatches(replica, 2_000, 1 << 20, results::add);
         simulator.runFor(Duration.ofSeconds(1));
 
         assertThat(results).isEmpty();

@@ -41,7 +41,7 @@ class VersionedKeyGroupTest {
                 new WindowStage(JOB, JOB.windows().get(0)).createState(0, Watermarks.MIN, memory),
                 1,
                 Watermarks.MIN,
-                new SpillBudget(SpillPolicy.DEFAULT, memory, List::of));
+                new JobBudget(new SpillBudget(SpillPolicy.DEFAULT, memory)));
     }
 
     /** 10,000 distinct keys in the history take about 70 KB as batches, and 500 KB with their counts. */
