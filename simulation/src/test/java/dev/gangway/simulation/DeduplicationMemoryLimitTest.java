@@ -7,16 +7,15 @@ import static dev.gangway.simulation.RecoveryFixture.TOPIC;
 
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.simulatedruntime.SimulatedHost;
-import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs in which a job fails instead of moving its ids to the log. */
+/** A job moves its ids to the log instead of failing. */
 class DeduplicationMemoryLimitTest {
     private static final String LONG_ID_PREFIX = "x".repeat(150);
 
-    /** A restore applies the responses of all key groups regardless of the memory. */
+    /** One response for each key group would exceed the memory. */
     @Test
     void unspilledIdsAreRestoredOnFewerWorkers() throws Exception {
         MemoryLimitFixture fixture = new MemoryLimitFixture(4, 4 << 20);
@@ -61,7 +60,7 @@ class DeduplicationMemoryLimitTest {
         fixture.assertJobCatchesUp("after the resume");
     }
 
-    /** The size of the hot set is estimated with the bytes per id of the previous run. */
+    /** The bytes per id of the previous run say nothing about the hot set. */
     @Test
     void idsSpillAfterTheyHaveBecomeLonger() throws Exception {
         MemoryLimitFixture fixture = new MemoryLimitFixture(1, 2 << 20);
@@ -75,7 +74,7 @@ class DeduplicationMemoryLimitTest {
         fixture.assertJobCatchesUp("with long ids");
     }
 
-    /** No job has half of the limit, so all start to spill at 87% of it. */
+    /** No job has half of the limit. */
     @Test
     void jobsThatShareAWorkerSpill() throws Exception {
         MemoryLimitFixture fixture = new MemoryLimitFixture(1, 8 << 20);

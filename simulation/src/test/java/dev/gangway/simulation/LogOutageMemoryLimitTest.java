@@ -10,18 +10,17 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.protocol.job.WindowRules;
 import dev.gangway.protocol.job.WindowRules.Function;
-import dev.gangway.testsupport.KnownIssue;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs in which an outage of the log fails a live job with little state. */
+/** An outage of the log must not fail a live job with little state. */
 class LogOutageMemoryLimitTest {
     private final MemoryLimitFixture fixture = new MemoryLimitFixture(1, 8 << 20);
     private final RecoveryFixture base = fixture.base;
     private int eventCount;
 
-    /** The source's budget counts an event's input size, but the record that waits has a projection for each stage. */
+    /** The record that waits has a projection for each stage, which makes it 19 times as large as the input. */
     @Test
     void holdOfADeduplicatingJobWithManyStagesFits() throws Exception {
         JobSpec.Window[] windows = IntStream.range(0, 24)
@@ -37,7 +36,7 @@ class LogOutageMemoryLimitTest {
         fixture.assertJobCommits("during the hold", JOB, watermark);
     }
 
-    /** The rows of one window end have about 300 KB, but those of all window ends of the outage form one range. */
+    /** The rows of one window end have about 300 KB, and those of all window ends of the outage exceed the memory limit. */
     @Test
     void stageWithWideRowsCatchesUp() throws Exception {
         JobSpec.Window window = createWindow(1, List.of(), 10, 30, 60, 120, 180, 240);

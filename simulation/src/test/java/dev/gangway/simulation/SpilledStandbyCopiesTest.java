@@ -8,12 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulation.scenario.Experiments;
-import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** An open bug in which a standby copy is discarded each time that it has loaded a snapshot. */
+/** A standby copy keeps the snapshot that it has loaded. */
 class SpilledStandbyCopiesTest {
     private static final int KEY_COUNT = 10_000;
     private static final String KEY_PREFIX = "x".repeat(200);
@@ -42,8 +41,8 @@ class SpilledStandbyCopiesTest {
 
         long stateBytes = fixture.base.getJob(JOB).metrics().stateBytes();
         assertThat(stateBytes)
-                        .as("stateBytes with a copy of each key")
-                        .isGreaterThan(2L * KEY_COUNT * KEY_PREFIX.length());
+                .as("stateBytes with a copy of each key")
+                .isGreaterThan(2L * KEY_COUNT * KEY_PREFIX.length());
     }
 
     private static String formatKey(int index) {

@@ -43,7 +43,7 @@ class WindowMemoryLimitTest {
                 });
     }
 
-    /** Each size of each key group reads ahead without a budget until the first commit. */
+    /** Each size of each key group reads ahead as soon as the snapshot is loaded, before the first commit. */
     @Test
     void stageWithEightSizesIsRestoredFromSnapshots() throws Exception {
         MemoryLimitFixture fixture = new MemoryLimitFixture(1, 3 << 20);

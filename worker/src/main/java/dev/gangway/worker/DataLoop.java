@@ -1,6 +1,5 @@
 package dev.gangway.worker;
 
-import dev.gangway.worker.state.SpillBudget;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.control.CoordinatorMessage;
@@ -11,6 +10,7 @@ import dev.gangway.worker.log.LogClient;
 import dev.gangway.worker.lookup.LookupFrames;
 import dev.gangway.worker.lookup.LookupResponder;
 import dev.gangway.worker.state.KeyGroupId;
+import dev.gangway.worker.state.SpillBudget;
 import dev.gangway.worker.state.VersionedKeyGroup;
 import dev.gangway.worker.task.GroupMember;
 import dev.gangway.worker.task.LoopServices;
@@ -155,7 +155,8 @@ final class DataLoop {
     }
 
     private JobHost getOrCreateHost(long jobId) {
-        return hostsByJobId.computeIfAbsent(jobId, key -> new JobHost(services, spillBudget, config.standbyCopies(), reports));
+        return hostsByJobId.computeIfAbsent(
+                jobId, key -> new JobHost(services, spillBudget, config.standbyCopies(), reports));
     }
 
     /** An operator is in the middle of an update, so the check follows as a task. */

@@ -1,17 +1,17 @@
 package dev.gangway.worker;
 
-import dev.gangway.worker.state.SpillBudget;
-import java.util.function.BooleanSupplier;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.worker.state.KeyGroupId;
 import dev.gangway.worker.state.KeyGroupStore;
+import dev.gangway.worker.state.SpillBudget;
 import dev.gangway.worker.state.VersionedKeyGroup;
 import dev.gangway.worker.task.GroupMember;
 import dev.gangway.worker.task.LoopServices;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,7 +44,11 @@ final class JobHost {
     private Set<KeyGroupId> preloadedIds = Set.of();
 
     /** {@code reports} receives the messages for the coordinator. */
-    JobHost(LoopServices loopServices, SpillBudget spillBudget, boolean keepsStandbyCopies, Consumer<NodeMessage.AttemptReport> reports) {
+    JobHost(
+            LoopServices loopServices,
+            SpillBudget spillBudget,
+            boolean keepsStandbyCopies,
+            Consumer<NodeMessage.AttemptReport> reports) {
         this.loopServices = loopServices;
         this.reports = reports;
         services = loopServices;
@@ -134,7 +138,8 @@ final class JobHost {
             activateDeployment(deployment);
         }
         closePreload();
-        List<KeyGroupId> missingIds = ids.stream().filter(id -> !state.isOwned(id)).toList();
+        List<KeyGroupId> missingIds =
+                ids.stream().filter(id -> !state.isOwned(id)).toList();
         preloadedIds = new HashSet<>(missingIds);
         Set<KeyGroupId> copyIds = new HashSet<>(standbyIds);
         copyIds.addAll(preloadedIds);
@@ -164,7 +169,9 @@ final class JobHost {
     /** Frees standby copies while {@code lacksMemory}, of the last stage first: only missing ids stall the whole group. */
     void dropStandbyCopies(BooleanSupplier lacksMemory) {
         boolean hasDropped = false;
-        for (int index = standbyIds.size() - 1; index >= 0 && state.hasCopies() && lacksMemory.getAsBoolean(); index--) {
+        for (int index = standbyIds.size() - 1;
+                index >= 0 && state.hasCopies() && lacksMemory.getAsBoolean();
+                index--) {
             KeyGroupId id = standbyIds.get(index);
             if (state.hasReplica(id) && !preloadedIds.contains(id)) {
                 state.dropCopy(id);

@@ -1,7 +1,5 @@
 package dev.gangway.worker;
 
-import java.util.HashMap;
-import java.util.Map;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.worker.state.ChangelogFollower;
 import dev.gangway.worker.state.KeyGroupId;
@@ -10,7 +8,9 @@ import dev.gangway.worker.state.VersionedKeyGroup;
 import dev.gangway.worker.task.GroupMember;
 import dev.gangway.worker.task.LoopServices;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -93,7 +93,8 @@ final class Standbys implements ChangelogFollower.Policy {
 
     @Override
     public long getMaxStoredBytes(VersionedKeyGroup copy) {
-        return copy.getState().getMaxPromotedBytes() / countsByStageAndOwner.getOrDefault(encodeStageAndOwner(copy.getId()), 1);
+        return copy.getState().getMaxPromotedBytes()
+                / countsByStageAndOwner.getOrDefault(encodeStageAndOwner(copy.getId()), 1);
     }
 
     private long encodeStageAndOwner(KeyGroupId id) {
@@ -135,7 +136,8 @@ final class Standbys implements ChangelogFollower.Policy {
         for (KeyGroupId id : ids) {
             VersionedKeyGroup copy = store.findKeyGroup(id);
             if (copy != null
-                    && workerIds.contains(deployment.members().get(findOwner(id)).workerId())
+                    && workerIds.contains(
+                            deployment.members().get(findOwner(id)).workerId())
                     && fitsBelowShare((double) copy.getState().estimateIndexBytes(), MAX_MEMORY_SHARE)) {
                 copy.indexStoredEntries();
             }

@@ -1,6 +1,5 @@
 package dev.gangway.operators.cold;
 
-import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayDeque;

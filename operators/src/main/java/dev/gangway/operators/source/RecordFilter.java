@@ -1,6 +1,5 @@
 package dev.gangway.operators.source;
 
-import dev.gangway.operators.format.value.Key;
 import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.protocol.job.JobSpec;
 import org.jspecify.annotations.Nullable;
@@ -10,13 +9,7 @@ import org.jspecify.annotations.Nullable;
  * one before {@code end} is pushed now, and any other is deferred. Reusable.
  */
 final class RecordFilter {
-    /** What a held record needs besides its value: times, keys and its position. */
-    private static final int RECORD_OVERHEAD_BYTES = 16;
-
-    /** What each further stage that receives the record allocates, besides its key. */
-    private static final int COPY_OVERHEAD_BYTES = 48;
-
-    private final int extraCopyCount;
+    private final HeldRecordSize recordSize;
     private final InputHistogram scanned;
     private final InputHistogram outliers;
     private CanonicalPosition start = CanonicalPosition.MIN;
@@ -35,7 +28,7 @@ final class RecordFilter {
     long minTime;
 
     RecordFilter(JobSpec job, InputHistogram scanned, InputHistogram outliers) {
-        extraCopyCount = job.deduplicate() == null ? Math.max(0, job.windows().size() - 1) : 0;
+        recordSize = new HeldRecordSize(job);
         this.scanned = scanned;
         this.outliers = outliers;
     }
@@ -72,9 +65,7 @@ final class RecordFilter {
         if (effectiveTime <= startTime && start.isAfter(effectiveTime, sequence)) {
             return false;
         }
-        int byteCount = RECORD_OVERHEAD_BYTES
-                + valueBytes
-                + extraCopyCount * (COPY_OVERHEAD_BYTES + Math.min(valueBytes, Key.MAX_CONTENT_BYTES));
+        int byteCount = recordSize.estimateBytes(valueBytes);
         maxTime = Math.max(maxTime, effectiveTime);
         if (scanning) {
             minTime = Math.min(minTime, effectiveTime);

@@ -111,7 +111,9 @@ public final class PartitionWriter implements BatchSink {
     /** The open batches then need no cut, unless the rows of one time are that large. */
     @Override
     public boolean isFull() {
-        return openBytes > 0 && openBytes >= Math.min(MAX_RANGE_BYTES / 2, shard.getLoopMemory().getLimitBytes() / OPEN_DIVISOR);
+        return openBytes > 0
+                && openBytes
+                        >= Math.min(MAX_RANGE_BYTES / 2, shard.getLoopMemory().getLimitBytes() / OPEN_DIVISOR);
     }
 
     /** Operators cannot pause within the rows of one time. No account counts them, so they may use the heap's reserve. */

@@ -1,6 +1,5 @@
 package dev.gangway.worker.state;
 
-import java.util.function.BiConsumer;
 import dev.gangway.operators.state.ChangelogBatches;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.log.LogRequest;
@@ -9,6 +8,7 @@ import dev.gangway.runtime.EventLoop;
 import dev.gangway.worker.log.LogClient;
 import io.netty.buffer.Unpooled;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Applies committed changelog batches to replicas, for a restore or a copy. */
@@ -94,7 +94,11 @@ public final class ChangelogFetcher {
         budget.getRestorePermits().acquirePermit(fetchBytes, release -> {
             if (!closed) {
                 requestBatches(
-                        replica.getId(), afterTimestamp, maxTimestamp, fetchBytes, batches -> callback.accept(batches, release));
+                        replica.getId(),
+                        afterTimestamp,
+                        maxTimestamp,
+                        fetchBytes,
+                        batches -> callback.accept(batches, release));
             }
         });
     }

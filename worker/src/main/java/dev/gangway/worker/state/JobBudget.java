@@ -70,7 +70,8 @@ final class JobBudget {
     }
 
     private void countSpillableTiers() {
-        spillableCount = (int) ownedTiers.stream().filter(TierConnection::maySpill).count();
+        spillableCount =
+                (int) ownedTiers.stream().filter(TierConnection::maySpill).count();
     }
 
     void replaceUsage(Usage former, Usage current) {

@@ -1,6 +1,5 @@
 package dev.gangway.worker.state;
 
-import java.util.stream.Collectors;
 import dev.gangway.operators.plan.JobPlan;
 import dev.gangway.operators.stage.KeyGroupState;
 import dev.gangway.operators.state.MemoryAccount;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,7 +90,8 @@ public final class KeyGroupStore {
         owned.forEach(replica -> replica.getState().getMemory().setParent(ownedMemory));
         ownedReplicas = owned;
         ownedIds = new HashSet<>(owned.stream().map(VersionedKeyGroup::getId).toList());
-        budget.setOwnedTiers(owned.stream().map(VersionedKeyGroup::getTierConnection).toList());
+        budget.setOwnedTiers(
+                owned.stream().map(VersionedKeyGroup::getTierConnection).toList());
     }
 
     public long getMemoryBytes() {
@@ -131,7 +132,8 @@ public final class KeyGroupStore {
         return ownedReplicas.stream()
                 .collect(Collectors.groupingBy(
                         replica -> replica.getId().stageId(),
-                        Collectors.averagingLong(replica -> replica.getState().getMemory().getUsedBytes())));
+                        Collectors.averagingLong(
+                                replica -> replica.getState().getMemory().getUsedBytes())));
     }
 
     /**
@@ -173,11 +175,7 @@ public final class KeyGroupStore {
                 .findStage(id.stageId())
                 .createState(id.keyGroup(), stage.historyStart(), copyMemory);
         VersionedKeyGroup replica = new VersionedKeyGroup(
-                id,
-                Objects.requireNonNull(state, "state"),
-                stage.changelogTopicId(),
-                stage.historyStart(),
-                budget);
+                id, Objects.requireNonNull(state, "state"), stage.changelogTopicId(), stage.historyStart(), budget);
         replica.getState().adoptSpec(deployment.spec());
         replica.startAt(position);
         closeReplica(replicas.put(id, replica));

@@ -34,7 +34,9 @@ final class TierConnection implements LogColdStore.Listener {
     TierConnection(VersionedKeyGroup replica, JobBudget budget) {
         this.replica = replica;
         this.budget = budget;
-        tier = replica.getState() instanceof DeferredState ? null : replica.getState().createColdTier();
+        tier = replica.getState() instanceof DeferredState
+                ? null
+                : replica.getState().createColdTier();
     }
 
     @Nullable
@@ -77,7 +79,8 @@ final class TierConnection implements LogColdStore.Listener {
     }
 
     /** Has no effect on the listeners if {@code fetcher} is attached already. */
-    void attachFetcher(ChangelogFetcher fetcher, boolean isOwner, Runnable progressListener, Runnable deletionListener) {
+    void attachFetcher(
+            ChangelogFetcher fetcher, boolean isOwner, Runnable progressListener, Runnable deletionListener) {
         if (attachment == null || !attachment.fetcher.equals(fetcher)) {
             close();
             attachment = new Attachment(fetcher, isOwner, progressListener, deletionListener);

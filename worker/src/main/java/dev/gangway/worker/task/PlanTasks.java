@@ -166,8 +166,8 @@ final class PlanTasks {
                 new KeyGroupProcessor(operator, input, keyGroup, replica == null ? null : replica.getState());
         processorsByStageId[stage.getStageId()][keyGroup] = processor;
         if (replica != null && replica.getState() instanceof DeferredState state) {
-            DeferredKeyGroupTask task =
-                    new DeferredKeyGroupTask(context, changelog, stage, processor, replica, state, corrections, keyGroupQueueBytes);
+            DeferredKeyGroupTask task = new DeferredKeyGroupTask(
+                    context, changelog, stage, processor, replica, state, corrections, keyGroupQueueBytes);
             deferredTasks.add(task);
             return task;
         } else if (replica != null) {
