@@ -51,6 +51,11 @@ public interface Connection {
         return PeerIdentity.WITHOUT_TLS;
     }
 
+    /** The peer's IP address or host name, or "" in a network without addresses. Valid when {@link #getPeerIdentity} is. */
+    default String getPeerHost() {
+        return "";
+    }
+
     /** Receives the events of one connection. */
     interface Listener {
         /**

@@ -76,6 +76,11 @@ final class SimulatedConnection implements Connection {
     }
 
     @Override
+    public String getPeerHost() {
+        return peer == null ? "" : peer.process.getHost().getName();
+    }
+
+    @Override
     public long getPendingBytes() {
         if (!open) {
             return 0;

@@ -32,6 +32,8 @@ import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
@@ -90,6 +92,10 @@ class KafkaEndpointFaultTest {
         ApiMessage response;
 
         boolean closed;
+        int responseCount;
+
+        /** Earlier responses belong to other requests than {@link #header}. */
+        int firstParsedCount;
 
         Client(int nodeIndex) {
             this(nodeIndex, ClientKind.WITHOUT_HANDSHAKE);
@@ -136,6 +142,9 @@ class KafkaEndpointFaultTest {
 
         @Override
         public void onFrame(ByteBuf frame) {
+            if (++responseCount < firstParsedCount) {
+                return;
+            }
             response = AbstractResponse.parseResponse(ByteBuffer.wrap(ByteBufUtil.getBytes(frame)), header)
                     .data();
         }
@@ -822,6 +831,64 @@ class KafkaEndpointFaultTest {
 
         assertThat(client.callNode(fetch, OffsetFetchResponseData.class).errorCode())
                 .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+    }
+
+    /** The member sends its requests without waiting for the responses, as librdkafka does. */
+    @ParameterizedTest
+    @CsvSource({"1, false", "500, false", "3, true"})
+    void requestsThatWaitForACoordinatorStarveNoHeartbeat(int requestCount, boolean fetchesOffsets) {
+        Client client = new Client(findGroupNode(0), ClientKind.LIBRDKAFKA);
+        JoinGroupResponseData joined = joinGroup(client);
+        OffsetCommitRequestData commit =
+                createCommit(100).setMemberId(joined.memberId()).setGenerationIdOrMemberEpoch(joined.generationId());
+        var heartbeat = new HeartbeatRequestData()
+                .setGroupId(GROUP)
+                .setMemberId(joined.memberId())
+                .setGenerationId(joined.generationId());
+        cluster.getCoordinators().forEach(SimulatedHost::killProcess);
+
+        for (int round = 0; round < 10; round++) {
+            int expectedCount = client.responseCount + requestCount;
+            for (int index = 0; index < requestCount; index++) {
+                client.sendRequest(fetchesOffsets ? new OffsetFetchRequestData().setGroupId(GROUP) : commit);
+            }
+            client.sendRequest(heartbeat);
+            client.firstParsedCount = expectedCount + 1;
+            fixture.runForSeconds(2);
+            assertThat(client.response).isEqualTo(new HeartbeatResponseData());
+        }
+
+        assertThat(sendCommit(client, commit)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+        cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
+        assertThat(sendCommit(client, commit)).isEqualTo(Errors.NONE);
+    }
+
+    private long measureCommitMs(OffsetCommitRequestData commit) {
+        Client client = new Client(findGroupNode(0));
+        long startMs = fixture.simulator.getCurrentTimeMs();
+        assertThat(sendCommit(client, commit)).isEqualTo(Errors.NONE);
+        return fixture.simulator.getCurrentTimeMs() - startMs;
+    }
+
+    @Test
+    void firstCommitOfAClusterIsNotProbed() {
+        assertThat(measureCommitMs(createCommit(100))).isLessThan(200);
+        assertThat(measureCommitMs(createCommit(50))).isGreaterThan(750);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void firstCommitOfAMemberIsProbedOnlyIfItHasJoinedBeforeAFailover(boolean failsOverAgain) {
+        restartCoordinators();
+        commitOffset(new Client(findGroupNode(0)), 50);
+        JoinGroupResponseData joined = joinGroup(new Client(findGroupNode(0)));
+        if (failsOverAgain) {
+            restartCoordinators();
+        }
+
+        long durationMs = measureCommitMs(
+                createCommit(100).setMemberId(joined.memberId()).setGenerationIdOrMemberEpoch(joined.generationId()));
+        assertThat(durationMs > 750).isEqualTo(failsOverAgain);
     }
 
     @Test

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class ChangeHistory {
     private static final int MAX_SUBJECT_COUNT = 1 << 16;
 
+    /** Precedes every version that a request can have. */
+    private static final long NO_CHANGE_VERSION = 0;
+
     /** {@code first} is the first of the author's consecutive changes, or null if this one is. */
     private record LastChange(
             long version,
@@ -50,12 +53,15 @@ final class ChangeHistory {
 
     private long version;
 
-    /** {@code firstVersion} is positive and random, so that no version of another term is valid. */
-    ChangeHistory(LeaderClock clock, long firstVersion, Reply.Status conflictStatus) {
+    /**
+     * @param firstVersion positive and random, so that no version of another term is valid
+     * @param hasEarlierChanges whether an earlier term may have changed a subject
+     */
+    ChangeHistory(LeaderClock clock, long firstVersion, Reply.Status conflictStatus, boolean hasEarlierChanges) {
         this.clock = clock;
         this.conflictStatus = conflictStatus;
         version = firstVersion;
-        unknownChange = new LastChange(version, clock.getNanoTime(), -1, null);
+        unknownChange = new LastChange(hasEarlierChanges ? version : NO_CHANGE_VERSION, clock.getNanoTime(), -1, null);
     }
 
     long getVersion() {
@@ -65,11 +71,24 @@ final class ChangeHistory {
     void recordChange(Record subject, long author) {
         LastChange previous = changesBySubject.remove(subject);
         LastChange first = previous != null && previous.author() == author ? previous.getFirst() : null;
-        changesBySubject.put(subject, new LastChange(++version, clock.getNanoTime(), author, first));
+        putChange(subject, new LastChange(++version, clock.getNanoTime(), author, first));
+    }
+
+    /** For a subject that begins to exist now, so that no earlier term has changed it. */
+    void recordNewSubject(Record subject) {
+        if (!changesBySubject.containsKey(subject)) {
+            putChange(subject, new LastChange(NO_CHANGE_VERSION, clock.getNanoTime(), -1, null));
+        }
+    }
+
+    private void putChange(Record subject, LastChange change) {
+        changesBySubject.put(subject, change);
         if (changesBySubject.size() > MAX_SUBJECT_COUNT) {
             Iterator<LastChange> oldestFirst = changesBySubject.values().iterator();
             LastChange evicted = oldestFirst.next();
-            unknownChange = new LastChange(evicted.version(), evicted.timeNs(), -1, null);
+            if (evicted.version() != NO_CHANGE_VERSION) {
+                unknownChange = new LastChange(evicted.version(), evicted.timeNs(), -1, null);
+            }
             oldestFirst.remove();
         }
     }
@@ -84,7 +103,7 @@ final class ChangeHistory {
         LastChange newest = null;
         for (Record subject : subjects) {
             LastChange last = changesBySubject.getOrDefault(subject, strict ? unknownChange : null);
-            if (last != null && last.author() != origin.connectionId()) {
+            if (last != null && last.version() != NO_CHANGE_VERSION && last.author() != origin.connectionId()) {
                 LastChange change = origin.probed() ? last.getFirst() : last;
                 newest = newest == null || change.version() > newest.version() ? change : newest;
             }

@@ -2,10 +2,14 @@ package dev.gangway.coordinator.topic;
 
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.protocol.control.CoordinatorMessage.Reply;
+import dev.gangway.protocol.control.GroupMembership;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.control.NodeMessage.Origin;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Defines which changes of Kafka clients conflict. A request names no version, and the network may deliver it after its
@@ -28,8 +32,8 @@ final class ClientConflicts {
 
     private final ChangeHistory history;
 
-    ClientConflicts(LeaderClock clock, long firstVersion) {
-        history = new ChangeHistory(clock, firstVersion, Reply.Status.SUPERSEDED);
+    ClientConflicts(LeaderClock clock, long firstVersion, boolean hasEarlierChanges) {
+        history = new ChangeHistory(clock, firstVersion, Reply.Status.SUPERSEDED, hasEarlierChanges);
     }
 
     /** A creation destroys nothing, so a coordinator failover is no conflict. */
@@ -39,6 +43,16 @@ final class ClientConflicts {
 
     void recordDeletion(long connectionId, String name) {
         history.recordChange(new TopicDeletion(name), connectionId);
+    }
+
+    /** A member survives a failover only if its id is stored, so one with a new id has made no commit in an earlier term. */
+    void recordNewMembers(String group, @Nullable GroupMembership previous, GroupMembership next) {
+        Set<String> previousIds = previous == null
+                ? Set.of()
+                : previous.members().stream().map(GroupMembership.Member::id).collect(Collectors.toSet());
+        next.members().stream()
+                .filter(member -> !previousIds.contains(member.id()))
+                .forEach(member -> history.recordNewSubject(new MemberCommit(group, member.id())));
     }
 
     void admitGroupDeletion(Origin origin, String group) {

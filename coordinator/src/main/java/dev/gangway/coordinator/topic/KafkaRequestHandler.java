@@ -51,8 +51,9 @@ public final class KafkaRequestHandler {
         this.store = store;
         this.topicLimit = topicLimit;
         long firstVersion = random.nextLong(1, Long.MAX_VALUE / 2);
-        groupHistory = new ChangeHistory(clock, firstVersion, Reply.Status.STALE);
-        conflicts = new ClientConflicts(clock, firstVersion);
+        groupHistory = new ChangeHistory(clock, firstVersion, Reply.Status.STALE, true);
+        // Every change of a client that can conflict needs a topic.
+        conflicts = new ClientConflicts(clock, firstVersion, store.getProposed().getNextTopicId() > 1);
     }
 
     /** For a deletion through the HTTP API. */
@@ -217,6 +218,8 @@ public final class KafkaRequestHandler {
     private List<Change> storeMembership(NodeMessage.StoreMembership request) {
         String name = request.consumerGroup();
         checkSize(name, () -> SizeLimits.checkMembership(store.getProposed(), name, request.membership()));
+        conflicts.recordNewMembers(
+                name, store.getProposed().getConsumerGroups().findMembership(name), request.membership());
         return List.of(new Change.PutGroupMembership(name, request.membership()));
     }
 

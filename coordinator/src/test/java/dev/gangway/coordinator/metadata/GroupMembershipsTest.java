@@ -23,7 +23,8 @@ class GroupMembershipsTest {
                     1,
                     2,
                     List.of(new GroupMembership.Protocol("range", new byte[] {3})),
-                    new byte[] {4})));
+                    new byte[] {4},
+                    null)));
 
     private final Metadata metadata = new Metadata();
 

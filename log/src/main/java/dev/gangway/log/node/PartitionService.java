@@ -106,8 +106,11 @@ public interface PartitionService {
     /** {@code listener} receives a shard id whenever that shard's visible data or leadership has changed. */
     void setShardListener(IntConsumer listener);
 
-    /** Sends a request with a new request id to the coordinator; replies {@code UNAVAILABLE} after a timeout. */
-    void requestCoordinator(LongFunction<NodeMessage> requestFactory, Consumer<CoordinatorMessage.Reply> callback);
+    /** Sends a request with a new request id to the coordinator; replies {@code UNAVAILABLE} after a timeout. Returns that id. */
+    long requestCoordinator(LongFunction<NodeMessage> requestFactory, Consumer<CoordinatorMessage.Reply> callback);
+
+    /** Lets a pending request time out as soon as the coordinator is silent, possibly within this call. */
+    void expediteRequest(long requestId);
 
     enum AbortReason {
         /** The node is at a limit, so the client's next connection may fail too. Concerns every topic that it may write. */

@@ -345,9 +345,14 @@ final class LocalPartitionService implements PartitionService {
     }
 
     @Override
-    public void requestCoordinator(
+    public long requestCoordinator(
             LongFunction<NodeMessage> requestFactory, Consumer<CoordinatorMessage.Reply> callback) {
-        coordinatorRequests.sendRequest(requestFactory, callback);
+        return coordinatorRequests.sendRequest(requestFactory, callback);
+    }
+
+    @Override
+    public void expediteRequest(long requestId) {
+        coordinatorRequests.expediteRequest(requestId);
     }
 
     private @Nullable TopicInfo findTopic(int topicId, int partition) {

@@ -392,9 +392,14 @@ final class InMemoryCluster {
         }
 
         @Override
-        public void requestCoordinator(LongFunction<NodeMessage> requestFactory, Consumer<Reply> callback) {
+        public long requestCoordinator(LongFunction<NodeMessage> requestFactory, Consumer<Reply> callback) {
             Reply reply = applyRequest(requestFactory.apply(0));
             loop.executeTask(() -> callback.accept(reply));
+            return 0;
         }
+
+        /** The reply is already scheduled. */
+        @Override
+        public void expediteRequest(long requestId) {}
     }
 }

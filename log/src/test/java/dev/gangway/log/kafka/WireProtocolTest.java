@@ -874,10 +874,7 @@ class WireProtocolTest {
                 .members();
         assertThat(members).hasSize(1);
 
-        KnownIssue.expectFailure(
-                "G86",
-                "clientHost",
-                () -> assertThat(members.get(0).clientHost()).as("clientHost").isNotEmpty());
+        assertThat(members.get(0).clientHost()).isEqualTo("/client");
     }
 
     @Test

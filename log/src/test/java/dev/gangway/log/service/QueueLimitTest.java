@@ -65,7 +65,8 @@ class QueueLimitTest {
                 1,
                 "consumer",
                 "range",
-                List.of(new GroupMembership.Member("id", null, "client", 1, 1, List.of(), new byte[REQUEST_BYTES])));
+                List.of(new GroupMembership.Member(
+                        "id", null, "client", 1, 1, List.of(), new byte[REQUEST_BYTES], null)));
         List<CoordinatorMessage.Reply> replies = new ArrayList<>();
 
         for (int index = 0; index < 100; index++) {

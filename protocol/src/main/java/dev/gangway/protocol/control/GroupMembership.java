@@ -1,5 +1,7 @@
 package dev.gangway.protocol.control;
 
+import dev.gangway.protocol.wire.Since;
+import dev.gangway.protocol.wire.VersionRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +12,15 @@ import org.jspecify.annotations.Nullable;
  * @param members empty once the last member has left; the first is the leader
  */
 public record GroupMembership(int generation, String protocolType, String protocolName, List<Member> members) {
+    /** The form that a cluster of version 7 can store. */
+    public GroupMembership removeHosts() {
+        return new GroupMembership(
+                generation,
+                protocolType,
+                protocolName,
+                members.stream().map(Member::removeHost).toList());
+    }
+
     /** Null unless a member has {@code instanceId} and another id than {@code newId}. */
     public @Nullable GroupMembership replaceStaticId(@Nullable String instanceId, String newId) {
         List<Member> replaced = members.stream()
@@ -22,7 +33,8 @@ public record GroupMembership(int generation, String protocolType, String protoc
                                 old.sessionTimeoutMs,
                                 old.rebalanceTimeoutMs,
                                 old.protocols,
-                                old.assignment))
+                                old.assignment,
+                                old.clientHost))
                 .toList();
         return replaced.equals(members) ? null : new GroupMembership(generation, protocolType, protocolName, replaced);
     }
@@ -40,7 +52,13 @@ public record GroupMembership(int generation, String protocolType, String protoc
             int sessionTimeoutMs,
             int rebalanceTimeoutMs,
             List<Protocol> protocols,
-            byte[] assignment) {
+            byte[] assignment,
+            @Since(VersionRange.VERSION_8) @Nullable String clientHost) {
+        Member removeHost() {
+            return new Member(
+                    id, instanceId, clientId, sessionTimeoutMs, rebalanceTimeoutMs, protocols, assignment, null);
+        }
+
         /** Empty if the member does not support {@code protocolName}. */
         public byte[] getSubscription(String protocolName) {
             return protocols.stream()

@@ -160,6 +160,11 @@ final class NettyConnection implements Connection {
         return peerIdentity;
     }
 
+    @Override
+    public String getPeerHost() {
+        return socket == null ? "" : socket.getPeerHost();
+    }
+
     void onChannelOpened(SocketHandler openedSocket, PeerIdentity identity) {
         if (closed) {
             openedSocket.close();

@@ -16,6 +16,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -212,6 +213,10 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
             LOG.warn("Closing the connection with {}", channel.remoteAddress(), error);
         }
         channel.close();
+    }
+
+    String getPeerHost() {
+        return channel.remoteAddress() instanceof InetSocketAddress address ? address.getHostString() : "";
     }
 
     private void reportOpened(PeerIdentity identity) {

@@ -111,10 +111,14 @@ final class ConsumerGroup {
 
     /** From version 4 on, a dynamic member's first join only receives its id, so that a retry cannot add a second member. */
     void handleJoin(
-            JoinGroupRequestData request, String clientId, short version, Consumer<JoinGroupResponseData> callback) {
+            JoinGroupRequestData request,
+            String clientId,
+            String clientHost,
+            short version,
+            Consumer<JoinGroupResponseData> callback) {
         boolean isFirstJoin = request.memberId().isEmpty();
         String id = isFirstJoin ? ConsumerGroupMember.createId(loop.getRandom(), generation) : request.memberId();
-        ConsumerGroupMember member = new ConsumerGroupMember(id, clientId, request, callback);
+        ConsumerGroupMember member = new ConsumerGroupMember(id, clientId, clientHost, request, callback);
         Errors error = checkJoin(member, request.protocolType(), isFirstJoin);
         ConsumerGroupMember predecessor = isFirstJoin ? findStaticMember(request.groupInstanceId()) : null;
         ConsumerGroupMember existing = members.get(id);

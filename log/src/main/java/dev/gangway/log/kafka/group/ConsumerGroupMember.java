@@ -35,6 +35,7 @@ final class ConsumerGroupMember {
     private final @Nullable String instanceId;
 
     private final String clientId;
+    private final @Nullable String clientHost;
     private final int sessionTimeoutMs;
     private final int rebalanceTimeoutMs;
 
@@ -47,10 +48,15 @@ final class ConsumerGroupMember {
     private @Nullable Consumer<SyncGroupResponseData> syncCallback;
 
     ConsumerGroupMember(
-            String id, String clientId, JoinGroupRequestData request, Consumer<JoinGroupResponseData> callback) {
+            String id,
+            String clientId,
+            String clientHost,
+            JoinGroupRequestData request,
+            Consumer<JoinGroupResponseData> callback) {
         this.id = id;
         instanceId = request.groupInstanceId();
         this.clientId = clientId;
+        this.clientHost = clientHost;
         sessionTimeoutMs = request.sessionTimeoutMs();
         rebalanceTimeoutMs = Math.max(request.rebalanceTimeoutMs(), request.sessionTimeoutMs());
         request.protocols().forEach(protocol -> subscriptions.put(protocol.name(), protocol.metadata()));
@@ -61,6 +67,7 @@ final class ConsumerGroupMember {
         id = stored.id();
         instanceId = stored.instanceId();
         clientId = stored.clientId();
+        clientHost = stored.clientHost();
         sessionTimeoutMs = stored.sessionTimeoutMs();
         rebalanceTimeoutMs = stored.rebalanceTimeoutMs();
         stored.protocols().forEach(protocol -> subscriptions.put(protocol.name(), protocol.subscription()));
@@ -86,7 +93,7 @@ final class ConsumerGroupMember {
                 .map(entry -> new GroupMembership.Protocol(entry.getKey(), entry.getValue()))
                 .toList();
         return new GroupMembership.Member(
-                id, instanceId, clientId, sessionTimeoutMs, rebalanceTimeoutMs, protocols, assignment);
+                id, instanceId, clientId, sessionTimeoutMs, rebalanceTimeoutMs, protocols, assignment, clientHost);
     }
 
     @Nullable

@@ -11,6 +11,7 @@ import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.runtime.Role;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.apache.kafka.common.GroupState;
@@ -139,6 +140,7 @@ public final class GroupAdminHandler {
                             .setMemberId(member.id())
                             .setGroupInstanceId(member.instanceId())
                             .setClientId(member.clientId())
+                            .setClientHost(Objects.requireNonNullElse(member.clientHost(), ""))
                             .setMemberMetadata(
                                     isStable ? member.getSubscription(membership.protocolName()) : new byte[0])
                             .setMemberAssignment(isStable ? member.assignment() : new byte[0]));

@@ -5,10 +5,12 @@ import dev.gangway.log.kafka.topology.ClusterViewCache;
 import dev.gangway.log.kafka.wire.KafkaRequest;
 import dev.gangway.log.node.PartitionService;
 import dev.gangway.protocol.cluster.LogNodeInfo;
+import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.control.ConsumerOffset;
 import dev.gangway.protocol.control.CoordinatorMessage.Reply;
 import dev.gangway.protocol.control.GroupMembership;
 import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.protocol.wire.VersionRange;
 import dev.gangway.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -203,8 +205,12 @@ public final class GroupRegistry {
 
     /** After a failure the stored membership is unknown, so the group is loaded again. */
     private void storeMembership(LoadedGroup loaded, GroupMembership membership, Runnable onStored) {
+        LogTopology topology = service.getTopology();
+        GroupMembership stored = topology != null && topology.supportsVersion(VersionRange.VERSION_8)
+                ? membership
+                : membership.removeHosts();
         LongFunction<NodeMessage> change =
-                requestId -> new NodeMessage.StoreMembership(requestId, loaded.version, loaded.id, membership);
+                requestId -> new NodeMessage.StoreMembership(requestId, loaded.version, loaded.id, stored);
         service.requestCoordinator(change, reply -> {
             if (reply.status() == Reply.Status.OK) {
                 onStored.run();

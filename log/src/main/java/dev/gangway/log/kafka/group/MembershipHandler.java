@@ -80,7 +80,12 @@ public final class MembershipHandler {
             groups.findGroup(
                     request,
                     body.groupId(),
-                    group -> group.handleJoin(body, request.getClientId(), request.getVersion(), request::sendResponse),
+                    group -> group.handleJoin(
+                            body,
+                            request.getClientId(),
+                            request.getClientHost(),
+                            request.getVersion(),
+                            request::sendResponse),
                     respond);
         }
     }

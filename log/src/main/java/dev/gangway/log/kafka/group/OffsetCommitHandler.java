@@ -35,6 +35,8 @@ public final class OffsetCommitHandler {
 
     public void handleOffsetCommit(KafkaRequest<OffsetCommitRequestData> request) {
         OffsetCommitRequestData body = request.getBody();
+        // The member's heartbeats wait behind its commits.
+        request.setInterruptHandler(request.getChangeSender()::expediteChange);
         groups.findGroupToChange(
                 request,
                 body.groupId(),
@@ -136,7 +138,9 @@ public final class OffsetCommitHandler {
             case OK -> Errors.NONE;
             case NOT_FOUND -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
             case INVALID, ALREADY_EXISTS -> Errors.INVALID_COMMIT_OFFSET_SIZE;
-            case UNAVAILABLE, STALE, SUPERSEDED -> Errors.COORDINATOR_NOT_AVAILABLE;
+            // After COORDINATOR_NOT_AVAILABLE, librdkafka would close its connection and drop the waiting heartbeat.
+            case UNAVAILABLE -> Errors.COORDINATOR_LOAD_IN_PROGRESS;
+            case STALE, SUPERSEDED -> Errors.COORDINATOR_NOT_AVAILABLE;
         };
     }
 }

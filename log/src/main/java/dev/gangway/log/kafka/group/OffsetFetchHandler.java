@@ -43,6 +43,9 @@ public final class OffsetFetchHandler {
         Countdown countdown = new Countdown(() -> request.sendResponse(
                 new OffsetFetchResponse.Builder(results).build(version).data()));
         Set<String> groupIds = new HashSet<>();
+        List<Long> requestIds = new ArrayList<>();
+        // A member's heartbeats wait behind this request.
+        request.setInterruptHandler(() -> requestIds.forEach(service::expediteRequest));
         for (OffsetFetchRequestGroup group : listGroups(request)) {
             if (!groupIds.add(group.groupId())) {
                 continue;
@@ -53,16 +56,18 @@ public final class OffsetFetchHandler {
                 continue;
             }
             countdown.addPart();
-            service.requestCoordinator(requestId -> new NodeMessage.FetchOffsets(requestId, group.groupId()), reply -> {
-                // librdkafka and aiokafka give up on COORDINATOR_NOT_AVAILABLE, and then never read the partition.
-                boolean succeeded = reply.status() == Reply.Status.OK;
-                results.add(describeGroup(
-                        request.getPermissions(),
-                        group,
-                        reply.offsets(),
-                        succeeded ? Errors.NONE : Errors.COORDINATOR_LOAD_IN_PROGRESS));
-                countdown.completePart();
-            });
+            requestIds.add(service.requestCoordinator(
+                    requestId -> new NodeMessage.FetchOffsets(requestId, group.groupId()), reply -> {
+                        // librdkafka and aiokafka give up on COORDINATOR_NOT_AVAILABLE, and then never read the
+                        // partition.
+                        boolean succeeded = reply.status() == Reply.Status.OK;
+                        results.add(describeGroup(
+                                request.getPermissions(),
+                                group,
+                                reply.offsets(),
+                                succeeded ? Errors.NONE : Errors.COORDINATOR_LOAD_IN_PROGRESS));
+                        countdown.completePart();
+                    }));
         }
         countdown.completePart();
     }

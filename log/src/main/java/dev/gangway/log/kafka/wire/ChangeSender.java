@@ -46,6 +46,7 @@ public final class ChangeSender {
     private boolean probed;
     private boolean refused;
     private boolean closed;
+    private long lastRequestId;
 
     ChangeSender(long connectionId, Connection connection, PartitionService service, EventLoop loop) {
         this.connectionId = connectionId;
@@ -104,7 +105,7 @@ public final class ChangeSender {
         }
         Origin origin = new Origin(connectionId, version, probed);
         long sentNs = loop.getNanoTime();
-        service.requestCoordinator(requestId -> messageFactory.apply(requestId, origin), reply -> {
+        lastRequestId = service.requestCoordinator(requestId -> messageFactory.apply(requestId, origin), reply -> {
             if (reply.status() != Reply.Status.SUPERSEDED || closed) {
                 callback.accept(reply);
             } else if (reply.ageNs() > loop.getNanoTime() - referenceNs) {
@@ -123,6 +124,11 @@ public final class ChangeSender {
                 }
             }
         });
+    }
+
+    /** Lets the last change fail as soon as the coordinator is silent. */
+    public void expediteChange() {
+        service.expediteRequest(lastRequestId);
     }
 
     private void probeClient() {

@@ -194,6 +194,10 @@ final class KafkaConnection implements Connection.Listener {
         return closed ? 0 : connection.getPendingBytes();
     }
 
+    String getPeerHost() {
+        return connection.getPeerHost();
+    }
+
     Permissions getPermissions() {
         return connection.getPeerIdentity().permissions();
     }

@@ -50,6 +50,11 @@ public final class KafkaRequest<T extends ApiMessage> {
         return Objects.requireNonNullElse(header.clientId(), "");
     }
 
+    /** In Kafka's form, with a leading slash. */
+    public String getClientHost() {
+        return "/" + connection.getPeerHost();
+    }
+
     public long getConnectionId() {
         return connection.getId();
     }

@@ -93,7 +93,7 @@ class GroupFuzzTest {
                                     .setMetadata(selectElement(PAYLOADS)));
                 }
                 unansweredRequests.add(requestIndex);
-                group.handleJoin(join, "client", (short) random.nextInt(10), response -> {
+                group.handleJoin(join, "client", "/host", (short) random.nextInt(10), response -> {
                     lastIssuedId = response.memberId();
                     recordResponse.run();
                 });

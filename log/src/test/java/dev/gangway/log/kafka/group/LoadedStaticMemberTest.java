@@ -22,7 +22,8 @@ class LoadedStaticMemberTest {
             1,
             "consumer",
             "range",
-            List.of(new GroupMembership.Member("stored", "instance", "client", 6_000, 6_000, List.of(), new byte[0])));
+            List.of(new GroupMembership.Member(
+                    "stored", "instance", "client", 6_000, 6_000, List.of(), new byte[0], null)));
     private final ConsumerGroup group = loadGroup();
 
     @Test
@@ -30,7 +31,8 @@ class LoadedStaticMemberTest {
         List<Errors> joinErrors = new ArrayList<>();
         var join = new JoinGroupRequestData().setMemberId("predecessor").setGroupInstanceId("instance");
 
-        group.handleJoin(join, "client", (short) 5, response -> joinErrors.add(Errors.forCode(response.errorCode())));
+        group.handleJoin(
+                join, "client", "/host", (short) 5, response -> joinErrors.add(Errors.forCode(response.errorCode())));
 
         assertThat(joinErrors).containsExactly(Errors.FENCED_INSTANCE_ID);
         assertThat(group.handleHeartbeat("predecessor", "instance", 1)).isEqualTo(Errors.FENCED_INSTANCE_ID);
@@ -49,7 +51,7 @@ class LoadedStaticMemberTest {
     @Test
     void idFromARebalanceIsStoredBeforeItsResponse() {
         List<JoinGroupResponseData> responses = new ArrayList<>();
-        group.handleJoin(createJoin(), "client", (short) 5, responses::add);
+        group.handleJoin(createJoin(), "client", "/host", (short) 5, responses::add);
         simulator.runFor(Duration.ofSeconds(1));
         assertThat(responses).isEmpty();
         pendingStores.forEach(Runnable::run);
