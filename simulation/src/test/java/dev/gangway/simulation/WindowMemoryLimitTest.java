@@ -9,7 +9,6 @@ import dev.gangway.protocol.job.ExpressionParser;
 import dev.gangway.protocol.job.WindowRules;
 import dev.gangway.protocol.job.WindowRules.Function;
 import dev.gangway.simulatedruntime.SimulatedHost;
-import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -20,7 +19,7 @@ class WindowMemoryLimitTest {
     private static final long HOUR_SECONDS = 3_600;
     private static final long DAY_SECONDS = 24 * HOUR_SECONDS;
 
-    /** The correction of a {@code max} replays the key's whole window in memory. */
+    /** The correction of a {@code max} replays the key's whole window, which exceeds the limit. */
     @Test
     void lateEventOfABusyKeyIsCorrected() throws Exception {
         MemoryLimitFixture fixture = new MemoryLimitFixture(1, 1 << 20);
@@ -34,13 +33,10 @@ class WindowMemoryLimitTest {
 
         fixture.importLateEvent(formatFields(7, 0), 10_000);
 
-        KnownIssue.expectFailure(
-                "late-event-fails-spilled-job", "after the late event: worker worker-0: state of", () -> {
-                    for (int round = 0; round < 3; round++) {
-                        fixture.assertJobCatchesUp("after the late event");
-                    }
-                    assertThat(fixture.counting.readRows("job-corrections")).isNotEmpty();
-                });
+        for (int round = 0; round < 3; round++) {
+            fixture.assertJobCatchesUp("after the late event");
+        }
+        assertThat(fixture.counting.readRows("job-corrections")).isNotEmpty();
     }
 
     /** Each size of each key group reads ahead as soon as the snapshot is loaded, before the first commit. */
@@ -58,7 +54,7 @@ class WindowMemoryLimitTest {
         fixture.assertJobCatchesUp("after the restart");
     }
 
-    /** All key groups reach the snapshot age at one watermark, and keep their chunks until a commit. */
+    /** All key groups reach the snapshot age at one watermark. */
     @Test
     void snapshotsOfAllKeyGroupsFit() throws Exception {
         MemoryLimitFixture fixture = new MemoryLimitFixture(1, 16 << 20);
@@ -67,12 +63,10 @@ class WindowMemoryLimitTest {
         fixture.importEvents(32_000, 1, index -> "\"key\":\"" + prefix + index + "\"");
         fixture.assertJobCatchesUp("before the snapshots");
 
-        KnownIssue.expectFailure("G50", "without new keys: worker worker-0: state of", () -> {
-            for (int round = 0; round < 3; round++) {
-                fixture.advanceEventTime(25_000);
-                fixture.assertJobCatchesUp("without new keys");
-            }
-        });
+        for (int round = 0; round < 3; round++) {
+            fixture.advanceEventTime(25_000);
+            fixture.assertJobCatchesUp("without new keys");
+        }
     }
 
     /** The pairs of key and value take 1.5 MB in memory. A snapshot repeats the key of 200 bytes in each. */
@@ -84,13 +78,10 @@ class WindowMemoryLimitTest {
         String prefix = "x".repeat(200);
         fixture.importEvents(40_000, 2_000, index -> "\"key\":\"" + prefix + index % 100 + "\",\"value\":" + index);
 
-        KnownIssue.expectFailure(
-                "G51",
-                "with 40,000 pairs: worker worker-0: state of",
-                () -> fixture.assertJobCatchesUp("with 40,000 pairs"));
+        fixture.assertJobCatchesUp("with 40,000 pairs");
     }
 
-    /** Only a commit frees the entries that the expiry has read back. */
+    /** No commit frees the entries that the expiry has read back. */
     @Test
     void windowExpiresWhileTheCoordinatorsArePaused() throws Exception {
         MemoryLimitFixture fixture = new MemoryLimitFixture(1, 2 << 20);
@@ -106,13 +97,10 @@ class WindowMemoryLimitTest {
         fixture.base.runForSeconds(4);
         fixture.base.cluster.getCoordinators().forEach(SimulatedHost::resumeProcess);
 
-        KnownIssue.expectFailure(
-                "G52",
-                "after the pause: worker worker-0: state of",
-                () -> fixture.assertJobCatchesUp("after the pause"));
+        fixture.assertJobCatchesUp("after the pause");
     }
 
-    /** The least memory is that of one slide, 10,000 entries of 34 bytes. But each size loads a slide of its own. */
+    /** The least memory is that of one slide, 10,000 entries of 34 bytes. Five such slides expire at once. */
     @Test
     void fiveSizesWithALongSlideFitIntoFourTimesTheLeastMemory() throws Exception {
         MemoryLimitFixture fixture = new MemoryLimitFixture(1, 3 << 19);
@@ -121,12 +109,10 @@ class WindowMemoryLimitTest {
         fixture.counting.submitJob(
                 createJob(1, null, createWindow(HOUR_SECONDS, createAggregates(Function.SUM, 3), sizeSeconds)));
 
-        KnownIssue.expectFailure("G56", "with five sizes: worker worker-0: state of", () -> {
-            for (int hour = 0; hour < 8; hour++) {
-                fixture.importEvents(10_000, 360, index -> formatFields(index % 100, index));
-                fixture.assertJobCatchesUp("with five sizes");
-            }
-        });
+        for (int hour = 0; hour < 8; hour++) {
+            fixture.importEvents(10_000, 360, index -> formatFields(index % 100, index));
+            fixture.assertJobCatchesUp("with five sizes");
+        }
     }
 
     private static String formatFields(int key, int index) {

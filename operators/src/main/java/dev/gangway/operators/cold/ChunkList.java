@@ -9,13 +9,12 @@ import java.util.function.IntFunction;
 
 /** The addresses of an object's chunks in its manifest: the count, and each difference to the previous one, as varints. */
 public final class ChunkList {
-    private static final int APPEND_BYTES = 4 * ColdStore.CHUNK_BYTES;
+    /** About the size of one append. */
+    public static final int APPEND_BYTES = 4 * ColdStore.CHUNK_BYTES;
 
     private final ByteWriter differences = new ByteWriter(64);
     private long lastAddress;
     private int addressCount;
-
-    private ChunkList() {}
 
     /** Appends the chunks that {@code source} returns for the indexes below {@code chunkCount}, a few at a time. */
     public static void appendChunks(
@@ -26,8 +25,8 @@ public final class ChunkList {
     private void appendGroup(
             ColdStore store, int chunkCount, IntFunction<byte[]> source, Consumer<ChunkList> callback) {
         List<byte[]> group = new ArrayList<>();
-        for (int byteCount = 0; addressCount < chunkCount && byteCount < APPEND_BYTES; addressCount++) {
-            byte[] chunk = source.apply(addressCount);
+        for (int byteCount = 0; addressCount + group.size() < chunkCount && byteCount < APPEND_BYTES; ) {
+            byte[] chunk = source.apply(addressCount + group.size());
             group.add(chunk);
             byteCount += chunk.length;
         }
@@ -36,12 +35,17 @@ public final class ChunkList {
             return;
         }
         store.appendChunks(group, addresses -> {
-            for (long address : addresses) {
-                differences.writeZigzag(address - lastAddress);
-                lastAddress = address;
-            }
+            addAddresses(addresses);
             appendGroup(store, chunkCount, source, callback);
         });
+    }
+
+    public void addAddresses(long[] addresses) {
+        for (long address : addresses) {
+            differences.writeZigzag(address - lastAddress);
+            lastAddress = address;
+        }
+        addressCount += addresses.length;
     }
 
     public void writeTo(ByteWriter manifest) {

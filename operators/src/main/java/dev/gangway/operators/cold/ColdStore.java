@@ -2,6 +2,7 @@ package dev.gangway.operators.cold;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,12 @@ public interface ColdStore {
 
     /** Only the owner of a key group appends. */
     boolean isWritable();
+
+    /**
+     * Waits until the writer of a snapshot may allocate a buffer. {@code callback} may run inside this call. It receives the task that releases
+     * the permit, which the end of the attempt does too, and the buffer's size: from 1 to {@code preferredBytes}.
+     */
+    void acquireSnapshotPermit(long preferredBytes, ObjLongConsumer<Runnable> callback);
 
     /** Yields the address of each chunk, in ascending order, once all are durable. */
     void appendChunks(List<byte[]> chunks, Consumer<long[]> callback);

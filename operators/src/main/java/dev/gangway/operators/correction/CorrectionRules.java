@@ -128,6 +128,10 @@ public final class CorrectionRules {
         return Math.min(Math.min(lastEnd, maxWindowEnd), findEventSlideStart(lateEntry) + largestSizeMs);
     }
 
+    long getSizeMs(int sizeIndex) {
+        return window.sizesMs().get(sizeIndex);
+    }
+
     long findWindowStart(long windowEnd) {
         return windowEnd - largestSizeMs;
     }

@@ -83,6 +83,11 @@ final class HistoryCache {
         return new Reader(ranges, keyHashes);
     }
 
+    /** Reads all entries of a durable range from the changelog, without the cache. */
+    EntrySource fetchEntries(long fromTime, long toTime) {
+        return new FetchedEntries(changelog, fromTime, toTime);
+    }
+
     /** Reads one <b>piece</b> after another: the part of a range that is in one segment, or between two. */
     private final class Reader implements EntrySource {
         private final ArrayDeque<TimeRange> remainingRanges;
@@ -137,7 +142,7 @@ final class HistoryCache {
             } else {
                 Long nextStart = segments.ceilingKey(range.fromTime());
                 endTime = nextStart == null ? range.toTime() : Math.min(range.toTime(), nextStart);
-                fetched = new FetchedEntries(changelog, range.fromTime(), endTime);
+                fetched = fetchEntries(range.fromTime(), endTime);
                 startSegment(range.fromTime());
             }
             work.chargeEntries(1);

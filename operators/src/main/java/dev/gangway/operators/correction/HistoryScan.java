@@ -207,12 +207,18 @@ final class HistoryScan {
                 () -> cache.openEntries(ranges, new int[] {CorrectionRules.hashKey(lateKey.copyEncoding(), 0)}));
     }
 
+    /** Those of {@link #openEntries} from {@code fromTime} up to {@code toTime}, and perhaps others. Both may be read at once. */
+    EntrySource reopenEntries(LateKey lateKey, long fromTime, long toTime) {
+        return Objects.requireNonNullElseGet(
+                getHistory(lateKey).openEntries(), () -> cache.fetchEntries(fromTime, toTime));
+    }
+
     /** A state for the replay of {@code lateKey}, which already counts the entries that the scan has skipped. */
-    ReplayedWindow createWindow(LateKey lateKey, MemoryAccount windowMemory) {
+    WindowKeyGroup createWindow(LateKey lateKey, MemoryAccount windowMemory) {
         WindowKeyGroup state = rules.createWindow(lateKey.firstWindowEnd(), windowMemory);
         if (base != null) {
             state.addBaseTotals(base, lateKey.copyEncoding());
         }
-        return new ReplayedWindow(state);
+        return state;
     }
 }

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 public final class KeyGroupCorrector {
+    /** The newest entries of each replayed window take this part of the budget. */
+    private static final int REPLAY_DIVISOR = 8;
+
     private final CorrectionRules rules;
     private final int keyGroup;
     private final ChangelogRange.Source changelog;
@@ -230,7 +233,7 @@ public final class KeyGroupCorrector {
                 LateKey lateKey = lateKeys.get(keyIndex);
                 nextRoundEnd = lateKey.roundEnd();
                 if (replay == null) {
-                    replay = new KeyReplay(rules, lateKey, historyScan, memory, work);
+                    replay = new KeyReplay(rules, lateKey, historyScan, memory, maxBytes / REPLAY_DIVISOR, work);
                 }
                 if (!replay.writeCorrections(work, corrections)) {
                     return false;

@@ -1,12 +1,10 @@
 package dev.gangway.operators.correction;
 
-import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.state.MemoryAccount;
-import dev.gangway.operators.state.StateEntry;
+import dev.gangway.operators.window.WindowKeyGroup;
 import dev.gangway.protocol.job.Watermarks;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -22,38 +20,35 @@ final class KeyReplay {
     /** About the work of creating the window states. */
     private static final int SETUP_WORK = 64;
 
-    /** The windows count their entries, and free the expired ones, after about this many. */
-    private static final int CHUNK_ENTRY_COUNT = 1024;
-
     private final CorrectionRules rules;
     private final LateKey lateKey;
-    private final HistoryScan scan;
-    private final KeyHistory history;
-    private final long startTime;
-    private final EntrySource entries;
-    private final List<KeyHistory.MovedEntry> movedEntries;
+    private final MergedEntries entries;
     private final ReplayedWindow current;
     private final ReplayedWindow recounted;
-    private final ByteWriter tuple = new ByteWriter(64);
-    private int movedIndex;
 
     /** The windows have exactly the entries below this time, while they write rows. */
     private long inputWatermark = Watermarks.MIN;
 
-    private long lastEntryTime;
-    private int chunkEntryCount;
-
-    KeyReplay(CorrectionRules rules, LateKey lateKey, HistoryScan scan, MemoryAccount memory, WorkBudget work) {
+    /** Each window keeps about {@code maxHotBytes} of its newest entries, and as much of those that expire. */
+    KeyReplay(
+            CorrectionRules rules,
+            LateKey lateKey,
+            HistoryScan scan,
+            MemoryAccount memory,
+            long maxHotBytes,
+            WorkBudget work) {
         this.rules = rules;
         this.lateKey = lateKey;
-        startTime = rules.findWindowStart(lateKey.firstWindowEnd());
-        entries = scan.openEntries(lateKey);
-        this.scan = scan;
-        history = scan.getHistory(lateKey);
-        movedEntries = history.sortMovedEntries();
-        current = scan.createWindow(lateKey, memory);
-        recounted = scan.createWindow(lateKey, memory);
+        entries = new MergedEntries(rules, lateKey, scan, scan.openEntries(lateKey), Watermarks.MIN);
+        current = createWindow(scan, false, memory, maxHotBytes);
+        recounted = createWindow(scan, true, memory, maxHotBytes);
         work.chargeEntries(SETUP_WORK);
+    }
+
+    private ReplayedWindow createWindow(HistoryScan scan, boolean isRecount, MemoryAccount memory, long maxHotBytes) {
+        WindowKeyGroup state = scan.createWindow(lateKey, memory);
+        return new ReplayedWindow(
+                state, maxHotBytes, readAhead -> new ReplayEviction(rules, lateKey, scan, isRecount, readAhead));
     }
 
     /** Returns whether all corrections are written. */
@@ -61,75 +56,21 @@ final class KeyReplay {
         while (work.isAvailable()) {
             ReplayedWindow lagging = current.getEmittedThrough() <= recounted.getEmittedThrough() ? current : recounted;
             if (lagging.getEmittedThrough() < inputWatermark) {
-                lagging.emitRows(inputWatermark, work);
+                if (!lagging.emitRows(inputWatermark, work)) {
+                    break;
+                }
                 compareRows(corrections);
             } else if (inputWatermark == lateKey.lastWindowEnd()) {
                 current.releaseMemory();
                 recounted.releaseMemory();
                 return true;
-            } else if (!addEntries(work)) {
+            } else if (entries.writeChunk(lateKey.lastWindowEnd(), current.entries, recounted.entries, work)) {
+                inputWatermark = entries.getWrittenThrough();
+            } else {
                 break;
             }
         }
         return false;
-    }
-
-    /** Merges the next entries into the windows. Returns false unless it has raised {@link #inputWatermark}. */
-    private boolean addEntries(WorkBudget work) {
-        while (work.isAvailable()) {
-            StateEntry entry = entries.peekEntry(work);
-            if (entry == null && !entries.isFinished()) {
-                return false;
-            }
-            long entryTime = entry == null ? Long.MAX_VALUE : entry.getTime();
-            long movedTime = movedIndex < movedEntries.size()
-                    ? movedEntries.get(movedIndex).time()
-                    : Long.MAX_VALUE;
-            long time = Math.min(Math.min(entryTime, movedTime), lateKey.lastWindowEnd());
-            if (time == lateKey.lastWindowEnd() || (chunkEntryCount >= CHUNK_ENTRY_COUNT && time > lastEntryTime)) {
-                inputWatermark = time;
-                chunkEntryCount = 0;
-                return true;
-            }
-            chunkEntryCount++;
-            lastEntryTime = time;
-            work.chargeScans(1);
-            if (entry != null && entryTime == time) {
-                addEntry(entry, work);
-                entries.removeEntry();
-            } else {
-                addMovedEntry(movedEntries.get(movedIndex++), work);
-            }
-        }
-        return false;
-    }
-
-    private void addEntry(StateEntry entry, WorkBudget work) {
-        byte[] array = entries.getArray();
-        boolean isCorrectable = rules.isCorrectable(entry);
-        if (entry.getTime() < startTime
-                || (isCorrectable && rules.findRoundEnd(entry.getTime()) < lateKey.roundEnd())
-                || !history.hasKey(array, entry.getKeyOffset())
-                || scan.isInBase(history, entry)) {
-            return;
-        }
-        work.chargeEntries(1);
-        rules.copyTuple(entry, array, tuple);
-        current.addEntry(entry.getTime(), entry.getValue(), tuple.getArray(), tuple.getLength());
-        if (!isCorrectable) {
-            recounted.addEntry(entry.getTime(), entry.getValue(), tuple.getArray(), tuple.getLength());
-        }
-    }
-
-    private void addMovedEntry(KeyHistory.MovedEntry entry, WorkBudget work) {
-        if (entry.time() < startTime || entry.roundEnd() > lateKey.roundEnd()) {
-            return;
-        }
-        work.chargeEntries(1);
-        recounted.addEntry(entry.time(), entry.increment(), entry.tuple(), entry.tuple().length);
-        if (entry.roundEnd() < lateKey.roundEnd()) {
-            current.addEntry(entry.time(), entry.increment(), entry.tuple(), entry.tuple().length);
-        }
     }
 
     private void compareRows(CorrectionWriter corrections) {

@@ -2,10 +2,12 @@ package dev.gangway.operators.correction;
 
 import dev.gangway.operators.format.bytes.RecordCursor;
 import dev.gangway.operators.format.encoder.RecordBatchWriter;
-import dev.gangway.operators.stage.DeferredState;
 import dev.gangway.operators.state.ChangelogWriter;
+import dev.gangway.operators.window.ReadAhead;
+import dev.gangway.operators.window.WindowKeyGroup;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Passes the entries of one key through a window state, and queues its rows. */
@@ -13,28 +15,46 @@ final class ReplayedWindow {
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     private record Row(long windowEnd, byte[] value) {}
 
-    private final DeferredState state;
-    private final ChangelogWriter entries = new ChangelogWriter();
+    /** Receives the entries, in time order. */
+    final ChangelogWriter entries = new ChangelogWriter();
+
+    private final WindowKeyGroup state;
+    private final long maxHotBytes;
+    private final Function<ReadAhead, ReplayEviction> evictionFactory;
     private final RecordCursor records = new RecordCursor();
     private final ArrayDeque<Row> rows = new ArrayDeque<>();
 
-    ReplayedWindow(DeferredState state) {
+    /** Null until the state exceeds {@code maxHotBytes}, which that of most keys never does. */
+    private @Nullable ReplayEviction eviction;
+
+    ReplayedWindow(WindowKeyGroup state, long maxHotBytes, Function<ReadAhead, ReplayEviction> evictionFactory) {
         this.state = state;
+        this.maxHotBytes = maxHotBytes;
+        this.evictionFactory = evictionFactory;
         entries.start((partition, batch, offset, length) -> state.applyChangelog(batch, offset, length), 0);
     }
 
-    /** Entries come in time order. */
-    void addEntry(long time, long increment, byte[] tuple, int tupleLength) {
-        entries.appendEntry(time, increment, tuple, 0, tupleLength);
-    }
-
-    /** Continues with the rows up to {@code watermark}. Exactly the entries below it have been added. */
-    void emitRows(long watermark, WorkBudget work) {
+    /**
+     * Continues with the rows up to {@code watermark}. Exactly the entries below it have been added.
+     *
+     * @return false if it waits for evicted entries
+     */
+    boolean emitRows(long watermark, WorkBudget work) {
+        if (eviction != null && !eviction.loadEntries(work)) {
+            return false;
+        }
         long startWork = state.countWork();
         entries.finishBatch();
         state.emitRows(watermark, work.getRemainingWork(), this::queueRows);
         state.releaseUndoHistory(state.getEmittedThrough());
         work.chargeEntries(1 + state.countWork() - startWork);
+        if (eviction == null && state.getMemory().getUsedBytes() > maxHotBytes) {
+            eviction = evictionFactory.apply(state.createReadAhead(maxHotBytes));
+        }
+        if (eviction != null) {
+            eviction.evictEntries();
+        }
+        return true;
     }
 
     private void queueRows(int unusedPartition, byte[] batch, int offset, int length) {

@@ -51,14 +51,18 @@ interface Accumulator {
     /** Stores the result of each size, from the index {@code firstResult} on. */
     void readResults(long[] words, int offset, long windowEnd, RowResults results, int firstResult);
 
-    /** Appends the key's state to a snapshot. */
-    default void writeWords(long[] words, int offset, ByteWriter output) {
+    /**
+     * Appends one part of the key's state to a snapshot, and returns whether more follow. A part has a bounded size, and a state with one
+     * part writes it for every {@code partIndex}.
+     */
+    default boolean writeWords(long[] words, int offset, int partIndex, ByteWriter output) {
         for (int index = offset; index < offset + getWordCount(); index++) {
             output.writeZigzag(words[index]);
         }
+        return false;
     }
 
-    /** The inverse of {@link #writeWords}, for a new record. */
+    /** The inverse of {@link #writeWords}, for a new record or one that has only other parts. Parts come in any order. */
     default void readWords(long[] words, int offset, ByteReader input) {
         for (int index = offset; index < offset + getWordCount(); index++) {
             words[index] = input.readZigzag();

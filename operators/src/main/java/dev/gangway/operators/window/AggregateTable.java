@@ -199,11 +199,13 @@ final class AggregateTable {
     }
 
     /** See {@link Accumulator#writeWords}. */
-    void writeWords(int address, ByteWriter output) {
+    boolean writeWords(int address, int partIndex, ByteWriter output) {
+        boolean hasMoreParts = false;
         for (int index = 0; index < accumulators.length; index++) {
-            accumulators[index].writeWords(
-                    records.getWords(address), RecordPages.getOffset(address) + wordIndexes[index], output);
+            hasMoreParts |= accumulators[index].writeWords(
+                    records.getWords(address), RecordPages.getOffset(address) + wordIndexes[index], partIndex, output);
         }
+        return hasMoreParts;
     }
 
     void readWords(int address, ByteReader input) {

@@ -11,18 +11,12 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a window key group keep only its totals and its newest entries in memory. An entry is needed again only when it
- * leaves a window, so each size reads the changelog in sequence, just ahead of its window's start.
+ * Connects a window key group to the log: it feeds the {@link ReadAhead} from the changelog, and decides when entries leave memory and
+ * when a snapshot is taken.
  *
- * <p>Invariant: the key group's log has the entries from {@link SlidingWindow#getResidentFrom} on. That time is committed,
- * and at most the window end. For each size, the earlier entries of its window are {@link EvictedEntries loaded} or still to be read.
+ * <p>Invariant: {@link SlidingWindow#getResidentFrom} is committed.
  */
 final class ColdWindow implements ColdTier {
-    private static final int MAX_FETCH_BYTES = 128 << 10;
-
-    /** A size reads ahead by this part of the key group's budget. */
-    private static final int FETCH_DIVISOR = 16;
-
     /** What the tier needs of its key group. */
     interface Owner {
         /** The horizon at which the rows from {@code rowTime} on begin. */
@@ -42,24 +36,18 @@ final class ColdWindow implements ColdTier {
     private final Slide slide;
     private final SlidingWindow slidingWindow;
     private final WindowEntries entries;
-    private final EvictedEntries[] evictedBySize;
+    private final ReadAhead readAhead;
+
+    /** For each size, whether a read is in flight. */
+    private final boolean[] isLoadingBySize;
+
     private final WindowSnapshots snapshots;
     private @Nullable ColdStore store;
     private WindowSnapshots.@Nullable Snapshot loadingSnapshot;
-
-    /** A restore reads ahead before the first {@link #maintainTier}, and then as little as possible. */
-    private long maxHotBytes;
-
     private long committedThrough = Watermarks.MIN;
 
     /** The position of the restore. No undo goes below it. */
     private long startPosition = Watermarks.MIN;
-
-    /** An undo below it lacks the entries that a size has counted. */
-    private long minHorizon = Long.MIN_VALUE;
-
-    /** Whether the window cannot move before a read has ended. */
-    private boolean awaitsEntries;
 
     private boolean isCopySliceScheduled;
 
@@ -70,22 +58,15 @@ final class ColdWindow implements ColdTier {
             SlidingWindow slidingWindow,
             WindowTotals totals,
             WindowEntries entries,
+            ReadAhead readAhead,
             MemoryAccount memory) {
         this.owner = owner;
         this.window = window;
         this.slidingWindow = slidingWindow;
         this.entries = entries;
         slide = new Slide(window.slideMs());
-        evictedBySize = new EvictedEntries[window.sizesMs().size()];
-        Arrays.setAll(
-                evictedBySize,
-                index -> new EvictedEntries(
-                        window.sizesMs().get(index),
-                        totals.inlinesKeys(),
-                        slidingWindow.getExpiryBlock(index),
-                        memory));
-        slidingWindow.setEvictedCursors(
-                Arrays.stream(evictedBySize).map(evicted -> evicted.cursor).toArray(WindowLog.Cursor[]::new));
+        this.readAhead = readAhead;
+        isLoadingBySize = new boolean[window.sizesMs().size()];
         SnapshotCodec codec = new SnapshotCodec(totals, slidingWindow.getLateEntries());
         snapshots = new WindowSnapshots(codec, window, keyGroup, memory);
     }
@@ -94,11 +75,9 @@ final class ColdWindow implements ColdTier {
     public void attachStore(ColdStore newStore) {
         store = newStore;
         snapshots.cancelSnapshot();
-        awaitsEntries = false;
+        readAhead.handleAdvance(false);
         isCopySliceScheduled = false;
-        for (EvictedEntries evicted : evictedBySize) {
-            evicted.isLoading = false;
-        }
+        Arrays.fill(isLoadingBySize, false);
     }
 
     private ColdStore getStore() {
@@ -140,7 +119,8 @@ final class ColdWindow implements ColdTier {
                 entries.lateness.addEntry(snapshot.windowEnd(), snapshot.maxLatenessMs());
             }
             slidingWindow.resumeAt(snapshot.windowEnd(), snapshot.horizon());
-            evictBefore(snapshot.windowEnd());
+            readAhead.evictBefore(snapshot.windowEnd());
+            requestEntries();
             callback.accept(snapshot.windowEnd());
         });
     }
@@ -156,49 +136,40 @@ final class ColdWindow implements ColdTier {
     }
 
     private void releaseEntries() {
-        long undoHorizon =
-                Math.min(slidingWindow.getHorizon(), owner.findHorizon(Math.max(committedThrough, startPosition)));
-        for (EvictedEntries evicted : evictedBySize) {
-            evicted.releaseBefore(undoHorizon);
-        }
+        readAhead.releaseEntries(owner.findHorizon(Math.max(committedThrough, startPosition)));
     }
 
     @Override
-    public void maintainTier(long newMaxHotBytes) {
-        maxHotBytes = newMaxHotBytes;
-        long windowEnd = slidingWindow.getWindowEnd();
+    public void maintainTier(long maxHotBytes) {
+        readAhead.setMaxHotBytes(maxHotBytes);
         long horizon = slidingWindow.getHorizon();
-        long rowTime = owner.getEmittedThrough();
-        if (entries.onTimeLog.getByteCount() > maxHotBytes
-                && horizon >= findOldestPinnedHorizon(rowTime)
+        if (horizon >= findOldestPinnedHorizon(owner.getEmittedThrough())
                 && (hasColdState() || horizon - window.findLargestSizeMs() >= owner.findHistoryStart(startPosition))) {
-            long time = Math.min(
-                    slide.findEnd(entries.onTimeLog.findTimeOfTail(maxHotBytes / 2) - 1),
-                    Math.min(windowEnd, slide.findStart(committedThrough)));
-            if (time > slidingWindow.getResidentFrom()) {
-                evictBefore(time);
-            }
+            readAhead.evictExcessEntries(committedThrough);
+            requestEntries();
         }
-        snapshots.handleCommit(getStore(), committedThrough);
-        if (getStore().isWritable()
-                && hasColdState()
-                && horizon >= slide.findStart(rowTime)
-                && snapshots.isDue(windowEnd, horizon, maxHotBytes)) {
-            long maxLatenessMs = entries.lateness.findMaxLatenessMs(horizon - window.findLargestSizeMs());
-            snapshots.startSnapshot(getStore(), windowEnd, horizon, maxLatenessMs, getStore()::reportProgress);
+        snapshots.handleCommit(committedThrough);
+        if (canTakeSnapshot() && snapshots.isDue(slidingWindow.getWindowEnd(), horizon, maxHotBytes)) {
+            snapshots.acquirePermit(getStore(), this::startSnapshot);
         }
     }
 
-    private void evictBefore(long time) {
-        for (EvictedEntries evicted : evictedBySize) {
-            long start = Math.min(time, slidingWindow.getHorizon() - evicted.sizeMs);
-            if (evicted.getLoadedThrough() < start) {
-                evicted.restartAt(start);
-                minHorizon = Math.max(minHorizon, start + evicted.sizeMs);
-            }
+    private boolean canTakeSnapshot() {
+        return getStore().isWritable()
+                && hasColdState()
+                && !readAhead.hasPartialExpiry()
+                && slidingWindow.getHorizon() >= slide.findStart(owner.getEmittedThrough());
+    }
+
+    private void startSnapshot(long bufferBytes) {
+        if (!canTakeSnapshot()) {
+            snapshots.releasePermit();
+            return;
         }
-        slidingWindow.evictBefore(time);
-        readAhead();
+        long horizon = slidingWindow.getHorizon();
+        long maxLatenessMs = entries.lateness.findMaxLatenessMs(horizon - window.findLargestSizeMs());
+        snapshots.startSnapshot(getStore(), bufferBytes, slidingWindow.getWindowEnd(), horizon, maxLatenessMs);
+        snapshots.handleCommit(committedThrough);
     }
 
     @Override
@@ -212,60 +183,42 @@ final class ColdWindow implements ColdTier {
         return false;
     }
 
-    /** The horizon must not pass the result, since the entries that expire after it are not loaded. */
-    long findMaxHorizon() {
-        long maxHorizon = Long.MAX_VALUE;
-        for (EvictedEntries evicted : evictedBySize) {
-            if (evicted.getLoadedThrough() < slidingWindow.getResidentFrom()) {
-                maxHorizon = Math.min(maxHorizon, slide.findStart(evicted.getLoadedThrough() + evicted.sizeMs));
-            }
-        }
-        return maxHorizon;
-    }
-
     /** Whether the window must not or cannot move now. */
     boolean isWaiting() {
-        return awaitsEntries || snapshots.isEncoding();
+        return readAhead.awaitsEntries() || snapshots.isEncoding();
     }
 
-    /** {@code isLimited} tells whether the window has stopped at {@link #findMaxHorizon}. */
-    void handleAdvance(boolean isLimited) {
-        awaitsEntries = isLimited;
-        readAhead();
-    }
-
-    private void readAhead() {
-        int fetchBytes = (int) Math.min(MAX_FETCH_BYTES, 1 + maxHotBytes / FETCH_DIVISOR);
-        long nextHorizon = slidingWindow.getHorizon() + window.slideMs();
-        for (EvictedEntries evicted : evictedBySize) {
-            long fromTime = evicted.getLoadedThrough();
-            if (!evicted.isLoading
-                    && fromTime < slidingWindow.getResidentFrom()
-                    && (fromTime < nextHorizon - evicted.sizeMs || evicted.cursor.countRemainingBytes() < fetchBytes)) {
-                evicted.isLoading = true;
+    /** Starts the reads that are due. */
+    void requestEntries() {
+        for (int index = 0; index < isLoadingBySize.length; index++) {
+            if (!isLoadingBySize[index] && readAhead.needsEntries(index)) {
+                int sizeIndex = index;
+                long fromTime = readAhead.getLoadedThrough(sizeIndex);
+                isLoadingBySize[sizeIndex] = true;
                 getStore()
                         .readChangelog(
                                 fromTime,
-                                slidingWindow.getResidentFrom(),
-                                fetchBytes,
-                                changelog -> acceptChangelog(evicted, fromTime, changelog));
+                                readAhead.getResidentFrom(),
+                                readAhead.computeFetchBytes(),
+                                changelog -> acceptChangelog(sizeIndex, fromTime, changelog));
             }
         }
     }
 
-    private void acceptChangelog(EvictedEntries evicted, long fromTime, ColdStore.@Nullable Changelog changelog) {
-        boolean isCurrent = evicted.getLoadedThrough() == fromTime;
+    private void acceptChangelog(int sizeIndex, long fromTime, ColdStore.@Nullable Changelog changelog) {
+        boolean wasWaiting = readAhead.awaitsEntries();
+        boolean isCurrent = readAhead.getLoadedThrough(sizeIndex) == fromTime;
         if (isCurrent && changelog == null) {
             getStore().reportDeletion();
             return;
         } else if (isCurrent && changelog != null) {
-            evicted.appendChangelog(changelog, entries);
+            readAhead.appendChangelog(sizeIndex, changelog);
             changelog.batches().forEach(batch -> snapshots.countChangelog(batch.length));
         }
-        evicted.isLoading = false;
+        isLoadingBySize[sizeIndex] = false;
         releaseEntries();
-        boolean wasWaiting = awaitsEntries;
-        handleAdvance(false);
+        readAhead.handleAdvance(false);
+        requestEntries();
         if (!getStore().isWritable()) {
             scheduleCopySlice();
         } else if (wasWaiting) {
@@ -295,7 +248,7 @@ final class ColdWindow implements ColdTier {
         boolean isCold = slidingWindow.getResidentFrom() > horizon - window.findLargestSizeMs();
         return loadingSnapshot == null
                 && windowEnd >= slidingWindow.getResidentFrom()
-                && horizon >= minHorizon
+                && readAhead.canUndoTo(horizon)
                 && (!isCold || (!rescansWindow && horizon >= findOldestPinnedHorizon(rowTime)));
     }
 }

@@ -13,9 +13,6 @@ final class EvictedEntries {
     private final WindowLog log;
     private long loadedThrough = Long.MIN_VALUE;
 
-    /** Whether a read is in flight. */
-    boolean isLoading;
-
     EvictedEntries(long sizeMs, boolean inlinesKeys, EntryBlock block, MemoryAccount memory) {
         this.sizeMs = sizeMs;
         log = new WindowLog(inlinesKeys, memory);
@@ -24,6 +21,11 @@ final class EvictedEntries {
 
     long getLoadedThrough() {
         return loadedThrough;
+    }
+
+    /** The size of the entries that are kept only for an undo. */
+    long countExpiredBytes() {
+        return log.getByteCount() - cursor.countRemainingBytes();
     }
 
     /** Drops the entries, and continues with those from {@code time} on. */

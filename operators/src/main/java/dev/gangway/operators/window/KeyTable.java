@@ -263,23 +263,32 @@ final class KeyTable {
     }
 
     void visitSlots(SlotVisitor visitor) {
-        for (int directoryIndex = 0; directoryIndex < directory.length; ) {
-            directoryIndex = visitSegment(directoryIndex, visitor);
+        for (SlotCursor slots = new SlotCursor(); slots.moveToNextSlot(); ) {
+            visitor.visitSlot(slots.segment, slots.index);
         }
     }
 
-    /** Visits the slots of one segment. Returns the index of the next one; after the last, that is {@code directoryIndex}. */
-    int visitSegment(int directoryIndex, SlotVisitor visitor) {
-        if (directoryIndex == directory.length) {
-            return directoryIndex;
+    /** Iterates over the keys of a table, which gains and loses none meanwhile. */
+    final class SlotCursor {
+        long[] segment = emptySegment;
+        int index = FIRST_SLOT_INDEX;
+        private int nextDirectoryIndex;
+
+        /** Returns false after the last key. */
+        boolean moveToNextSlot() {
+            do {
+                if (index + slotWords < segment.length) {
+                    index += slotWords;
+                } else if (nextDirectoryIndex < directory.length) {
+                    segment = directory[nextDirectoryIndex];
+                    nextDirectoryIndex += countDirectoryEntries(segment);
+                    index = FIRST_SLOT_INDEX;
+                } else {
+                    return false;
+                }
+            } while (segment[index] == 0);
+            return true;
         }
-        long[] segment = directory[directoryIndex];
-        for (int index = FIRST_SLOT_INDEX; index < segment.length; index += slotWords) {
-            if (segment[index] != 0) {
-                visitor.visitSlot(segment, index);
-            }
-        }
-        return directoryIndex + countDirectoryEntries(segment);
     }
 
     /** Appends the encoding of the key that {@code slotWord} stands for. */

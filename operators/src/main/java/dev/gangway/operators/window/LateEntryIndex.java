@@ -6,7 +6,9 @@ import dev.gangway.operators.format.value.Key;
 import dev.gangway.operators.state.EntryCursor;
 import dev.gangway.operators.state.MemoryAccount;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The late events by the start of their event time's slide, since a late event leaves a window by its event time. Equal
@@ -118,6 +120,34 @@ final class LateEntryIndex {
     long findEventTime(long fromTime) {
         Long eventTime = listsByEventTime.ceilingKey(fromTime);
         return eventTime == null ? EntryCursor.END_TIME : eventTime;
+    }
+
+    /** Writes the sums from an event time on to a snapshot, one at a time. Those do not change meanwhile. */
+    final class SumEncoder {
+        private Map.@Nullable Entry<Long, SumList> entry;
+        private int index;
+
+        SumEncoder(long fromTime) {
+            entry = listsByEventTime.ceilingEntry(fromTime);
+        }
+
+        /** Appends the event time, the number of events, and the key or tuple. Returns false after the last sum. */
+        boolean writeNextSum(ByteWriter output) {
+            if (entry == null) {
+                return false;
+            }
+            SumList list = entry.getValue();
+            int offset = list.sums[index + 1];
+            output.writeZigzag(entry.getKey());
+            output.writeZigzag(list.sums[index]);
+            output.writeBytes(list.keys.getArray(), offset, Key.getEncodedLength(list.keys.getArray(), offset));
+            index += 2;
+            if (index == list.length) {
+                entry = listsByEventTime.higherEntry(entry.getKey());
+                index = 0;
+            }
+            return true;
+        }
     }
 
     /** Visits the events with an event time in {@code [fromTime, toTime)}. */

@@ -118,9 +118,10 @@ final class LatestAccumulator implements Accumulator {
 
     /** Writes the time and the value, which is a missing key if there is none. */
     @Override
-    public void writeWords(long[] words, int offset, ByteWriter output) {
+    public boolean writeWords(long[] words, int offset, int partIndex, ByteWriter output) {
         output.writeZigzag(words[offset]);
         (words[offset + 1] == EMPTY ? EventValue.NO_KEY : loadValue(words, offset)).writeEncoding(output);
+        return false;
     }
 
     @Override

@@ -25,6 +25,7 @@ final class MaximumAccumulator implements Accumulator {
     private static final int MIN_PAGED_WORDS = 16;
     private static final int MAX_PAGED_WORDS = 256;
     private static final int MAX_CAPACITY_PER_ELEMENT = 16;
+    private static final int ELEMENTS_PER_PART = 256;
     private static final long[] NO_WORDS = new long[0];
 
     private final int sign;
@@ -134,16 +135,20 @@ final class MaximumAccumulator implements Accumulator {
         }
     }
 
-    /** Writes the number of elements, and the time and value of each. */
+    /** Writes the number of the part's elements, and the time and value of each. */
     @Override
-    public void writeWords(long[] words, int offset, ByteWriter output) {
+    public boolean writeWords(long[] words, int offset, int partIndex, ByteWriter output) {
         long[] queue = getArray(words[offset + 1], words);
         int header = getHeaderOffset(words[offset + 1], offset);
-        output.writeZigzag(getEnd(queue, header) - getStart(queue, header));
-        for (int index = getStart(queue, header); index < getEnd(queue, header); index++) {
+        int end = getEnd(queue, header);
+        int partStart = Math.min(end, getStart(queue, header) + partIndex * ELEMENTS_PER_PART);
+        int partEnd = Math.min(end, partStart + ELEMENTS_PER_PART);
+        output.writeZigzag(partEnd - partStart);
+        for (int index = partStart; index < partEnd; index++) {
             output.writeZigzag(getTime(queue, header, index));
             output.writeZigzag(getValue(queue, header, index));
         }
+        return partEnd < end;
     }
 
     @Override

@@ -7,6 +7,7 @@ import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -135,6 +136,16 @@ final class SlidingWindow {
                 expireLateEntries(sizeIndex);
             }
         }
+    }
+
+    /**
+     * Removes the evicted entries below {@code toTime} from one size, which the next move of the horizon would. That move precedes any other use of the totals.
+     * Sizes differ by at least a slide, so those entries have left the smaller sizes.
+     */
+    void expireEvictedEntries(int sizeIndex, long toTime) {
+        WindowLog.Cursor cursor = Objects.requireNonNull(evictedCursors)[sizeIndex];
+        expireBefore(cursor, toTime, toTime, sizeIndex, false);
+        cursor.unloadBlock();
     }
 
     private void expireBefore(

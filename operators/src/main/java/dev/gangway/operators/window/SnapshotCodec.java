@@ -1,10 +1,8 @@
 package dev.gangway.operators.window;
 
-import dev.gangway.operators.cold.ColdStore;
 import dev.gangway.operators.format.bytes.ByteReader;
 import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.format.value.Key;
-import dev.gangway.operators.state.EntryCursor;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A chunk starts with the index of its section (byte). All numbers are zigzag varints. The items of each section are:
  *
  * <ol>
- *   <li>in two sections, for inline keys and for the others: a key, its count for each size, and what each {@link Accumulator#writeWords accumulator writes};
+ *   <li>in two sections, for inline keys and for the others: a key, its count for each size, and what each {@link Accumulator#writeWords accumulator writes}.
+ *       A key with a long queue has several items, which repeat everything else;
  *   <li>for each distinct count, in a section of its own: a key, a value, and the pair's count for each size;
  *   <li>in the last section: the time of late events, their number, and their key or tuple.
  * </ol>
@@ -45,61 +44,55 @@ final class SnapshotCodec {
 
     /** Reads a state that does not change meanwhile. */
     final class Encoder {
-        private final ByteWriter chunk = new ByteWriter(1024);
+        private final ByteWriter chunk = WindowScratch.getCurrent().snapshotChunk;
+        private final List<KeyTable.SlotCursor> slotsBySection =
+                tables.stream().map(table -> table.new SlotCursor()).toList();
+        private final LateEntryIndex.SumEncoder lateSums;
         private int section;
-        private int directoryIndex;
-        private long lateTime;
+
+        /** The next part of the current key, or 0 if it is complete. */
+        private int partIndex;
+
+        private long byteCount;
 
         /** Late events before {@code windowStart} are left out. */
         Encoder(long windowStart) {
-            lateTime = lateEntries.findEventTime(windowStart);
+            lateSums = lateEntries.new SumEncoder(windowStart);
         }
 
-        /** Returns null after the last chunk. */
-        byte @Nullable [] encodeChunk() {
-            for (; section <= tables.size(); section++, directoryIndex = 0) {
+        /** The size of the chunks so far. */
+        long getByteCount() {
+            return byteCount;
+        }
+
+        /** A chunk ends with the item that takes it beyond the positive {@code targetBytes}. Returns null after the last chunk. */
+        byte @Nullable [] encodeChunk(int targetBytes) {
+            for (; section <= tables.size(); section++) {
                 chunk.clear();
                 chunk.writeByte(section);
                 boolean hasMore = true;
-                while (hasMore && chunk.getLength() < ColdStore.CHUNK_BYTES / 2) {
-                    hasMore = section < tables.size() ? writeSegment() : writeLateEvents();
+                while (hasMore && chunk.getLength() <= targetBytes) {
+                    hasMore = section < tables.size() ? writeSlot() : lateSums.writeNextSum(chunk);
                 }
                 if (chunk.getLength() > 1) {
+                    byteCount += chunk.getLength();
                     return chunk.toByteArray();
                 }
             }
             return null;
         }
 
-        private boolean writeSegment() {
-            int start = directoryIndex;
-            directoryIndex = tables.get(section)
-                    .visitSegment(start, section < KEY_SECTION_COUNT ? this::writeKey : this::writePair);
-            return directoryIndex > start;
-        }
-
-        private void writeKey(long[] segment, int index) {
-            totals.writeKeyAndTotals(segment, index, chunk);
-        }
-
-        private void writePair(long[] segment, int index) {
-            distinctCounts
-                    .get(section - KEY_SECTION_COUNT)
-                    .writePair(segment[index], tables.get(KEY_SECTION_COUNT - 1), chunk);
-        }
-
-        private boolean writeLateEvents() {
-            if (lateTime == EntryCursor.END_TIME) {
+        private boolean writeSlot() {
+            KeyTable.SlotCursor slots = slotsBySection.get(section);
+            if (partIndex == 0 && !slots.moveToNextSlot()) {
                 return false;
+            } else if (section < KEY_SECTION_COUNT) {
+                partIndex = totals.writeKeyAndTotals(slots.segment, slots.index, partIndex, chunk) ? partIndex + 1 : 0;
+            } else {
+                distinctCounts
+                        .get(section - KEY_SECTION_COUNT)
+                        .writePair(slots.segment[slots.index], tables.get(KEY_SECTION_COUNT - 1), chunk);
             }
-            lateEntries.visitSums(lateTime, lateTime + 1, (block, array, eventTime) -> {
-                for (int index = 0; index < block.entryCount; index++) {
-                    chunk.writeZigzag(eventTime);
-                    chunk.writeZigzag(block.increments[index]);
-                    chunk.writeBytes(array, block.offsets[index], Key.getEncodedLength(array, block.offsets[index]));
-                }
-            });
-            lateTime = lateEntries.findEventTime(lateTime + 1);
             return true;
         }
     }

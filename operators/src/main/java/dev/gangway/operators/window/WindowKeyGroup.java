@@ -52,6 +52,9 @@ public final class WindowKeyGroup implements DeferredState {
     private JobSpec.@Nullable Source encodingSource;
 
     /** Null while all entries stay in memory. */
+    private @Nullable ReadAhead readAhead;
+
+    /** Null unless the log feeds {@link #readAhead}. */
     private @Nullable ColdWindow cold;
 
     /** A copy has the entries below it. */
@@ -157,7 +160,7 @@ public final class WindowKeyGroup implements DeferredState {
             return true;
         }
         long workLimit = countWork() + maxWork;
-        long maxHorizon = cold == null ? Long.MAX_VALUE : cold.findMaxHorizon();
+        long maxHorizon = readAhead == null ? Long.MAX_VALUE : readAhead.findMaxHorizon();
         long targetEnd = Math.min(slide.findStart(watermark), maxHorizon);
         long suppressedEnd = findHorizon(emittedThrough);
         boolean isComplete = expireThrough(Math.min(suppressedEnd, maxHorizon), workLimit)
@@ -165,10 +168,13 @@ public final class WindowKeyGroup implements DeferredState {
                         || (addThrough(Math.min(targetEnd, suppressedEnd), workLimit)
                                 && (targetEnd <= suppressedEnd || writeRows(targetEnd, workLimit, rows))));
         slidingWindow.unloadBlocks();
-        if (cold != null) {
+        if (readAhead != null) {
             boolean isLimited = isComplete && Math.max(suppressedEnd, slide.findStart(watermark)) > maxHorizon;
-            cold.handleAdvance(isLimited);
+            readAhead.handleAdvance(isLimited);
             isComplete &= !isLimited;
+        }
+        if (cold != null) {
+            cold.requestEntries();
         }
         settledBytes = isComplete && entries.getEndTime() <= watermark ? slidingWindow.countUnaddedBytes() : 0;
         emittedThrough = Math.max(emittedThrough, isComplete ? watermark : slidingWindow.getWindowEnd());
@@ -295,8 +301,17 @@ public final class WindowKeyGroup implements DeferredState {
 
     @Override
     public ColdTier createColdTier() {
-        cold = new ColdWindow(new TierOwner(), window, keyGroup, slidingWindow, totals, entries, memory);
+        // A restore reads ahead before the tier has a budget, and then as little as possible.
+        cold = new ColdWindow(
+                new TierOwner(), window, keyGroup, slidingWindow, totals, entries, createReadAhead(0), memory);
         return cold;
+    }
+
+    /** Lets entries leave memory, for a caller that supplies them again. It replaces {@link #createColdTier}. */
+    public ReadAhead createReadAhead(long maxHotBytes) {
+        readAhead = new ReadAhead(window, slidingWindow, totals.inlinesKeys(), entries, memory);
+        readAhead.setMaxHotBytes(maxHotBytes);
+        return readAhead;
     }
 
     private final class TierOwner implements ColdWindow.Owner {
@@ -343,6 +358,7 @@ public final class WindowKeyGroup implements DeferredState {
     public long getExactWindowEnd() {
         long windowEnd = slidingWindow.getWindowEnd();
         return windowEnd == slidingWindow.getHorizon()
+                        && (readAhead == null || !readAhead.hasPartialExpiry())
                         && windowEnd >= slide.findStart(emittedThrough)
                         && windowEnd >= firstRestorableWindowEnd
                         && windowEnd > incompleteThrough

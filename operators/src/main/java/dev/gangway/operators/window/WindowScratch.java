@@ -16,6 +16,7 @@ final class WindowScratch {
     final ByteWriter onTimeEntries = new ByteWriter(0);
     final ByteWriter lateEntries = new ByteWriter(0);
     final ByteWriter tuple = new ByteWriter(0);
+    final ByteWriter snapshotChunk = new ByteWriter(0);
     final int[] prefetchTargets = new int[3 * EntryBlock.CAPACITY];
     final PagePrefetcher prefetcher = new PagePrefetcher(EntryBlock.CAPACITY);
     final long[] prefetchWords = new long[EntryBlock.CAPACITY];

@@ -7,12 +7,12 @@ import dev.gangway.operators.format.bytes.ByteReader;
 import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.job.JobSpec;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,11 +57,11 @@ final class WindowSnapshots {
     private final double replayFactor;
     private final MemoryAccount memory;
 
-    /** The chunks that are encoded and not sent. */
-    private final ArrayDeque<byte[]> chunks = new ArrayDeque<>();
+    /** From the request for a permit until the manifest is durable. */
+    private boolean isActive;
 
-    private final ByteWriter manifest = new ByteWriter(64);
-    private State state = State.IDLE;
+    private Runnable permitRelease = () -> {};
+    private @Nullable SnapshotWriter writer;
 
     /** Of the last snapshot that was started or loaded. */
     private long windowEnd = Long.MIN_VALUE;
@@ -72,15 +72,6 @@ final class WindowSnapshots {
 
     /** The changelog that has been applied or read back since then. */
     private long replayBytes;
-
-    /** Each follows the previous one, and the end of an attempt returns to the first. */
-    private enum State {
-        IDLE,
-        /** The totals must not change. */
-        ENCODING,
-        AWAITING_COMMIT,
-        APPENDING
-    }
 
     WindowSnapshots(SnapshotCodec codec, JobSpec.Window window, int keyGroup, MemoryAccount memory) {
         this.codec = codec;
@@ -93,29 +84,24 @@ final class WindowSnapshots {
         replayBytes += changelogBytes;
     }
 
+    /** Whether the totals must not change. */
     boolean isEncoding() {
-        return state == State.ENCODING;
+        return writer != null && writer.isEncoding();
     }
 
-    /** Abandons the unfinished snapshot. Another is then due. */
+    /** Abandons the unfinished snapshot, whose store is closed. Another is then due. */
     void cancelSnapshot() {
-        if (state != State.IDLE) {
-            state = State.IDLE;
+        isActive = false;
+        if (writer != null) {
+            writer.releaseMemory();
+            writer = null;
             windowEnd = Long.MIN_VALUE;
             horizon = Long.MIN_VALUE;
         }
-        while (!chunks.isEmpty()) {
-            removeChunk();
-        }
-    }
-
-    private byte[] removeChunk() {
-        memory.addBytes(-chunks.element().length);
-        return chunks.remove();
     }
 
     boolean isDue(long newWindowEnd, long newHorizon, long minReplayBytes) {
-        if (state != State.IDLE || newWindowEnd <= windowEnd) {
+        if (isActive || newWindowEnd <= windowEnd) {
             return false;
         }
         double expectedBytes = (double) byteCount * (double) countItems() / (double) Math.max(1, itemCount);
@@ -128,45 +114,45 @@ final class WindowSnapshots {
         return LongStream.of(codec.listTableSizes()).sum();
     }
 
-    /** Encodes the state in slices. {@code resumeTask} runs when it may change again. */
-    void startSnapshot(ColdStore store, long newWindowEnd, long newHorizon, long maxLatenessMs, Runnable resumeTask) {
-        state = State.ENCODING;
+    /** The state goes on changing until {@code callback} gets the size of its buffer. That calls {@link #startSnapshot} or {@link #releasePermit}. */
+    void acquirePermit(ColdStore store, LongConsumer callback) {
+        isActive = true;
+        store.acquireSnapshotPermit(Math.max(ColdStore.CHUNK_BYTES, memory.getUsedBytes()), (release, bufferBytes) -> {
+            permitRelease = release;
+            callback.accept(bufferBytes);
+        });
+    }
+
+    void releasePermit() {
+        isActive = false;
+        writer = null;
+        permitRelease.run();
+    }
+
+    void startSnapshot(ColdStore store, long bufferBytes, long newWindowEnd, long newHorizon, long maxLatenessMs) {
         windowEnd = newWindowEnd;
         horizon = newHorizon;
-        byteCount = 0;
-        itemCount = countItems();
         replayBytes = 0;
         long[] tableSizes = codec.listTableSizes();
-        manifest.clear();
+        ByteWriter manifest = new ByteWriter(64);
         manifest.writeZigzag(horizon);
         manifest.writeZigzag(maxLatenessMs);
         manifest.writeZigzag(tableSizes.length);
         LongStream.of(tableSizes).forEach(manifest::writeZigzag);
         SnapshotCodec.Encoder encoder = codec.new Encoder(horizon - window.findLargestSizeMs());
-        store.executeSlice(() -> encodeChunk(store, encoder, resumeTask));
+        writer = new SnapshotWriter(store, encoder, bufferBytes, memory, addresses -> {
+            byteCount = encoder.getByteCount();
+            itemCount = LongStream.of(tableSizes).sum();
+            addresses.writeTo(manifest);
+            store.appendManifest(windowEnd - 1, windowEnd, manifest.toByteArray(), this::releasePermit);
+        });
+        writer.continueWriting();
     }
 
-    private void encodeChunk(ColdStore store, SnapshotCodec.Encoder encoder, Runnable resumeTask) {
-        byte[] chunk = encoder.encodeChunk();
-        if (chunk == null) {
-            state = State.AWAITING_COMMIT;
-            resumeTask.run();
-            return;
-        }
-        chunks.add(chunk);
-        memory.addBytes(chunk.length);
-        byteCount += chunk.length;
-        store.executeSlice(() -> encodeChunk(store, encoder, resumeTask));
-    }
-
-    /** Appends the encoded snapshot once its entries are committed. */
-    void handleCommit(ColdStore store, long watermark) {
-        if (state == State.AWAITING_COMMIT && watermark >= windowEnd) {
-            state = State.APPENDING;
-            ChunkList.appendChunks(store, chunks.size(), index -> removeChunk(), addresses -> {
-                addresses.writeTo(manifest);
-                store.appendManifest(windowEnd - 1, windowEnd, manifest.toByteArray(), () -> state = State.IDLE);
-            });
+    /** The changelog has the entries below {@code watermark}. */
+    void handleCommit(long watermark) {
+        if (writer != null && watermark >= windowEnd) {
+            writer.markCommitted();
         }
     }
 

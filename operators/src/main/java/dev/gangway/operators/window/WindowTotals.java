@@ -296,27 +296,30 @@ final class WindowTotals {
     /** Gives {@code key}, which has no totals here, those that it has in {@code source}. Requires {@link #isAdditive}. */
     void copyKey(WindowTotals source, byte[] key) {
         ByteWriter copy = new ByteWriter(64);
-        if (source.visitKey(key, (totals, index) -> source.writeTotals(totals, index, copy))) {
+        if (source.visitKey(key, (totals, index) -> source.writeTotals(totals, index, 0, copy))) {
             readTotals(key, 0, new ByteReader().wrapArray(copy.getArray(), 0, copy.getLength()));
         }
     }
 
-    /** Appends the key of a slot of {@link #listTables}, and then what {@link #readTotals} reads. */
-    void writeKeyAndTotals(long[] segment, int index, ByteWriter output) {
-        recordIndex.writeKey(segment[index], output);
-        visitTotals(segment, index, (totals, start) -> writeTotals(totals, start, output));
+    /** Appends the key of a slot of {@link #listTables}, and then what {@link #readTotals} reads. See {@link Accumulator#writeWords}. */
+    boolean writeKeyAndTotals(long[] segment, int index, int partIndex, ByteWriter output) {
+        long slotWord = segment[index];
+        recordIndex.writeKey(slotWord, output);
+        if (KeyWords.isInline(slotWord)) {
+            return writeTotals(segment, index, partIndex, output);
+        }
+        int address = KeyWords.getAddress(slotWord);
+        return writeTotals(records.getWords(address), RecordPages.getOffset(address), partIndex, output);
     }
 
-    private void writeTotals(long[] totals, int index, ByteWriter output) {
+    private boolean writeTotals(long[] totals, int index, int partIndex, ByteWriter output) {
         for (int field = 1; field <= sizeCount; field++) {
             output.writeZigzag(totals[index + field]);
         }
-        if (aggregates != null) {
-            aggregates.writeWords(KeyWords.getAddress(totals[index]), output);
-        }
+        return aggregates != null && aggregates.writeWords(KeyWords.getAddress(totals[index]), partIndex, output);
     }
 
-    /** Sets the totals of the key at {@code keyOffset}, which has none, or only those of {@link #createKey}. */
+    /** Sets the totals of the key at {@code keyOffset}, which has none, or only those of {@link #createKey} or of other parts. */
     void readTotals(byte[] array, int keyOffset, ByteReader input) {
         long slotWord = createKey(array, keyOffset);
         KeyTable table = KeyWords.isInline(slotWord) ? inlineTable : recordIndex;

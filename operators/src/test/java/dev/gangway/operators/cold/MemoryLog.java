@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
 /** One key group's shard in memory. Requests take effect in random order, those of ended attempts too. */
 public final class MemoryLog {
@@ -17,6 +18,7 @@ public final class MemoryLog {
     private record Entry(Kind kind, long time, byte[] value) {}
 
     private final Random random;
+    private final long snapshotBufferBytes;
     private final List<Entry> entries = new ArrayList<>();
     private final List<Runnable> tasks = new ArrayList<>();
     private int deletedCount;
@@ -25,7 +27,12 @@ public final class MemoryLog {
     private long chunkReadCount;
 
     public MemoryLog(Random random) {
+        this(random, Long.MAX_VALUE);
+    }
+
+    public MemoryLog(Random random, long snapshotBufferBytes) {
         this.random = random;
+        this.snapshotBufferBytes = snapshotBufferBytes;
     }
 
     public void appendChangelog(byte[] batch) {
@@ -100,6 +107,11 @@ public final class MemoryLog {
         @Override
         public boolean isWritable() {
             return isWritable;
+        }
+
+        @Override
+        public void acquireSnapshotPermit(long preferredBytes, ObjLongConsumer<Runnable> callback) {
+            executeSlice(() -> callback.accept(() -> {}, Math.min(preferredBytes, snapshotBufferBytes)));
         }
 
         @Override

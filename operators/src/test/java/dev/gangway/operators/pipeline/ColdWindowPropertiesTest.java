@@ -1,5 +1,6 @@
 package dev.gangway.operators.pipeline;
 
+import static dev.gangway.operators.pipeline.SpilledKeyGroup.sortRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.operators.cold.ColdStore;
@@ -50,10 +51,6 @@ class ColdWindowPropertiesTest {
         }
     }
 
-    private static List<String> sortRows(RecordedTopic topic) {
-        return topic.listRows().stream().map(RecordedTopic.Row::value).sorted().toList();
-    }
-
     /** Uses one key group as a worker does. Retention deletes everything that the job's pin does not cover. */
     private static final class Driver {
         private final JobSpec job;
@@ -80,7 +77,7 @@ class ColdWindowPropertiesTest {
             this.historyStart = historyStart;
             this.rows = rows;
             this.random = random;
-            log = new MemoryLog(random);
+            log = new MemoryLog(random, 1L << random.nextInt(4, 20));
             ownLog = new MemoryLog(random);
             store = log.new Store(true);
             maxHotBytes = 1L << random.nextInt(2, 13);

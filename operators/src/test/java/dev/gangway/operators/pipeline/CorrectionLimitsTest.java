@@ -67,6 +67,19 @@ class CorrectionLimitsTest {
         assertThat(driver.corrections).hasSize(2 * (10_000 + 1_000 - 100) / 100);
     }
 
+    /** Each late event changes 40 s of rows, during which 40 s of entries leave each size. The window has 2 MB of them. */
+    @Test
+    void replayOfABusyKeyStaysWithinTheBudget() {
+        for (long time = 0; time < 200_000; time++) {
+            addEntry("busy-key", time, time == 190_000 ? 40_000 : 0);
+        }
+        JobSpec.Window window = Jobs.createWindow(1, JobSpec.Emit.ON_EVENT, 1_000, 60_000L, 150_000L);
+        CorrectorDriver driver = correctEntries(Jobs.createJob(1, Jobs.NO_DEDUPLICATION, window));
+
+        assertThat(driver.peakBytes).isLessThan(MAX_BYTES);
+        assertThat(driver.corrections).hasSize(40);
+    }
+
     @Test
     void roundWithManyLateKeysTakesSeveralRunsWithinTheBudget() {
         for (int key = 0; key < 5_000; key++) {

@@ -1,95 +1,98 @@
 package dev.gangway.operators.pipeline;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.operators.cold.ColdStore;
-import dev.gangway.operators.cold.ColdTier;
 import dev.gangway.operators.cold.MemoryLog;
-import dev.gangway.operators.format.decoder.EventDecoder;
-import dev.gangway.operators.format.value.DecodedEvent;
-import dev.gangway.protocol.job.JobSpec;
-import dev.gangway.protocol.job.WindowRules;
-import dev.gangway.testsupport.KnownIssue;
+import dev.gangway.protocol.job.WindowRules.Function;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
-/**
- * Open bugs in which one chunk of a snapshot grows with the state. A chunk is one request, so above 64 MiB the log never accepts it.
- * These states have a few MB.
- */
+/** Neither a chunk of a snapshot, which is one request, nor the memory of its writer grows with the state. These snapshots have about 1 MB. */
 class SnapshotChunkSizeTest {
     private static final long HOUR_MS = 3_600_000;
     private static final long END_MS = 20 * HOUR_MS;
-    private static final int MAX_CHUNK_BYTES = 8 * ColdStore.CHUNK_BYTES;
+    private static final int BUFFER_BYTES = 2 * ColdStore.CHUNK_BYTES;
+    private static final String LONG_KEY = "x".repeat(200);
 
-    private final MemoryLog log = new MemoryLog(new Random(1));
-    private Pipeline pipeline;
-    private EventDecoder decoder;
-    private ColdTier tier;
-    private long nextOffset;
+    private final MemoryLog log = new MemoryLog(new Random(1), BUFFER_BYTES);
+    private SpilledKeyGroup group;
 
-    /** Each key keeps all of its values, and a chunk ends only after a segment of the key table. */
+    /** Each key keeps all of its values. */
     @Test
-    void minimumOfRisingValuesIsSplitIntoChunks() throws Exception {
-        startStage(
-                1_000, List.of(new WindowRules.Aggregate("first_seen", WindowRules.Function.MIN, "value", null, null)));
-        for (int index = 0; index < 200_000; index++) {
-            long timeMs = index * 300L;
-            sendEvent("key-" + index % 1_000, 1_700_000_000_000L + timeMs, timeMs, timeMs);
-        }
-
-        expectOversizedChunk("G45");
+    void minimumOfRisingValuesIsSplitIntoChunks() {
+        sendRisingValues(1_000, List.of(Function.MIN));
     }
 
-    /** A chunk ends only after all late events of a slide. */
     @Test
-    void lateEventsOfOneSlideAreSplitIntoChunks() throws Exception {
+    void queuesOfOneKeyAreSplitIntoChunks() {
+        sendRisingValues(
+                1, List.of(Function.MIN, Function.SUM, Function.MAX, Function.PREVIOUS, Function.STDDEV, Function.MIN));
+    }
+
+    private void sendRisingValues(int keyCount, List<Function> functions) {
+        startStage(1_000, functions);
+        for (int index = 0; index < 56_000; index++) {
+            long timeMs = index * 1_000L;
+            group.sendEvent("key-" + index % keyCount, 1_700_000_000_000L + timeMs, timeMs, timeMs);
+        }
+
+        verifySnapshot(index -> "key-" + index % keyCount);
+    }
+
+    @Test
+    void lateEventsOfOneSlideAreSplitIntoChunks() {
         startStage(HOUR_MS, List.of());
-        String prefix = "x".repeat(200);
-        sendEvent(prefix, 0, 0, 0);
-        for (int index = 0; index < 12_000; index++) {
-            sendEvent(prefix + index % 1_000, 0, HOUR_MS + index, 15 * HOUR_MS + index * 10L);
+        for (int index = 0; index < 4_000; index++) {
+            group.sendEvent(LONG_KEY + index % 1_000, 0, HOUR_MS + index, 15 * HOUR_MS + index * 10L);
         }
 
-        expectOversizedChunk("G46");
+        verifySnapshot(index -> LONG_KEY + index);
     }
 
-    private void startStage(long slideMs, List<WindowRules.Aggregate> aggregates) {
-        JobSpec.Window window = Jobs.createWindow(1, JobSpec.Emit.ON_EVENT, slideMs, 24 * HOUR_MS)
-                .replaceRules(new WindowRules(List.of(), null, aggregates, null, List.of()));
-        JobSpec job = Jobs.createJob(1, Jobs.NO_DEDUPLICATION, window);
-        pipeline = new Pipeline(job);
-        decoder = EventDecoder.createDecoder(job);
-        tier = pipeline.windowStages.get(0).groups[0].createColdTier();
-        tier.attachStore(log.new Store(true));
-    }
-
-    private void sendEvent(String key, long value, long eventTimeMs, long effectiveTimeMs) {
-        byte[] json = ("{\"key\":\"" + key + "\",\"value\":" + value + ",\"time\":0}").getBytes(UTF_8);
-        DecodedEvent event = decoder.decodeValue(json, 0, json.length);
-        event.setWatermark(effectiveTimeMs);
-        event.setEventTimeMs(eventTimeMs);
-        event.setValue(json, 0, json.length);
-        pipeline.executor
-                .getSourceEdges()
-                .onEvent(event, effectiveTimeMs, eventTimeMs < effectiveTimeMs, 0, nextOffset++);
-    }
-
-    /** Commits all events, and spills them, which makes a snapshot due. */
-    private void expectOversizedChunk(String issueId) throws Exception {
-        pipeline.completeBarrier(END_MS);
-        pipeline.windowStages.get(0).changelog.getBatches().forEach(batch -> log.appendChangelog(batch.bytes()));
-        for (int commit = 0; commit < 2; commit++) {
-            tier.maintainTier(1);
-            log.runTasks(Integer.MAX_VALUE);
+    /** The snapshot repeats the key in each pair, and so is larger than the state. */
+    @Test
+    void distinctCountWithLongKeysIsWrittenWithinTheBuffer() {
+        startStage(1_000, List.of(Function.COUNT_DISTINCT));
+        for (int index = 0; index < 4_000; index++) {
+            group.sendEvent(LONG_KEY + index % 100, index, index * 10_000L, index * 10_000L);
         }
-        int chunkBytes = log.findMaxChunkBytes();
 
-        KnownIssue.expectFailure(
-                issueId,
-                "bytes of the largest chunk",
-                () -> assertThat(chunkBytes).as("bytes of the largest chunk").isLessThanOrEqualTo(MAX_CHUNK_BYTES));
+        verifySnapshot(index -> LONG_KEY + index % 100);
+    }
+
+    private void startStage(long slideMs, List<Function> functions) {
+        group = new SpilledKeyGroup(SpilledKeyGroup.createWindow(slideMs, functions, 24 * HOUR_MS), 1, log);
+    }
+
+    /** Takes a snapshot, restores it, and compares the rows of further events while the window expires. */
+    private void verifySnapshot(IntFunction<String> formatKey) {
+        // A snapshot is worthwhile only beside a much larger changelog.
+        for (long timeMs = 16 * HOUR_MS; timeMs < 18 * HOUR_MS; timeMs += 100) {
+            group.sendEvent(LONG_KEY, 0, timeMs, timeMs);
+        }
+        group.passBarrier(END_MS, () -> {});
+        long residentBytes = group.state.getMemory().getUsedBytes();
+        group.commitEpoch();
+        group.commitEpoch();
+        long spilledBytes = group.state.getMemory().getUsedBytes();
+        assertThat(spilledBytes).isLessThan(residentBytes);
+
+        group.peakBytes = 0;
+        long earlierChunkBytes = log.getChunkBytes();
+        group.completeBarrier(END_MS + 2 * HOUR_MS);
+        assertThat(log.getChunkBytes() - earlierChunkBytes).isGreaterThan(2 * BUFFER_BYTES);
+        assertThat(log.findMaxChunkBytes()).isLessThan(ColdStore.CHUNK_BYTES);
+        assertThat(group.peakBytes).isLessThan(spilledBytes + BUFFER_BYTES + ColdStore.CHUNK_BYTES);
+
+        assertThat(group.restoreState()).isEqualTo(END_MS + 2 * HOUR_MS);
+        for (int index = 0; index < 1_000; index++) {
+            long timeMs = 23 * HOUR_MS + index * 60_000L;
+            group.sendEvent(formatKey.apply(index), Long.MAX_VALUE / 1_000_000, timeMs, timeMs);
+        }
+        group.passBarrier(48 * HOUR_MS, () -> {});
+        assertThat(group.hasResidentRows()).isTrue();
     }
 }

@@ -3,9 +3,10 @@ package dev.gangway.worker.state;
 import java.util.List;
 
 /**
- * One job's part of a {@link SpillBudget}. Its owned key groups reserve the memory for restores and for runs here.
+ * One job's part of a {@link SpillBudget}. Its owned key groups reserve the memory for restores, runs and snapshots here.
  *
- * <p>Waits form no cycle: barriers and restores wait for runs, and a run waits only for earlier runs of the same job.
+ * <p>Waits form no cycle: barriers and restores wait for runs, and a run waits only for earlier runs of the same job. A snapshot
+ * waits for earlier ones and for a commit, and only the rows of its key group wait for it.
  */
 final class JobBudget {
     /** Once the jobs spill, the ids and entries of their key groups take this part of the limit. */
@@ -17,6 +18,9 @@ final class JobBudget {
     /** The responses that restores have requested and not applied take this part of the limit. */
     private static final int RESTORE_DIVISOR = 16;
 
+    /** The chunks of the snapshots that are being written take this part of the limit. */
+    private static final int SNAPSHOT_DIVISOR = 16;
+
     private static final int MIN_RESTORE_REQUEST_COUNT = 8;
 
     /** The assumed number of key groups on a loop that owns none yet. */
@@ -26,6 +30,7 @@ final class JobBudget {
     private List<TierConnection> ownedTiers = List.of();
     private ByteSemaphore restorePermits;
     private ByteSemaphore runPermits;
+    private ByteSemaphore snapshotPermits;
 
     /** Whether the pressure has ever been critical. */
     private boolean spillsShortHistories;
@@ -45,6 +50,7 @@ final class JobBudget {
         this.loop = loop;
         restorePermits = createRestorePermits();
         runPermits = createRunPermits();
+        snapshotPermits = createSnapshotPermits();
     }
 
     private ByteSemaphore createRestorePermits() {
@@ -55,11 +61,16 @@ final class JobBudget {
         return new ByteSemaphore(() -> computeShareBytes(RUN_DIVISOR), () -> false);
     }
 
+    private ByteSemaphore createSnapshotPermits() {
+        return new ByteSemaphore(this::computeMaxSnapshotBytes, () -> false);
+    }
+
     /** Begins or ends an attempt, which drops the reservations of the previous one. */
     void setOwnedTiers(List<TierConnection> tiers) {
         loop.removeJob(this);
         restorePermits = createRestorePermits();
         runPermits = createRunPermits();
+        snapshotPermits = createSnapshotPermits();
         ownedTiers.forEach(tier -> tier.setOwned(false));
         ownedTiers = tiers;
         tiers.forEach(tier -> tier.setOwned(true));
@@ -117,6 +128,14 @@ final class JobBudget {
 
     ByteSemaphore getRunPermits() {
         return runPermits;
+    }
+
+    ByteSemaphore getSnapshotPermits() {
+        return snapshotPermits;
+    }
+
+    long computeMaxSnapshotBytes() {
+        return 1 + computeShareBytes(SNAPSHOT_DIVISOR);
     }
 
     private long computeShareBytes(int divisor) {

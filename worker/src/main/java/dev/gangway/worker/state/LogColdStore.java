@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -242,6 +243,13 @@ final class LogColdStore implements ColdStore {
     @Override
     public void acquireRunPermit(long byteCount, Consumer<Runnable> callback) {
         budget.getRunPermits().acquirePermit(byteCount, release -> runIfOpen(() -> callback.accept(release)));
+    }
+
+    @Override
+    public void acquireSnapshotPermit(long preferredBytes, ObjLongConsumer<Runnable> callback) {
+        long byteCount = Math.min(preferredBytes, budget.computeMaxSnapshotBytes());
+        budget.getSnapshotPermits()
+                .acquirePermit(byteCount, release -> runIfOpen(() -> callback.accept(release, byteCount)));
     }
 
     @Override
