@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.gangway.cli.cluster.ClusterTarget;
 import dev.gangway.cli.command.Output;
 import dev.gangway.commandsupport.CommandException;
+import dev.gangway.operators.plan.StateEstimate;
 import dev.gangway.protocol.admin.AdminClient;
 import dev.gangway.protocol.admin.AdminJson;
 import dev.gangway.protocol.admin.AdminRequest;
@@ -15,6 +16,7 @@ import dev.gangway.protocol.admin.UpdatePlan;
 import dev.gangway.protocol.job.JobFileException;
 import dev.gangway.protocol.job.JobFileParser;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.worker.state.SpillPolicy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -83,10 +85,11 @@ public final class JobCommand {
             output.printResult(spec, () -> JobText.formatSpec(spec));
             return;
         }
-        StateEstimate estimate = StateEstimate.estimateState(spec, rate, keyCount);
+        StateEstimate estimate = StateEstimate.estimateState(spec, rate, keyCount, SpillPolicy.DEFAULT.minHistoryMs());
         ObjectNode result = AdminJson.createMapper().valueToTree(spec);
         output.printResult(
-                result.putPOJO("estimate", estimate), () -> JobText.formatSpec(spec) + "\n\n" + estimate.formatText());
+                result.putPOJO("estimate", estimate),
+                () -> JobText.formatSpec(spec) + "\n\n" + JobText.formatEstimate(estimate));
     }
 
     @Command(

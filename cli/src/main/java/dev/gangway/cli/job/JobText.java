@@ -3,6 +3,7 @@ package dev.gangway.cli.job;
 import dev.gangway.cli.command.DataLossText;
 import dev.gangway.cli.command.IncidentText;
 import dev.gangway.cli.command.Table;
+import dev.gangway.operators.plan.StateEstimate;
 import dev.gangway.protocol.admin.JobMetrics;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.Succession;
@@ -270,5 +271,29 @@ final class JobText {
         return watermark >= Watermarks.MAX
                 ? "end of input"
                 : Instant.ofEpochMilli(watermark).toString();
+    }
+
+    static String formatEstimate(StateEstimate estimate) {
+        Table table = new Table("STAGE", "TOPIC", "MEMORY FOR ALL STATE", "LEAST MEMORY", "LOG, PER REPLICA");
+        for (StateEstimate.Stage stage : estimate.stages()) {
+            table.addRow(
+                    stage.kind(),
+                    stage.output(),
+                    ByteSize.formatBytes(stage.residentBytes()),
+                    ByteSize.formatBytes(stage.minMemoryBytes()),
+                    ByteSize.formatBytes(stage.logBytes()));
+        }
+        return """
+                State at %,d events/s with %s, for UUID ids and integer keys:
+
+                %s
+
+                State that exceeds half of the workers' memory moves to the log. Give them at least twice the least memory.\
+                """.formatted(
+                        estimate.rate(),
+                        estimate.keyCount() == null
+                                ? "a new key in each event"
+                                : "%,d keys in each window stage".formatted(estimate.keyCount()),
+                        table);
     }
 }

@@ -41,6 +41,7 @@ final class ColdWindow implements ColdTier {
     /** For each size, whether a read is in flight. */
     private final boolean[] isLoadingBySize;
 
+    private final SnapshotSchedule schedule;
     private final WindowSnapshots snapshots;
     private @Nullable ColdStore store;
     private WindowSnapshots.@Nullable Snapshot loadingSnapshot;
@@ -68,7 +69,9 @@ final class ColdWindow implements ColdTier {
         this.readAhead = readAhead;
         isLoadingBySize = new boolean[window.sizesMs().size()];
         SnapshotCodec codec = new SnapshotCodec(totals, slidingWindow.getLateEntries());
-        snapshots = new WindowSnapshots(codec, window, keyGroup, memory);
+        schedule = new SnapshotSchedule(window, keyGroup);
+        schedule.countAppliedBytes(entries.onTimeLog.getByteCount());
+        snapshots = new WindowSnapshots(codec, window, schedule, memory);
     }
 
     @Override
@@ -126,7 +129,7 @@ final class ColdWindow implements ColdTier {
     }
 
     void countChangelog(int byteCount) {
-        snapshots.countChangelog(byteCount);
+        schedule.countAppliedBytes(byteCount);
     }
 
     /** No undo goes below {@code watermark}, and the changelog has the entries below it. */
@@ -149,8 +152,16 @@ final class ColdWindow implements ColdTier {
             requestEntries();
         }
         snapshots.handleCommit(committedThrough);
-        if (canTakeSnapshot() && snapshots.isDue(slidingWindow.getWindowEnd(), horizon, maxHotBytes)) {
-            snapshots.acquirePermit(getStore(), this::startSnapshot);
+        schedule.advanceTime(Math.max(slidingWindow.getWindowEnd(), entries.getEndTime()), horizon);
+        requestSnapshot(maxHotBytes);
+    }
+
+    private void requestSnapshot(long minReplayBytes) {
+        SnapshotSchedule.Action action = canTakeSnapshot()
+                ? snapshots.chooseAction(slidingWindow.getWindowEnd(), slidingWindow.getHorizon(), minReplayBytes)
+                : SnapshotSchedule.Action.NONE;
+        if (action != SnapshotSchedule.Action.NONE) {
+            snapshots.acquirePermit(getStore(), bufferBytes -> startSnapshot(action, bufferBytes, minReplayBytes));
         }
     }
 
@@ -161,15 +172,18 @@ final class ColdWindow implements ColdTier {
                 && slidingWindow.getHorizon() >= slide.findStart(owner.getEmittedThrough());
     }
 
-    private void startSnapshot(long bufferBytes) {
+    private void startSnapshot(SnapshotSchedule.Action action, long bufferBytes, long minReplayBytes) {
+        long windowEnd = slidingWindow.getWindowEnd();
+        long horizon = slidingWindow.getHorizon();
         if (!canTakeSnapshot()) {
             snapshots.releasePermit();
-            return;
+        } else if (action == SnapshotSchedule.Action.MEASURE) {
+            snapshots.measureSnapshot(getStore(), windowEnd, horizon, () -> requestSnapshot(minReplayBytes));
+        } else {
+            long maxLatenessMs = entries.lateness.findMaxLatenessMs(horizon - window.findLargestSizeMs());
+            snapshots.startSnapshot(getStore(), bufferBytes, windowEnd, horizon, maxLatenessMs);
+            snapshots.handleCommit(committedThrough);
         }
-        long horizon = slidingWindow.getHorizon();
-        long maxLatenessMs = entries.lateness.findMaxLatenessMs(horizon - window.findLargestSizeMs());
-        snapshots.startSnapshot(getStore(), bufferBytes, slidingWindow.getWindowEnd(), horizon, maxLatenessMs);
-        snapshots.handleCommit(committedThrough);
     }
 
     @Override
@@ -213,7 +227,7 @@ final class ColdWindow implements ColdTier {
             return;
         } else if (isCurrent && changelog != null) {
             readAhead.appendChangelog(sizeIndex, changelog);
-            changelog.batches().forEach(batch -> snapshots.countChangelog(batch.length));
+            changelog.batches().forEach(batch -> schedule.countReadBytes(batch.length));
         }
         isLoadingBySize[sizeIndex] = false;
         releaseEntries();

@@ -15,6 +15,8 @@ import java.util.function.Consumer;
  * snapshot that fits into the buffer, and for the commit and the appends of a larger one too.
  */
 final class SnapshotWriter {
+    static final int TARGET_CHUNK_BYTES = ColdStore.CHUNK_BYTES / 2;
+
     private final ColdStore store;
     private final SnapshotCodec.Encoder encoder;
     private final long bufferBytes;
@@ -67,7 +69,7 @@ final class SnapshotWriter {
 
     private void encodeChunk() {
         isSliceScheduled = false;
-        byte[] chunk = encoder.encodeChunk((int) Math.min(ColdStore.CHUNK_BYTES / 2, 1 + bufferBytes / 2));
+        byte[] chunk = encoder.encodeChunk((int) Math.min(TARGET_CHUNK_BYTES, 1 + bufferBytes / 2));
         isEncoded = chunk == null;
         if (chunk == null) {
             store.reportProgress();

@@ -18,8 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes and loads the snapshots of one window key group. A snapshot has all totals at one window end and horizon, and the
- * changelog is its delta. The next is due when a restore would read a few times more changelog than snapshot. So snapshots
- * cost in proportion to change, and a restore in proportion to keys.
+ * changelog is its delta.
  *
  * <p>A manifest's time is the window end. Its value is the horizon, the {@link LatenessBound}, the number of tables and the size of each (zigzag
  * varints), and a {@link ChunkList}.
@@ -28,14 +27,6 @@ final class WindowSnapshots {
     private static final int MAX_REQUEST_COUNT = 2;
     private static final long FIRST_SEARCH_MS = 60_000;
     private static final int SEARCH_GROWTH = 16;
-
-    /** The changelog that a restore reads is at most 3 to 5 times the snapshot. It varies, so that key groups take turns. */
-    private static final double MIN_REPLAY_FACTOR = 3;
-
-    /** Multiplies that while the window adds history without rows, since a restore then delays no row for much longer. */
-    private static final double HISTORY_REPLAY_FACTOR = 4;
-
-    private static final double GOLDEN_RATIO = 0.618;
 
     /** A stored snapshot, with the chunks that are not loaded yet. */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
@@ -54,67 +45,55 @@ final class WindowSnapshots {
 
     private final SnapshotCodec codec;
     private final JobSpec.Window window;
-    private final double replayFactor;
+    private final SnapshotSchedule schedule;
     private final MemoryAccount memory;
 
     /** From the request for a permit until the manifest is durable. */
     private boolean isActive;
 
+    private boolean isMeasuring;
     private Runnable permitRelease = () -> {};
     private @Nullable SnapshotWriter writer;
 
-    /** Of the last snapshot that was started or loaded. */
-    private long windowEnd = Long.MIN_VALUE;
+    /** Of the snapshot that is being written. */
+    private long windowEnd;
 
-    private long horizon = Long.MIN_VALUE;
-    private long byteCount;
-    private long itemCount;
+    private long loadedBytes;
 
-    /** The changelog that has been applied or read back since then. */
-    private long replayBytes;
-
-    WindowSnapshots(SnapshotCodec codec, JobSpec.Window window, int keyGroup, MemoryAccount memory) {
+    WindowSnapshots(SnapshotCodec codec, JobSpec.Window window, SnapshotSchedule schedule, MemoryAccount memory) {
         this.codec = codec;
         this.window = window;
+        this.schedule = schedule;
         this.memory = memory;
-        replayFactor = MIN_REPLAY_FACTOR + 2 * (keyGroup * GOLDEN_RATIO % 1);
-    }
-
-    void countChangelog(long changelogBytes) {
-        replayBytes += changelogBytes;
     }
 
     /** Whether the totals must not change. */
     boolean isEncoding() {
-        return writer != null && writer.isEncoding();
+        return isMeasuring || (writer != null && writer.isEncoding());
     }
 
     /** Abandons the unfinished snapshot, whose store is closed. Another is then due. */
     void cancelSnapshot() {
         isActive = false;
+        isMeasuring = false;
         if (writer != null) {
             writer.releaseMemory();
             writer = null;
-            windowEnd = Long.MIN_VALUE;
-            horizon = Long.MIN_VALUE;
+            schedule.recordCancellation();
         }
     }
 
-    boolean isDue(long newWindowEnd, long newHorizon, long minReplayBytes) {
-        if (isActive || newWindowEnd <= windowEnd) {
-            return false;
-        }
-        double expectedBytes = (double) byteCount * (double) countItems() / (double) Math.max(1, itemCount);
-        double factor = newWindowEnd < newHorizon ? HISTORY_REPLAY_FACTOR * replayFactor : replayFactor;
-        return horizon < newHorizon - window.computeMaxSnapshotAgeMs() / 2
-                || (replayBytes > minReplayBytes && (double) replayBytes > factor * expectedBytes);
+    SnapshotSchedule.Action chooseAction(long newWindowEnd, long horizon, long minReplayBytes) {
+        return isActive
+                ? SnapshotSchedule.Action.NONE
+                : schedule.chooseAction(newWindowEnd, horizon, countItems(), minReplayBytes);
     }
 
     private long countItems() {
         return LongStream.of(codec.listTableSizes()).sum();
     }
 
-    /** The state goes on changing until {@code callback} gets the size of its buffer. That calls {@link #startSnapshot} or {@link #releasePermit}. */
+    /** The state goes on changing until {@code callback} gets the size of its buffer. That calls {@link #measureSnapshot}, {@link #startSnapshot} or {@link #releasePermit}. */
     void acquirePermit(ColdStore store, LongConsumer callback) {
         isActive = true;
         store.acquireSnapshotPermit(Math.max(ColdStore.CHUNK_BYTES, memory.getUsedBytes()), (release, bufferBytes) -> {
@@ -129,10 +108,29 @@ final class WindowSnapshots {
         permitRelease.run();
     }
 
-    void startSnapshot(ColdStore store, long bufferBytes, long newWindowEnd, long newHorizon, long maxLatenessMs) {
+    /** Tells the schedule the size that a snapshot would have. {@code callback} runs after the release of the permit. */
+    void measureSnapshot(ColdStore store, long newWindowEnd, long horizon, Runnable callback) {
+        isMeasuring = true;
+        measureChunk(store, codec.new Encoder(horizon - window.findLargestSizeMs()), newWindowEnd, callback);
+    }
+
+    private void measureChunk(ColdStore store, SnapshotCodec.Encoder encoder, long newWindowEnd, Runnable callback) {
+        store.executeSlice(() -> {
+            if (encoder.encodeChunk(SnapshotWriter.TARGET_CHUNK_BYTES) != null) {
+                measureChunk(store, encoder, newWindowEnd, callback);
+                return;
+            }
+            isMeasuring = false;
+            schedule.recordSize(newWindowEnd, encoder.getByteCount(), countItems());
+            releasePermit();
+            callback.run();
+            store.reportProgress();
+        });
+    }
+
+    void startSnapshot(ColdStore store, long bufferBytes, long newWindowEnd, long horizon, long maxLatenessMs) {
         windowEnd = newWindowEnd;
-        horizon = newHorizon;
-        replayBytes = 0;
+        schedule.recordStart(windowEnd, horizon);
         long[] tableSizes = codec.listTableSizes();
         ByteWriter manifest = new ByteWriter(64);
         manifest.writeZigzag(horizon);
@@ -141,8 +139,8 @@ final class WindowSnapshots {
         LongStream.of(tableSizes).forEach(manifest::writeZigzag);
         SnapshotCodec.Encoder encoder = codec.new Encoder(horizon - window.findLargestSizeMs());
         writer = new SnapshotWriter(store, encoder, bufferBytes, memory, addresses -> {
-            byteCount = encoder.getByteCount();
-            itemCount = LongStream.of(tableSizes).sum();
+            schedule.recordSize(
+                    windowEnd, encoder.getByteCount(), LongStream.of(tableSizes).sum());
             addresses.writeTo(manifest);
             store.appendManifest(windowEnd - 1, windowEnd, manifest.toByteArray(), this::releasePermit);
         });
@@ -199,13 +197,11 @@ final class WindowSnapshots {
                 (chunk, index) -> {
                     codec.loadChunk(chunk, snapshot.tableSizes);
                     snapshot.missingAddresses.remove(addresses[index]);
-                    byteCount += chunk.length;
+                    loadedBytes += chunk.length;
                 },
                 isComplete -> {
                     if (isComplete) {
-                        windowEnd = snapshot.windowEnd;
-                        horizon = snapshot.horizon;
-                        itemCount = countItems();
+                        schedule.recordLoad(snapshot.windowEnd, snapshot.horizon, loadedBytes, countItems());
                         callback.run();
                     } else {
                         store.reportDeletion();

@@ -9,11 +9,13 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -171,6 +173,45 @@ class ColdIdsTest {
                         random.ints(30, 0, idCount).boxed().toList(), random.nextInt(20));
             }
         }
+    }
+
+    /** A run has no version, so its bytes must never change. This filter, block and manifest are the ones that release 0.6.0 writes. */
+    @Example
+    void runKeepsItsBytes() {
+        log = new MemoryLog(new Random(1));
+        retentionMs = 1_000_000;
+        List<Integer> ids = List.of(1, 2, 3, 70_000, 70_003);
+        Replica writer = new Replica(0);
+        long time = appendIds(1_000, ids);
+        writer.commitThrough(time, 1);
+        log.runTasks(Integer.MAX_VALUE);
+
+        assertThat(log.listObjectRecords().stream().map(HexFormat.of()::formatHex))
+                .containsExactly(
+                        "10000400030080008002800000004004006080000010040010008000003002000022210000000080"
+                                + "000080000081202008410000200010000000020900082000",
+                        "d00f0a086b6b6b6b6b6b6b6b31020104020a086b6b6b6b6b6b6b6b330203e02202020a0c6b6b6b6b"
+                                + "6b6b6b6b3730303033",
+                        "9bf97905020202");
+        Replica restored = new Replica(time);
+        assertThat(restored.hotCount).isZero();
+        restored.assertRetainedIds(ids, 0);
+    }
+
+    /** The bits of a filter with several lines, and the block of each id, depend on the hash of the ids. */
+    @Example
+    void largeRunKeepsItsChecksum() {
+        log = new MemoryLog(new Random(1));
+        retentionMs = 1_000_000;
+        new Replica(0)
+                .commitThrough(
+                        appendIds(1_000, IntStream.range(0, 1_000).boxed().toList()), 1);
+        log.runTasks(Integer.MAX_VALUE);
+
+        CRC32C checksum = new CRC32C();
+        log.listObjectRecords().forEach(checksum::update);
+        assertThat(log.listObjectRecords()).hasSize(6);
+        assertThat(checksum.getValue()).isEqualTo(3_617_303_883L);
     }
 
     /** Each run has several filter chunks. */

@@ -47,6 +47,22 @@ public final class MemoryLog {
         }
     }
 
+    /** The chunks and manifests in the order of their appends. */
+    public List<byte[]> listObjectRecords() {
+        return entries.stream()
+                .filter(entry -> entry.kind != Kind.CHANGELOG)
+                .map(Entry::value)
+                .toList();
+    }
+
+    /** The size of all that is not deleted, with {@code overheadBytes} for each batch. */
+    public long countStoredBytes(int overheadBytes) {
+        return entries.stream()
+                .skip(deletedCount)
+                .mapToLong(entry -> entry.value.length + overheadBytes)
+                .sum();
+    }
+
     public long getChunkBytes() {
         return chunkBytes;
     }

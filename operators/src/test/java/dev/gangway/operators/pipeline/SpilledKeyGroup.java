@@ -66,7 +66,15 @@ final class SpilledKeyGroup {
     }
 
     void sendEvent(String key, long value, long eventTimeMs, long effectiveTimeMs) {
-        byte[] json = ("{\"key\":\"" + key + "\",\"value\":" + value + ",\"time\":0}").getBytes(UTF_8);
+        sendJson('"' + key + '"', value, eventTimeMs, effectiveTimeMs);
+    }
+
+    void sendEvent(long key, long value, long timeMs) {
+        sendJson(Long.toString(key), value, timeMs, timeMs);
+    }
+
+    private void sendJson(String keyJson, long value, long eventTimeMs, long effectiveTimeMs) {
+        byte[] json = ("{\"key\":" + keyJson + ",\"value\":" + value + ",\"time\":0}").getBytes(UTF_8);
         DecodedEvent event = decoder.decodeValue(json, 0, json.length);
         event.setWatermark(effectiveTimeMs);
         event.setEventTimeMs(eventTimeMs);
