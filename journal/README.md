@@ -48,6 +48,7 @@ The [manual](../README.md) describes the present.
 ### Recovery and placement
 
 - [recovery](decisions/recovery.md): Standbys, scattered over the members, bound the restore after a failure.
+- [bounded-snapshots](decisions/bounded-snapshots.md): Snapshots, the read-ahead and replays stay within a budget, and a snapshot that saves little is not written.
 - [long-state](decisions/long-state.md): Old ids and window entries move to the log, as a cache of the changelog that needs no commit.
 - [standby-state](decisions/standby-state.md): A small standby stores entries only, and builds its index when it takes over.
 - [restart-path](decisions/restart-path.md): What shortened the phases of a restart.

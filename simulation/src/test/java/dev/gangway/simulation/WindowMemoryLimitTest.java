@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs in which a job fails although its spilled window state is far below the memory limit. */
+/** A job runs while its spilled window state is far below the memory limit. */
 class WindowMemoryLimitTest {
     private static final long HOUR_SECONDS = 3_600;
     private static final long DAY_SECONDS = 24 * HOUR_SECONDS;
@@ -65,6 +65,20 @@ class WindowMemoryLimitTest {
 
         for (int round = 0; round < 3; round++) {
             fixture.advanceEventTime(25_000);
+            fixture.assertJobCatchesUp("without new keys");
+        }
+    }
+
+    /** Each key has enough events for snapshots to be written. The totals take over half of the limit, and the snapshots as much again. */
+    @Test
+    void worthwhileSnapshotsOfAllKeyGroupsFit() throws Exception {
+        MemoryLimitFixture fixture = new MemoryLimitFixture(1, 3 << 20);
+        fixture.counting.submitJob(createJob(16, null, createWindow(1, List.of(), HOUR_SECONDS)));
+        String prefix = "x".repeat(200);
+        fixture.importEvents(70_000, 20, index -> "\"key\":\"" + prefix + index % 7_000 + "\"");
+
+        for (int round = 0; round < 3; round++) {
+            fixture.advanceEventTime(250_000);
             fixture.assertJobCatchesUp("without new keys");
         }
     }

@@ -52,6 +52,8 @@ public record StateEstimate(long rate, @Nullable Long keyCount, List<Stage> stag
     private static final double SNAPSHOT_MARGIN = 2;
 
     /**
+     * The figures of one stage.
+     *
      * @param output null for deduplication without a topic
      * @param residentBytes the memory of all workers that keeps all state, without standby copies
      * @param minMemoryBytes the part of that which cannot move to the log
