@@ -131,6 +131,24 @@ class CorrectionTopicsTest {
         assertThat(getTopic(TOPIC).retentionMs()).isEqualTo(20_000);
     }
 
+    @Test
+    void topicTakesNoSizeLimitWhileItHasRows() {
+        cluster.submitJob(JOB);
+        assertRefused(() -> alterSizeLimit(1 << 20), Kind.INVALID, "takes no retention_bytes");
+        alterSizeLimit(TopicInfo.UNLIMITED);
+
+        cluster.changeJob("job", AdminService::cancelJob);
+        List.of("job-cards", "job-merchants").forEach(this::deleteTopic);
+        alterSizeLimit(1 << 20);
+
+        assertThat(getTopic(TOPIC).retentionBytes()).isEqualTo(1 << 20);
+    }
+
+    private void alterSizeLimit(long retentionBytes) {
+        var request = new AdminRequest.AlterTopic(cluster.createRequestId(), TOPIC, null, retentionBytes, null);
+        cluster.callAdmin(admin -> admin.alterTopic(request));
+    }
+
     private long findRowRetentionMs() {
         return Math.max(
                 getTopic("job-cards").retentionMs(), getTopic("job-merchants").retentionMs());

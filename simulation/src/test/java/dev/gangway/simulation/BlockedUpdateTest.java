@@ -23,7 +23,7 @@ import java.util.stream.LongStream;
 import org.apache.avro.SchemaBuilder;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs in which an update does not take effect, does not return, or stops a part of its job. */
+/** An update takes effect and returns despite a lasting fault, and stops no part of its job. */
 class BlockedUpdateTest {
     private static final JobSpec.Window CARDS = CountingFixture.createWindow("card", "cards");
 
@@ -49,7 +49,7 @@ class BlockedUpdateTest {
                         .containsExactly(JobState.RUNNING, JobState.RUNNING));
     }
 
-    /** The removed stage keeps its bootstrap, which waits for a schema id, and no other bootstrap starts meanwhile. */
+    /** The bootstrap of the removed stage would wait for a schema id, and no other bootstrap starts meanwhile. */
     @Test
     void removedStageWithARefusedSchemaStopsNoOtherStage() throws Exception {
         CountingFixture fixture = new CountingFixture();
@@ -84,17 +84,10 @@ class BlockedUpdateTest {
         int rowCount = fixture.readValues("cards").size();
         base.runForSeconds(20);
 
-        KnownIssue.expectFailure(
-                "G42",
-                "no row after the change of where",
-                () -> assertThat(fixture.readValues("cards").size())
-                        .withFailMessage(
-                                "no row after the change of where: %s",
-                                base.getJob(JOB).reason())
-                        .isGreaterThan(rowCount));
+        assertThat(fixture.readValues("cards")).as(base.getJob(JOB).reason()).hasSizeGreaterThan(rowCount);
     }
 
-    /** A continued backfill counts as rebuilt, so the job computes the failed definition again. */
+    /** A continued backfill counts as rebuilt, although it has lost no bootstrap with rows. */
     @Test
     void failedAddedStageOfAContinuedBackfillIsReplaced() throws Exception {
         MemoryLimitFixture limited = new MemoryLimitFixture(1, 2 << 20);
@@ -121,15 +114,12 @@ class BlockedUpdateTest {
         appendUrls(fixture, 20_000, 100);
         base.runForSeconds(30);
 
-        KnownIssue.expectFailure(
-                "G43",
-                "exceeds the memory limit",
-                () -> assertThat(fixture.readRows("urls"))
-                        .as("rows of the replacement, in %s", base.getJob(JOB))
-                        .isNotEmpty());
+        assertThat(fixture.readRows("urls"))
+                .as("rows of the replacement, in %s", base.getJob(JOB))
+                .isNotEmpty();
     }
 
-    /** The lookup defers the switch by 5 s of event time, and the command waits for the bootstrap after the switch. */
+    /** The lookup defers the switch by 5 s of event time, and the bootstrap starts only after the switch. */
     @Test
     void updateOfAReaderReturnsWhileItsWriterIsSuspended() throws Exception {
         CountingFixture fixture = new CountingFixture();
@@ -149,12 +139,7 @@ class BlockedUpdateTest {
                         "reader", null, List.of(replaceWhere(reader.windows().get(0), "card < 100"))));
         base.runForSeconds(30);
 
-        KnownIssue.expectFailure("G44", "the update has no answer", () -> {
-            assertThat(update.isDone())
-                    .withFailMessage("the update has no answer after 30 s")
-                    .isTrue();
-            assertThat(update).isCompleted();
-        });
+        assertThat(update).isCompleted();
     }
 
     /** Sends one request, which may be refused or stay unanswered. */

@@ -1,26 +1,31 @@
 package dev.gangway.simulation;
 
+import dev.gangway.protocol.cluster.TopicInfo;
 import static dev.gangway.protocol.job.JobSpec.Source.EARLIEST;
 import static dev.gangway.simulation.CountingFixture.WINDOW_MS;
 import static dev.gangway.simulation.CountingFixture.createWindow;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.coordinator.metadata.FormerRules;
 import dev.gangway.coordinator.metadata.JobDefinition;
+import dev.gangway.log.node.PartitionService;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.Timeliness;
-import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.DecodingRules;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.UpdateHistory;
 import dev.gangway.protocol.job.Watermarks;
-import dev.gangway.testsupport.KnownIssue;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.record.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,28 +80,65 @@ class JobUpgradeTest {
         assertThat(base.getJob("job").reason()).contains(expectedReason == null ? "" : expectedReason);
     }
 
-    /** Release 0.5.0 stored a job without corrections. */
+    /** Release 0.5.0 stored a job without corrections. Each event is late, so it has a row and several corrections. */
     @Test
-    void upgradeAddsNoUnlimitedTopicToAJobWhoseTopicsHaveSizeLimits() throws Exception {
+    void correctionsThatAnUpgradeAddsExpireWithRowsOfALimitedSize() {
         fixture.submitJob(createJob(null, CARDS));
-        for (String topic : List.of(RecoveryFixture.TOPIC, "job-unique", "job-exceptions", "cards")) {
+        for (String topic : List.of("job-unique", "job-exceptions", "cards")) {
             base.callAdmin(
-                    (service, id) -> service.alterTopic(new AdminRequest.AlterTopic(id, topic, null, 1L << 20, null)));
+                    (service, id) -> service.alterTopic(new AdminRequest.AlterTopic(id, topic, null, 32L << 10, null)));
         }
         int formerTopicId = base.cluster.getTopic("job-corrections").id();
-
         FormerRules.removeCorrections(base.cluster.getConsensus(), "job");
         base.runForSeconds(5);
-
         base.cluster.refreshTopology();
-        TopicInfo corrections = base.cluster.getTopic("job-corrections");
-        assertThat(corrections.id()).isNotEqualTo(formerTopicId);
-        KnownIssue.expectFailure(
-                "G79",
-                "retentionBytes of the corrections",
-                () -> assertThat(corrections.retentionBytes())
-                        .as("retentionBytes of the corrections")
-                        .isNotEqualTo(TopicInfo.UNLIMITED));
+        assertThat(base.cluster.getTopic("job-corrections").id()).isNotEqualTo(formerTopicId);
+
+        int[] eventCount = {0};
+        fixture.startSending(() -> fixture.sendEvent(eventCount[0]++ % 10, fixture.getTimeMs() - 1_500));
+        base.runForSeconds(40);
+        fixture.stopSending("job");
+        base.runForSeconds(10);
+
+        List<String> rows = readRetainedValues("cards");
+        List<String> corrections = readRetainedValues("job-corrections");
+        assertThat(rows).hasSizeLessThan(eventCount[0] / 4);
+        assertThat(corrections).hasSizeLessThan(4 * rows.size());
+        // A late event's own row is never right, so its round deletes it.
+        List<String> deletions = corrections.stream()
+                .filter(correction -> correction.contains("\"deleted\":true"))
+                .map(JobUpgradeTest::findRowIdentity)
+                .toList();
+        assertThat(rows).map(JobUpgradeTest::findRowIdentity).isNotEmpty().isSubsetOf(deletions);
+    }
+
+    private static String findRowIdentity(String row) {
+        return row.replaceAll(".*(\"card\":.*\"window_end\":[0-9]+).*", "$1");
+    }
+
+    /** The model consumers accept no deletion by size. */
+    private List<String> readRetainedValues(String topicName) {
+        TopicInfo topic = base.cluster.getTopic(topicName);
+        List<String> values = new ArrayList<>();
+        for (int partition = 0; partition < topic.partitionCount(); partition++) {
+            PartitionService log = base.cluster
+                    .getLogEndpoint(base.cluster.getShard(topic, partition).leader())
+                    .service();
+            PartitionService.OffsetRange range = log.getOffsetRange(topic.id(), partition);
+            for (long offset = range.startOffset(); offset < range.endOffset(); ) {
+                CompletableFuture<PartitionService.ReadResult> read = new CompletableFuture<>();
+                log.readPartition(topic.id(), partition, offset, 1 << 20, read::complete);
+                base.simulator.runUntil(read::isDone, Duration.ofSeconds(5));
+                for (var record : MemoryRecords.readableRecords(
+                                read.join().batches().nioBuffer())
+                        .records()) {
+                    values.add(UTF_8.decode(record.value()).toString());
+                    offset = record.offset() + 1;
+                }
+                read.join().batches().release();
+            }
+        }
+        return values;
     }
 
     @Test

@@ -11,12 +11,11 @@ import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.simulatedruntime.SimulatedDisk;
-import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs in which a job's state fills the log's disk, and the documented remedy frees no space. */
+/** A job's state fills the log's disk, and the documented remedy frees it. */
 class StateDiskSpaceTest {
     private static final JobSpec.Window CARDS = CountingFixture.createWindow("card", "cards");
 
@@ -25,7 +24,7 @@ class StateDiskSpaceTest {
     private final SimulatedDisk disk = base.getLogNode(0).getDisk();
     private int eventCount;
 
-    /** A removed stage must first finish its read-back, which needs the space and pins the input. */
+    /** The read-back of a removed stage would need the space, and pins the input. */
     @Test
     void previousFileUndoesAnAddedStageThatFillsTheDisk() throws Exception {
         fixture.submitJob(createLiveJob(null, CARDS));
@@ -44,7 +43,7 @@ class StateDiskSpaceTest {
         fixture.updateJob(createLiveJob(null, CARDS));
         shortenInputRetention();
 
-        expectFailedRecovery("G40", "the log has no disk space for the job's rows");
+        assertRecovery();
     }
 
     /** The former retention applies until the watermark has passed the switch, but the full disk holds the watermark. */
@@ -60,24 +59,22 @@ class StateDiskSpaceTest {
 
         fixture.updateJob(createLiveJob(new JobSpec.Deduplicate("id", 5_000, null), CARDS));
 
-        expectFailedRecovery("G41", "the watermark waits for disk space");
+        assertRecovery();
     }
 
     /** The promise is that the input accepts records and the job commits again. */
-    private void expectFailedRecovery(String issueId, String expectedCause) throws Exception {
+    private void assertRecovery() {
         long updateMs = fixture.getTimeMs();
         base.runForSeconds(30);
         long endOffset = base.findEndOffset(TOPIC, 0);
         base.runForSeconds(5);
         JobStatus job = base.getJob(JOB);
-        KnownIssue.expectFailure(issueId, expectedCause, () -> {
-            assertThat(job.committedWatermark())
-                    .as("committedWatermark, with %s", job.timeliness())
-                    .isGreaterThan(updateMs);
-            assertThat(base.findEndOffset(TOPIC, 0))
-                    .as("endOffset, with %s", job.timeliness())
-                    .isGreaterThan(endOffset);
-        });
+        assertThat(job.committedWatermark())
+                .as("committedWatermark, with %s", job.timeliness())
+                .isGreaterThan(updateMs);
+        assertThat(base.findEndOffset(TOPIC, 0))
+                .as("endOffset, with %s", job.timeliness())
+                .isGreaterThan(endOffset);
     }
 
     /** The long {@code failoverTimeoutMs} keeps the hold of the watermark from ending by itself. */

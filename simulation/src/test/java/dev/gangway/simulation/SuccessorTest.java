@@ -3,7 +3,6 @@ package dev.gangway.simulation;
 import static dev.gangway.simulation.RecoveryFixture.JOB;
 import static dev.gangway.simulation.RecoveryFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.gangway.coordinator.metadata.FormerRules;
 import dev.gangway.protocol.admin.AdminRequest;
@@ -18,7 +17,6 @@ import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulation.check.OutputCheck;
 import dev.gangway.simulation.client.History;
 import dev.gangway.simulation.client.ModelConsumers;
-import dev.gangway.testsupport.KnownIssue;
 import dev.gangway.verifier.recount.LogRecord;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,11 +69,10 @@ class SuccessorTest {
                 template.formatted(succession.successor(), succession.topics().get("unique")));
         JobSpec update = JobFileParser.parseJobFile(file);
 
-        KnownIssue.expectFailure(
-                "G81",
-                "exceptions.output cannot be updated",
-                () -> assertThatCode(() -> new CountingFixture(fixture).updateJob(update))
-                        .doesNotThrowAnyException());
+        assertThat(new CountingFixture(fixture).updateJob(update).name()).isEqualTo(succession.successor());
+        assertThat(fixture.readRefusal((service, id) ->
+                        service.updateJob(new AdminRequest.UpdateJob(id, update, List.of("exceptions.output")))))
+                .contains("exceptions.output, which is job-exceptions.successor-1, cannot be updated");
     }
 
     /** Each job needs all slots of one of the two workers. */

@@ -62,6 +62,9 @@ public final class LeaderAdminService implements AdminService {
 
     private static final long TRANSFER_INTERVAL_MS = 500;
 
+    /** A stored update or resumption waits this long for its job, which a fault may keep from running. */
+    private static final long JOB_TIMEOUT_MS = 60_000;
+
     private final Environment environment;
     private final LeaderClock clock;
     private final Membership membership;
@@ -158,11 +161,12 @@ public final class LeaderAdminService implements AdminService {
     @Override
     public CompletableFuture<JobStatus> updateJob(AdminRequest.UpdateJob request) {
         JobOperations.validateRequestedSpec(request.spec());
+        long startMs = clock.getTimeMs();
         return requests.executeRequest(
                 AdminEndpoint.UPDATE_JOB,
                 request,
                 transaction -> jobOperations.updateJob(transaction, request),
-                () -> findUpdatedJob(request.spec().name()));
+                () -> findUpdatedJob(request.spec().name(), startMs));
     }
 
     @Override
@@ -202,11 +206,14 @@ public final class LeaderAdminService implements AdminService {
 
     @Override
     public CompletableFuture<JobStatus> resumeJob(AdminRequest.ChangeJob request) {
+        long startMs = clock.getTimeMs();
         return requests.executeRequest(
                 AdminEndpoint.RESUME_JOB,
                 request,
                 transaction -> jobOperations.resumeJob(transaction, request.name()),
-                () -> findStartedJob(request.name()));
+                () -> findStartedJob(request.name())
+                        .or(() ->
+                                hasWaitExpired(startMs) ? Optional.of(describeJob(request.name())) : Optional.empty()));
     }
 
     @Override
@@ -423,26 +430,33 @@ public final class LeaderAdminService implements AdminService {
     }
 
     /** The status must say when an added stage has its first row, which its bootstrap's first commit decides. */
-    private Optional<JobStatus> findUpdatedJob(String name) {
+    private Optional<JobStatus> findUpdatedJob(String name, long startMs) {
         Job job = JobOperations.requireJob(store.getCommitted(), name);
         Fence.Switch pending = job.fence().pendingSwitch();
-        // A deferred switch takes longer only while the job's watermark stands.
-        boolean undecided = job.fence().hasImminentSwitch()
+        // A deferred switch takes longer only while the job's watermark stands, and no bootstrap starts before it.
+        boolean undecided = movePlanner.isRescaling(job)
                 || (pending != null
-                        && Math.abs(clock.getWallClockMs() - pending.timeMs()) < 2 * LookupRoute.MAX_LEAD_MS)
-                || movePlanner.isRescaling(job)
-                || (!job.definition().listBootstrappingStages().isEmpty()
-                        && store.getCommitted().listBootstraps(job).stream()
-                                .noneMatch(bootstrap ->
-                                        StageBootstraps.hasStarted(bootstrap) || bootstrap.state() == JobState.FAILED));
+                        ? job.fence().hasImminentSwitch()
+                                || Math.abs(clock.getWallClockMs() - pending.timeMs()) < 2 * LookupRoute.MAX_LEAD_MS
+                        : !job.definition().listBootstrappingStages().isEmpty()
+                                && store.getCommitted().listBootstraps(job).stream()
+                                        .noneMatch(bootstrap -> StageBootstraps.hasStarted(bootstrap)
+                                                || bootstrap.state() == JobState.FAILED));
+        // The confirmed fence keeps the previous definition from reading what producers send after the answer.
+        boolean timedOut = hasWaitExpired(startMs) && job.fence().endWatermark() != null;
         boolean awaitsSchema = JobOperations.listReaders(
                         store.getCommitted(), job.spec().source().topic())
                 .stream()
                 .anyMatch(this::awaitsSchema);
         return Optional.of(describeJob(name))
-                .filter(status -> (status.state() != JobState.RECOVERING || awaitsWriter(name))
-                        && !awaitsSchema
-                        && !(undecided && status.state().occupiesSlots()));
+                .filter(status -> !awaitsSchema
+                        && (timedOut
+                                || ((status.state() != JobState.RECOVERING || awaitsWriter(name))
+                                        && !(undecided && status.state().occupiesSlots()))));
+    }
+
+    private boolean hasWaitExpired(long startMs) {
+        return clock.getTimeMs() - startMs >= JOB_TIMEOUT_MS;
     }
 
     private Optional<JobStatus> findStoppedJob(String name) {

@@ -3,7 +3,10 @@ package dev.gangway.coordinator.execution;
 import static java.util.Objects.requireNonNull;
 
 import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.coordinator.lifecycle.FormerStages;
+import dev.gangway.coordinator.lifecycle.JobSteps;
 import dev.gangway.coordinator.lifecycle.RowSchemas;
+import dev.gangway.coordinator.lifecycle.StageBootstraps;
 import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.membership.Session;
 import dev.gangway.coordinator.membership.WorkerSession;
@@ -13,6 +16,7 @@ import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.Topic;
+import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.TopicSchema;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
@@ -20,6 +24,7 @@ import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.registry.RegistryRefusalException;
 import dev.gangway.protocol.registry.SchemaRegistry;
 import dev.gangway.protocol.registry.SchemaRegistryService;
 import dev.gangway.protocol.registry.WriterSchema;
@@ -36,6 +41,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,6 +90,7 @@ public final class SchemaSupervisor {
     private final Membership membership;
     private final JobExecutor executor;
     private final SchemaRegistryService service;
+    private final JobSteps steps;
 
     /** Sent, not yet committed, or waiting to be repeated. */
     private final Set<Request> activeRequests = new HashSet<>();
@@ -107,6 +114,7 @@ public final class SchemaSupervisor {
         this.membership = membership;
         this.executor = executor;
         this.service = service;
+        steps = new JobSteps(store);
         clock.schedulePeriodicTask(CHECK_INTERVAL_MS, this::superviseJobs);
     }
 
@@ -352,21 +360,44 @@ public final class SchemaSupervisor {
             return;
         }
         String schema = requireNonNull(buildRowSchema(job, stage.stageId()));
-        awaitAnswer(
-                request,
-                service.registerSchema(
-                        registry.url(), SchemaRegistry.buildSubject(topic.info().name()), schema),
-                (current, id) -> {
-                    if (schema.equals(buildRowSchema(current, stage.stageId()))) {
-                        store.proposeChanges(
-                                List.of(new Change.RecordSchemas(
-                                        current.id(), List.of(), List.of(), Map.of(stage.stageId(), id))),
-                                () -> activeRequests.remove(request));
-                    } else {
-                        // An update has changed or removed the stage since the request.
-                        activeRequests.remove(request);
-                    }
-                });
+        CompletableFuture<Integer> answer = service.registerSchema(
+                registry.url(), SchemaRegistry.buildSubject(topic.info().name()), schema);
+        runOnCompletion(answer, (id, error) -> {
+            if (error instanceof RegistryRefusalException) {
+                failRemovedStage(request, String.valueOf(error.getMessage()));
+            }
+        });
+        awaitAnswer(request, answer, (current, id) -> {
+            if (schema.equals(buildRowSchema(current, stage.stageId()))) {
+                store.proposeChanges(
+                        List.of(new Change.RecordSchemas(
+                                current.id(), List.of(), List.of(), Map.of(stage.stageId(), id))),
+                        () -> activeRequests.remove(request));
+            } else {
+                // An update has changed or removed the stage since the request.
+                activeRequests.remove(request);
+            }
+        });
+    }
+
+    /** Removing a stage is the remedy for its refused schema, so its bootstrap must not wait to write its last rows. */
+    private void failRemovedStage(Request request, String cause) {
+        Metadata metadata = store.getProposed();
+        steps.proposeStep(
+                request.jobId(),
+                "refused schema",
+                () -> {
+                    Job job = metadata.getJob(request.jobId());
+                    return metadata.listBootstraps(job).stream()
+                            .filter(bootstrap -> bootstrap.state().occupiesSlots()
+                                    && FormerStages.listUnfinishedRemovals(job, bootstrap)
+                                            .contains(request.id()))
+                            .findFirst()
+                            .<Consumer<Transaction>>map(bootstrap ->
+                                    transaction -> StageBootstraps.failBootstrap(transaction, bootstrap, cause))
+                            .orElse(null);
+                },
+                () -> {});
     }
 
     /** A subject gets its schemas in the order of the rows, because the registry checks each against the previous one. */

@@ -127,12 +127,44 @@ public final class FormerStages {
                 < findEndMs(definition, former);
     }
 
-    /** The next stage of the topic then writes its range. A rebuild deletes a bootstrap that may have written rows. */
+    /** The next stage of the topic then writes its range. */
     private static boolean isReplacedWithoutRows(Job job, List<Job> bootstraps, Stage stage, JobSpec.Window window) {
         return stage.bootstrapping()
                 && BootstrapProgress.findBootstrap(bootstraps, stage) == null
-                && !job.definition().rebuilt()
+                && !mayHaveFormerRows(job.definition(), stage)
                 && job.spec().findWindow(window.outputTopic()) != null;
+    }
+
+    /** Whether a rebuild may have deleted a bootstrap that had written rows of {@code stage}. Only cluster version 8 records that. */
+    private static boolean mayHaveFormerRows(JobDefinition definition, Stage stage) {
+        return stage.formerRows() != null
+                || (definition.rebuilt()
+                        && definition.spec().source().decoding().rules().version8FromMs() == null);
+    }
+
+    /**
+     * Records which bootstrapping stages of {@code definition} may have rows from {@code deletedBootstraps} or from earlier ones.
+     * Requires cluster version 8.
+     */
+    public static JobDefinition recordBootstrappedRows(JobDefinition definition, List<Job> deletedBootstraps) {
+        return definition.replaceStages(stage -> {
+            Job bootstrap = BootstrapProgress.findBootstrap(deletedBootstraps, stage);
+            boolean mayHaveRows = bootstrap != null && StageBootstraps.mayHaveRows(bootstrap);
+            return stage.bootstrapping()
+                            && !awaitsFormerStage(definition, stage)
+                            && (mayHaveRows || mayHaveFormerRows(definition, stage))
+                    ? stage.replaceFormerRows(
+                            new JobDefinition.FormerRows(definition.findRowsStartMs(stage), Watermarks.MIN))
+                    : stage;
+        });
+    }
+
+    /** Whether an earlier stage of the same topic has rows left to write. */
+    static boolean awaitsFormerStage(JobDefinition definition, Stage stage) {
+        return definition.stages().stream()
+                .anyMatch(other -> hasPendingRows(definition, other)
+                        && other.outputTopicId() == stage.outputTopicId()
+                        && other.stageId() < stage.stageId());
     }
 
     /** Whether the pending switch ends a stage that answers lookups. */
@@ -144,6 +176,16 @@ public final class FormerStages {
     /** Whether {@code stage} is a former one that may have rows left to write. */
     public static boolean hasPendingRows(JobDefinition definition, Stage stage) {
         return definition.isFormerStage(stage) && !stage.isRetired();
+    }
+
+    /** The ids of the stages that an update of {@code job} has removed, and whose last rows {@code bootstrap} has yet to write. */
+    public static List<Integer> listUnfinishedRemovals(Job job, Job bootstrap) {
+        return bootstrap.spec().windows().stream()
+                .filter(window -> job.spec().findWindow(window.outputTopic()) == null
+                        && !requireNonNull(bootstrap.definition().findStage(window.stageId()))
+                                .isRetired())
+                .map(JobSpec.Window::stageId)
+                .toList();
     }
 
     /** Retires the former stages that {@code hasAllRows}. What follows one in its topic starts at its end. */

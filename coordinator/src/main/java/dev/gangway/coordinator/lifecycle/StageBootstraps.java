@@ -43,10 +43,7 @@ public final class StageBootstraps {
         return definition.listBootstrappingStages().stream()
                 .filter(stage -> BootstrapProgress.findBootstrap(bootstraps, stage) == null
                         && (bootstraps.isEmpty() || definition.isFormerStage(stage)))
-                .filter(stage -> definition.stages().stream()
-                        .noneMatch(other -> FormerStages.hasPendingRows(definition, other)
-                                && other.outputTopicId() == stage.outputTopicId()
-                                && other.stageId() < stage.stageId()))
+                .filter(stage -> !FormerStages.awaitsFormerStage(definition, stage))
                 .toList();
     }
 

@@ -63,7 +63,7 @@ public record JobDefinition(
      * @param correctionsStart as in {@link Deployment.Stage}
      * @param historyMs how far behind the watermark a restore of a window stage reads the changelog
      * @param bootstrapping whether the job's own attempts leave the stage out, because its bootstrap has not caught up
-     * @param formerRows null unless the job has started again with this stage, in a cluster of version 8
+     * @param formerRows null unless the job has started again after this stage may have written rows, in a cluster of version 8
      */
     public record Stage(
             int stageId,
@@ -144,7 +144,7 @@ public record JobDefinition(
                     formerRows);
         }
 
-        Stage replaceFormerRows(@Nullable FormerRows newFormerRows) {
+        public Stage replaceFormerRows(@Nullable FormerRows newFormerRows) {
             return new Stage(
                     stageId,
                     outputTopicId,

@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.recovery;
 
+import dev.gangway.coordinator.lifecycle.FormerStages;
 import dev.gangway.coordinator.lifecycle.JobTransitions;
 import dev.gangway.coordinator.lifecycle.StageBootstraps;
 import dev.gangway.coordinator.metadata.Change;
@@ -11,6 +12,8 @@ import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.coordinator.topic.TopicOperations;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.wire.VersionRange;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -24,6 +27,7 @@ public final class StateRebuild {
     private StateRebuild() {}
 
     public static void rebuildState(Transaction transaction, Job job) {
+        List<Job> bootstraps = transaction.getMetadata().listBootstraps(job);
         StageBootstraps.deleteBootstraps(transaction, job);
         Map<Integer, Integer> changelogIds = new TreeMap<>();
         for (JobDefinition.Stage stage : job.listAllStages()) {
@@ -50,10 +54,13 @@ public final class StateRebuild {
         // A job that reads all input has no check of its start, during which its corrections could be limited.
         long missingThroughMs =
                 InputRange.findRange(transaction.getMetadata(), job).missingThroughMs();
-        UnaryOperator<JobDefinition> restart =
-                definition -> InputRange.recordFormerRows(transaction.getMetadata(), job, definition)
-                        .restartAt(startMs, changelogIds)
-                        .limitCorrections(missingThroughMs);
+        boolean recordsRows = transaction.getMetadata().getClusterVersion() >= VersionRange.VERSION_8;
+        UnaryOperator<JobDefinition> restart = definition -> InputRange.recordFormerRows(
+                        transaction.getMetadata(),
+                        job,
+                        recordsRows ? FormerStages.recordBootstrappedRows(definition, bootstraps) : definition)
+                .restartAt(startMs, changelogIds)
+                .limitCorrections(missingThroughMs);
         transaction.addChange(new Change.DiscardCommit(job.id()));
         transaction.addChange(new Change.DefineJob(job.id(), restart.apply(job.definition()), job.submittedAtMs()));
         transaction.addChange(new Change.FenceJob(

@@ -27,6 +27,7 @@ import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.UpdateHistory;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.registry.SchemaRegistry;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -155,6 +156,7 @@ public final class SwitchSupervisor {
                 && job.findCommittedEpoch().watermark() >= endWatermark
                 && !hasUnfinishedStage(job)
                 && !awaitsLogTime(job)
+                && !awaitsSchemaId(job)
                 && !awaitsFormerLookups(job, pending);
         long answeredWatermark = committed ? findAnsweredWatermark(job, pending) : Watermarks.MIN;
         if (answeredWatermark > job.findCommittedEpoch().watermark()) {
@@ -206,6 +208,15 @@ public final class SwitchSupervisor {
         return job.spec().source().decoding().updates().outOfOrderness().stream()
                         .anyMatch(value -> value.untilMs() == UpdateHistory.PENDING)
                 && membership.estimateLogTimeMs().isEmpty();
+    }
+
+    /** Whether a stage that starts at the switch lacks its schema id. No attempt could run it, not even to remove it again. */
+    private static boolean awaitsSchemaId(Job job) {
+        SchemaRegistry registry = job.spec().source().decoding().registry();
+        return registry != null
+                && job.definition().stages().stream()
+                        .anyMatch(stage -> stage.historyStart() == JobDefinition.Stage.NEXT_SWITCH
+                                && !registry.outputIdsByStageId().containsKey(stage.stageId()));
     }
 
     /** Whether an unbounded attempt may still answer lookups by settings of the source or of deduplication that the switch replaces. */
@@ -310,6 +321,12 @@ public final class SwitchSupervisor {
                 : null;
     }
 
+    private boolean lacksSpace(Job job) {
+        return job.definition().listShardIds().stream()
+                .map(store.getProposed()::findShard)
+                .anyMatch(shard -> shard != null && health.lacksSpace(shard));
+    }
+
     private @Nullable Consumer<Transaction> superviseBootstrap(Job job, long bootstrapId) {
         Job bootstrap = store.getProposed().findJob(bootstrapId);
         if (bootstrap == null) {
@@ -329,6 +346,14 @@ public final class SwitchSupervisor {
         if (failure != null && failure.fatal()) {
             LOG.warn("The added stages of job {} wait: {}", job.spec().name(), failure.cause());
             return transaction -> StageBootstraps.failBootstrap(transaction, bootstrap, failure.cause());
+        } else if (bootstrap.state().occupiesSlots()
+                && !FormerStages.listUnfinishedRemovals(job, bootstrap).isEmpty()
+                && lacksSpace(job)) {
+            LOG.warn(
+                    "The removed stages of job {} end without their last rows: the log has no disk space",
+                    job.spec().name());
+            return transaction ->
+                    StageBootstraps.failBootstrap(transaction, bootstrap, "the log has no disk space for them");
         } else if (execution != null && execution.getDriver().hasAmbiguousStart() && isBetweenSwitches(job)) {
             LOG.info(
                     "The added stages of job {} read all retained input",

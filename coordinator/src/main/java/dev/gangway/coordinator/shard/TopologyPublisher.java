@@ -81,8 +81,7 @@ public final class TopologyPublisher {
                 .toList();
         List<RetentionPin> pins = new ArrayList<>();
         for (Job job : store.getCommitted().getCopiesAndBootstraps()) {
-            pins.addAll(RetentionPins.computePins(
-                    job, store.getCommitted().listBootstraps(job), restoreWatermarks.applyAsLong(job)));
+            pins.addAll(RetentionPins.computePins(store.getCommitted(), job, restoreWatermarks.applyAsLong(job)));
         }
         LossRecords records = store.getCommitted().getLossRecords();
         Session.broadcastMessage(

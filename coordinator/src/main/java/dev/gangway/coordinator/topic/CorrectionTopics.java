@@ -89,6 +89,17 @@ public final class CorrectionTopics {
         }
     }
 
+    /** Refuses a size limit for {@code topic} if it has the corrections of rows that still exist. */
+    static void requireNoRows(Metadata metadata, Topic topic) {
+        if (streamRowTopics(metadata, topic).findAny().isPresent()) {
+            throw new AdminException(
+                    AdminError.Kind.INVALID,
+                    "topic " + topic.info().name() + " takes no retention_bytes, since the rows of "
+                            + topic.info().rowTopics()
+                            + " are wrong without their corrections; limit those topics, and the corrections expire with their rows");
+        }
+    }
+
     /** Gives the corrections {@code topic} the longest retention of its rows, unless it was set to a longer one than {@code formerRowRetentionMs}. */
     private static void adoptRowRetention(Transaction transaction, Topic topic, long formerRowRetentionMs) {
         long retentionMs = findRowRetentionMs(transaction.getMetadata(), topic);

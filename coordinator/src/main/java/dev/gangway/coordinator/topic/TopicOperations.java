@@ -154,6 +154,9 @@ public final class TopicOperations {
         if (retentionBytes != null && retentionBytes < 1 && retentionBytes != TopicInfo.UNLIMITED) {
             throw new AdminException(Kind.INVALID, "retention_bytes=" + retentionBytes + " must be positive or -1");
         }
+        if (retentionBytes != null && retentionBytes != TopicInfo.UNLIMITED) {
+            CorrectionTopics.requireNoRows(transaction.getMetadata(), topic);
+        }
         if (schema != null) {
             validateSchema(old, schema);
         }

@@ -38,7 +38,15 @@ public final class JobUpdates {
         if (old.deduplicate() != null && update.deduplicate() != null) {
             requireEqualDeduplicate(old.deduplicate(), update.deduplicate());
         }
-        requireEqual("exceptions.output", old, update, JobSpec::exceptionsTopic);
+        // The default follows the job's name, but a successor's topic follows that of its predecessor.
+        if (request.explicitFields().contains("exceptions.output")
+                || !update.exceptionsTopic().equals(JobSpec.buildDefaultExceptionsTopic(update.name()))) {
+            requireEqual(
+                    "exceptions.output, which is " + old.exceptionsTopic() + ",",
+                    old,
+                    update,
+                    JobSpec::exceptionsTopic);
+        }
         return new JobSpec(
                 old.name(),
                 update.parallelism(),

@@ -1,6 +1,7 @@
 package dev.gangway.coordinator.upgrade;
 
 import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.coordinator.lifecycle.FormerStages;
 import dev.gangway.coordinator.lifecycle.JobSteps;
 import dev.gangway.coordinator.lifecycle.JobSwitches;
 import dev.gangway.coordinator.lifecycle.StageBootstraps;
@@ -86,8 +87,11 @@ public final class JobUpgrades {
         } else if (needsVersion8Start(metadata, job)) {
             return transaction -> {
                 JobSpec spec = job.spec().replaceVersion8Start(DecodingRules.PENDING);
-                transaction.addChange(
-                        new Change.PutDecoding(jobId, spec.source().decoding()));
+                transaction.addChange(new Change.DefineJob(
+                        jobId,
+                        FormerStages.recordBootstrappedRows(job.definition(), List.of())
+                                .replaceSpec(spec),
+                        timeMs));
                 JobSwitches.fenceJob(transaction, job, null, "finalizing the upgrade");
             };
         }

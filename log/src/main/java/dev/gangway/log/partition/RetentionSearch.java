@@ -42,7 +42,7 @@ public final class RetentionSearch {
             return;
         }
         SegmentIndex segment = segments.get(nextIndex - 1);
-        long neededBytes = limitBytes - (nextIndex == segments.size() ? 0 : countBytesFrom(nextIndex, ordinals));
+        long neededBytes = limitBytes - countBytesFrom(nextIndex, ordinals);
         readRuns(
                 segment,
                 ordinals,
@@ -151,6 +151,29 @@ public final class RetentionSearch {
                 : store.getLog().getEndPosition() - segments.get(index).getEndPosition();
     }
 
+    /** The number of leading segments in which no batch of {@code ordinal} has a timestamp above {@code timestampMs}. */
+    public int countSegmentsThrough(int ordinal, long timestampMs) {
+        List<SegmentIndex> segments = store.getIndex().getSegments();
+        return BinarySearch.findFirstIndex(
+                0,
+                segments.size(),
+                index -> segments.get(index).getEndBounds().getMaxTimestampMs(ordinal) > timestampMs);
+    }
+
+    /** The bytes of each ordinal's batches in the segments that end after its {@code afterTimestampsMs} and by its {@code throughTimestampsMs}. */
+    public long countBytesBetween(long[] afterTimestampsMs, long[] throughTimestampsMs) {
+        updateByteTotals();
+        long byteCount = 0;
+        for (int ordinal = 0; ordinal < afterTimestampsMs.length; ordinal++) {
+            if (throughTimestampsMs[ordinal] > afterTimestampsMs[ordinal]) {
+                int[] ordinals = {ordinal};
+                byteCount += countBytesFrom(countSegmentsThrough(ordinal, afterTimestampsMs[ordinal]), ordinals)
+                        - countBytesFrom(countSegmentsThrough(ordinal, throughTimestampsMs[ordinal]), ordinals);
+            }
+        }
+        return byteCount;
+    }
+
     private void readRun(SegmentIndex segment, int ordinal, Consumer<@Nullable BatchRun> callback) {
         segment.readRun(store.getIndexFiles(), ordinal, run -> {
             if (run == null) {
@@ -161,6 +184,9 @@ public final class RetentionSearch {
     }
 
     private long countBytesFrom(int segmentIndex, int[] ordinals) {
+        if (segmentIndex == store.getIndex().getSegments().size()) {
+            return 0;
+        }
         SegmentIndex openSegment = store.getIndex().getOpenSegment();
         PackedRows before = getEarlierBytes(store.getIndex().getSegments().get(segmentIndex));
         PackedRows sealed = getEarlierBytes(openSegment);

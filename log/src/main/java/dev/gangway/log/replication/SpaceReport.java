@@ -17,6 +17,10 @@ public record SpaceReport(
         List<TopicSize> topicSizes,
         long availableBytes,
         List<RefusedAppend> refusedAppends) {
+    public boolean hasRefusal() {
+        return !refusedTopicIds.isEmpty() || !refusedShardIds.isEmpty() || !refusedAppends.isEmpty();
+    }
+
     /** An append that waits until most replicas of its shard have {@code requiredBytes} available. */
     public record RefusedAppend(long jobId, long requiredBytes) {}
 

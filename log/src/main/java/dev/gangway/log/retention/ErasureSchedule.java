@@ -38,7 +38,7 @@ final class ErasureSchedule {
     }
 
     void eraseRecords(RetentionPolicy policy) {
-        if (!store.isIndexCurrent() || policy.shard().kind() == TopicKind.CHANGELOG) {
+        if (!store.isIndexCurrent()) {
             return;
         }
         updateOffsets(policy.findEraseDelaysMs(store.getState().getPartitions()));
@@ -46,7 +46,9 @@ final class ErasureSchedule {
         if (base != openSegmentBase) {
             openSegmentBase = base;
             openSegmentNs = services.node().getNanoTime();
-        } else if (!store.hasInvalidSuffix() && services.node().getElapsedMs(openSegmentNs) >= STALE_BYTES_TIMEOUT_MS) {
+        } else if (policy.shard().kind() != TopicKind.CHANGELOG
+                && !store.hasInvalidSuffix()
+                && services.node().getElapsedMs(openSegmentNs) >= STALE_BYTES_TIMEOUT_MS) {
             store.getFiles().removeStaleBytes(base, store.getLog().getEndPosition());
         }
         if (services.erasurePermit().tryAcquire()) {

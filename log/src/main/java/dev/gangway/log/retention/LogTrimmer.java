@@ -13,6 +13,7 @@ import dev.gangway.log.replication.SpaceReport;
 import dev.gangway.log.storage.EntryType;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.wire.VersionRange;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,11 +31,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>For each partition, find the position before which its batches are past their topic's time or size limit.
- *   <li>Raise the partition's start offset over those batches, but not over a pin.
+ *   <li>Raise the partition's start offset over those batches, but not over a pin. Corrections follow their rows.
  *   <li>Drop the leading segments that have no batch left, and append both results in a {@code TRIM} entry.
  * </ol>
  *
- * A changelog has only the last step: it loses the leading segments that no pin covers.
+ * A changelog loses the leading segments that no pin covers. One stage's pin keeps the batches of all stages there, so its start
+ * offsets pass the others' while its replicas lack space. That costs the rewrite of those segments.
  */
 final class LogTrimmer {
     /** Each {@code TRIM} costs a sync. A change of the {@link PassTrigger} starts a pass earlier. */
@@ -83,7 +85,7 @@ final class LogTrimmer {
         }
     }
 
-    /** Sealing by age saves the rewrite of a segment with expired records, but costs a summary. A changelog is never rewritten. */
+    /** Sealing by age saves the rewrite of a segment with expired records, but costs a summary. A changelog is rarely rewritten. */
     private boolean isOpenSegmentOld(RetentionPolicy policy) {
         if (policy.shard().kind() != TopicKind.CHANGELOG
                 && store.getMemory().summaries().isScarce()) {
@@ -112,13 +114,34 @@ final class LogTrimmer {
                 .allMatch(ordinal ->
                         segments.get(index).getEndBounds().getMaxTimestampMs(ordinal) <= pinnedTimestampsMs[ordinal]));
         SegmentIndex first = segments.get(trimCount);
-        if (trimCount > 0
-                && first.getBasePosition() > store.getState().getLogStart().indexPosition()) {
-            appendTrim(
-                    first.getBasePosition(),
-                    first.getDataPosition(),
-                    segments.get(trimCount - 1).getEndBounds());
+        LogStart old = store.getState().getLogStart();
+        boolean dropsSegments = trimCount > 0 && first.getBasePosition() > old.indexPosition();
+        boolean needsSpace = services.node().getElapsedMs(passStartNs) >= PASS_INTERVAL_MS && lacksSpace(policy);
+        if (!dropsSegments && !needsSpace) {
+            return;
         }
+        PartitionBounds bounds = old.bounds().copyBounds();
+        boolean raised = false;
+        for (int ordinal = 0; ordinal < pinnedTimestampsMs.length; ordinal++) {
+            int segmentCount =
+                    needsSpace ? search.countSegmentsThrough(ordinal, pinnedTimestampsMs[ordinal]) : trimCount;
+            raised |= segmentCount > 0
+                    && bounds.raiseTo(ordinal, segments.get(segmentCount - 1).getEndBounds());
+        }
+        if (needsSpace) {
+            passStartNs = services.node().getNanoTime();
+        }
+        if (dropsSegments) {
+            appendTrim(first.getBasePosition(), first.getDataPosition(), bounds);
+        } else if (raised) {
+            appendTrim(old.indexPosition(), old.dataPosition(), bounds);
+        }
+    }
+
+    /** A leader of release 0.6.0 would lower a changelog's start offsets to its first segment again. */
+    private boolean lacksSpace(RetentionPolicy policy) {
+        return services.node().getTopology().supportsVersion(VersionRange.VERSION_8)
+                && !services.hasSpace(policy.shard(), SpaceReport::hasRefusal);
     }
 
     private void findExpiredPositions(RetentionPolicy policy) {
@@ -137,7 +160,9 @@ final class LogTrimmer {
                     .findPosition(
                             services.clock().subtractElapsedMs(topic.retentionMs()),
                             startSearch(positions, ordinals, nextStep));
-            if (topic.retentionBytes() != TopicInfo.UNLIMITED) {
+            // Release 0.6.0 has accepted a size limit for corrections.
+            if (topic.retentionBytes() != TopicInfo.UNLIMITED
+                    && policy.listRowTopics(topic).isEmpty()) {
                 TopicSizeLimit limit =
                         sizeLimitsByTopicId.computeIfAbsent(topic.id(), topicId -> new TopicSizeLimit(store, search));
                 SpaceReport.TopicSize size =
@@ -181,7 +206,7 @@ final class LogTrimmer {
         PartitionBounds bounds = store.getState().getLogStart().bounds().copyBounds();
         Runnable nextStep = () -> {
             if (policySupplier.get().topics().equals(policy.topics())) {
-                trimTopics(policySupplier.get(), bounds);
+                trimTopics(policySupplier.get(), bounds, positions);
             }
         };
         pendingSearchCount++;
@@ -194,13 +219,17 @@ final class LogTrimmer {
     }
 
     /** Checks the pins again, since a job may have been submitted during the searches. */
-    private void trimTopics(RetentionPolicy policy, PartitionBounds expiredBounds) {
+    private void trimTopics(RetentionPolicy policy, PartitionBounds expiredBounds, long[] positions) {
         long[] pinnedOffsets = policy.findPinnedOffsets(store.getState().getPartitions());
         PartitionBounds bounds = store.getState().getLogStart().bounds().copyBounds();
         boolean raised = false;
         for (int ordinal = 0; ordinal < pinnedOffsets.length; ordinal++) {
             raised |= expiredBounds.getEndOffset(ordinal) <= pinnedOffsets[ordinal]
                     && bounds.raiseTo(ordinal, expiredBounds);
+        }
+        for (TopicInfo topic : policy.topics()) {
+            raised |= policy.expiresWithRows(topic)
+                    && trimCorrections(topic, policy.listRowTopics(topic), positions, bounds);
         }
         long[] startOffsets = IntStream.range(0, pinnedOffsets.length)
                 .mapToLong(bounds::getEndOffset)
@@ -227,6 +256,40 @@ final class LogTrimmer {
             appendTrim(
                     Math.max(old.indexPosition(), startPosition), Math.max(old.dataPosition(), startPosition), bounds);
         }
+    }
+
+    /**
+     * Raises {@code bounds} over the corrections that precede every row within them, and returns whether there were any. A correction
+     * may insert a row, so it also stays as long as any row at its position would. {@code positions} has that limit by ordinal.
+     */
+    private boolean trimCorrections(
+            TopicInfo topic, List<TopicInfo> rowTopics, long[] positions, PartitionBounds bounds) {
+        PartitionTable partitions = store.getState().getPartitions();
+        long expiredPosition = rowTopics.stream()
+                .mapToLong(rows -> Arrays.stream(partitions.listOrdinals(rows.id()))
+                        .filter(ordinal -> ordinal < positions.length)
+                        .mapToLong(ordinal -> positions[ordinal])
+                        .min()
+                        .orElse(0))
+                .min()
+                .orElse(0);
+        List<SegmentIndex> segments = store.getIndex().getSegments();
+        int expiredCount = countLeadingSegments(index -> segments.get(index).getEndPosition() <= expiredPosition);
+        boolean raised = false;
+        for (int ordinal : partitions.listOrdinals(topic.id())) {
+            int segmentCount = expiredCount;
+            for (TopicInfo rows : rowTopics) {
+                int rowOrdinal = partitions.findOrdinal(rows.id(), partitions.getPartition(ordinal));
+                if (bounds.getEndOffset(rowOrdinal) < store.getIndex().getEndOffset(rowOrdinal)) {
+                    // Lagging rows follow their corrections in the log. No retained row is older than a deleted one.
+                    long deletedThroughMs = Math.max(0, bounds.getMaxTimestampMs(rowOrdinal));
+                    segmentCount = Math.min(segmentCount, search.countSegmentsThrough(ordinal, deletedThroughMs - 1));
+                }
+            }
+            raised |= segmentCount > 0
+                    && bounds.raiseTo(ordinal, segments.get(segmentCount - 1).getEndBounds());
+        }
+        return raised;
     }
 
     private int countLeadingSegments(IntPredicate removable) {

@@ -7,8 +7,10 @@ import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
 /** What the retention settings of a shard's topics, and the pins of jobs, mean for its partitions and segments. */
@@ -30,6 +32,20 @@ public record RetentionPolicy(ShardInfo shard, List<TopicInfo> topics, List<Rete
         pins = pins.stream().filter(pin -> topicIds.contains(pin.topicId())).toList();
     }
 
+    /** The topics whose rows {@code topic} corrects, as far as they exist. */
+    List<TopicInfo> listRowTopics(TopicInfo topic) {
+        return topics.stream()
+                .filter(rows -> topic.rowTopics().contains(rows.name()))
+                .toList();
+    }
+
+    /** Whether {@code topic} has corrections that expire with rows of a limited size. It does not if it was given a longer retention. */
+    boolean expiresWithRows(TopicInfo topic) {
+        List<TopicInfo> rowTopics = listRowTopics(topic);
+        return rowTopics.stream().anyMatch(rows -> getSizeLimitBytes(rows) != Long.MAX_VALUE)
+                && rowTopics.stream().anyMatch(rows -> rows.retentionMs() >= topic.retentionMs());
+    }
+
     /** By ordinal, the first offset that a job needs, or {@link Long#MAX_VALUE}. */
     long[] findPinnedOffsets(PartitionTable partitions) {
         long[] offsets = new long[partitions.getOrdinalCount()];
@@ -44,12 +60,22 @@ public record RetentionPolicy(ShardInfo shard, List<TopicInfo> topics, List<Rete
 
     /** By ordinal of a changelog, the timestamp above which a job needs the batches, or {@link Long#MAX_VALUE}. */
     long[] findPinnedTimestamps(PartitionTable partitions) {
+        return findLowestTimestamps(partitions, RetentionPin::afterTimestampMs);
+    }
+
+    /** As {@link #findPinnedTimestamps}, once the job's updates have taken effect. */
+    long[] findObsoleteTimestamps(PartitionTable partitions) {
+        return findLowestTimestamps(
+                partitions, pin -> Objects.requireNonNullElse(pin.obsoleteThroughMs(), pin.afterTimestampMs()));
+    }
+
+    private long[] findLowestTimestamps(PartitionTable partitions, ToLongFunction<RetentionPin> timestampOfPin) {
         long[] timestampsMs = new long[partitions.getOrdinalCount()];
         Arrays.fill(timestampsMs, Long.MAX_VALUE);
         forEachPinnedOrdinal(
                 partitions,
                 (pin, partition, ordinal) ->
-                        timestampsMs[ordinal] = Math.min(timestampsMs[ordinal], pin.afterTimestampMs()));
+                        timestampsMs[ordinal] = Math.min(timestampsMs[ordinal], timestampOfPin.applyAsLong(pin)));
         return timestampsMs;
     }
 
@@ -73,8 +99,10 @@ public record RetentionPolicy(ShardInfo shard, List<TopicInfo> topics, List<Rete
         long[] delaysMs = new long[partitions.getOrdinalCount()];
         Arrays.fill(delaysMs, MIN_ERASE_DELAY_MS);
         for (TopicInfo topic : topics) {
-            long delayMs =
-                    getSizeLimitBytes(topic) == Long.MAX_VALUE ? topic.retentionMs() / MIN_SEGMENTS_PER_LIMIT : 0;
+            boolean expiresByTime = topic.kind() != TopicKind.CHANGELOG
+                    && getSizeLimitBytes(topic) == Long.MAX_VALUE
+                    && !expiresWithRows(topic);
+            long delayMs = expiresByTime ? topic.retentionMs() / MIN_SEGMENTS_PER_LIMIT : 0;
             for (int ordinal : partitions.listOrdinals(topic.id())) {
                 delaysMs[ordinal] = Math.max(MIN_ERASE_DELAY_MS, Math.min(MAX_ERASE_DELAY_MS, delayMs));
             }
@@ -87,8 +115,10 @@ public record RetentionPolicy(ShardInfo shard, List<TopicInfo> topics, List<Rete
      * summary and a snapshot, so it grows with the snapshot, and with a log that pins keep above the limits.
      */
     long limitSegmentBytes(long configuredBytes, long capacityBytes, long retainedBytes, long snapshotBytes) {
-        long limitBytes = (long)
-                topics.stream().mapToDouble(RetentionPolicy::getSizeLimitBytes).sum();
+        long limitBytes = (long) topics.stream()
+                .filter(topic -> !expiresWithRows(topic))
+                .mapToDouble(RetentionPolicy::getSizeLimitBytes)
+                .sum();
         long preferredBytes = Math.max(
                 limitBytes / MIN_SEGMENTS_PER_LIMIT,
                 Math.max(retainedBytes / MAX_SEGMENTS_PER_RETAINED_LOG, snapshotBytes * MIN_SNAPSHOTS_PER_SEGMENT));

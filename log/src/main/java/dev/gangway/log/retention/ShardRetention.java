@@ -3,6 +3,7 @@ package dev.gangway.log.retention;
 import dev.gangway.log.memory.MemoryPressure;
 import dev.gangway.log.memory.ReplicaMemory;
 import dev.gangway.log.node.NodeServices;
+import dev.gangway.log.partition.PartitionTable;
 import dev.gangway.log.partition.ProducerTable;
 import dev.gangway.log.partition.RetentionSearch;
 import dev.gangway.log.partition.ShardStore;
@@ -30,7 +31,11 @@ public final class ShardRetention {
     private RetentionPolicy policy;
     private @Nullable LogTrimmer trimmer;
     private @Nullable ErasureSchedule erasure;
+    /** It caches the sizes of all segments, so it exists only while a pin has obsolete batches. */
+    private @Nullable RetentionSearch obsoleteSearch;
+
     private long unprocessedBytes;
+    private long obsoleteBytes;
     private long lastRunNs;
     private long nextWarningNs;
 
@@ -86,6 +91,7 @@ public final class ShardRetention {
         releaseMemory(store);
         if (erasure == null || erasure.getStore() != store) {
             erasure = new ErasureSchedule(services, store);
+            obsoleteSearch = null;
         }
         erasure.eraseRecords(policy);
         if (policy.shard().kind() == TopicKind.INPUT) {
@@ -97,6 +103,7 @@ public final class ShardRetention {
                     .mapToLong(RetentionPin::processedThroughMs)
                     .reduce(Long.MAX_VALUE, Math::min);
             unprocessedBytes = new RetentionSearch(store).countBytesAfter(processedThroughMs);
+            obsoleteBytes = countObsoleteBytes(store);
         }
         if (leader == null) {
             trimmer = replica.getLeader() == null ? null : trimmer;
@@ -106,6 +113,25 @@ public final class ShardRetention {
             trimmer = new LogTrimmer(services, leader, () -> policy);
         }
         trimmer.enforceRetention(erasure.isOpenSegmentErasable());
+    }
+
+    /** Leaves out what no pin covers, since that is erased when space is short. */
+    private long countObsoleteBytes(ShardStore store) {
+        if (policy.pins().stream().allMatch(pin -> pin.obsoleteThroughMs() == null)
+                || store.getIndex().getSegments().isEmpty()) {
+            obsoleteSearch = null;
+            return 0;
+        }
+        if (obsoleteSearch == null) {
+            obsoleteSearch = new RetentionSearch(store);
+        }
+        PartitionTable partitions = store.getState().getPartitions();
+        return obsoleteSearch.countBytesBetween(
+                policy.findPinnedTimestamps(partitions), policy.findObsoleteTimestamps(partitions));
+    }
+
+    public long getObsoleteBytes() {
+        return obsoleteBytes;
     }
 
     /** The size of the segments from the first batch that a job has not processed. A changelog batch is processed with its rows. */

@@ -197,6 +197,11 @@ final class Shard implements BudgetedShard {
     }
 
     @Override
+    public long getObsoleteBytes() {
+        return retention.getObsoleteBytes();
+    }
+
+    @Override
     public List<SpaceReport.TopicSize> getTopicSizes() {
         return retention.getTopicSizes();
     }

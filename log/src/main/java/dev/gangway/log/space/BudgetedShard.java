@@ -17,5 +17,8 @@ public interface BudgetedShard {
     /** The bytes of input that some job has not processed. */
     long getUnprocessedBytes();
 
+    /** The bytes of changelogs that an update has made obsolete, and that only the job's progress releases. */
+    long getObsoleteBytes();
+
     List<SpaceReport.TopicSize> getTopicSizes();
 }

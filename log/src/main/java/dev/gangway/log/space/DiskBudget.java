@@ -26,7 +26,8 @@ import java.util.TreeSet;
  * times the space that would remain. So the largest topic is refused first, and leaves space for the others.
  *
  * <p>A job's claim is its own bytes and those of its topic. Its limit is higher, so that it can process the backlog of a
- * refused topic. Its rows do not count its changelogs, which only they release. Nothing may use the reserve.
+ * refused topic. Its rows do not count its changelogs, which only they release. For the same reason, no claim counts
+ * {@linkplain BudgetedShard#getObsoleteBytes obsolete state}, and its space counts towards what its job will write. Nothing may use the reserve.
  */
 public final class DiskBudget {
     private static final int CLAIM_PER_FREE_BYTE = 8;
@@ -99,9 +100,10 @@ public final class DiskBudget {
                     shard.getReplica().isCatchingUp()));
             if (shard.getInfo().kind() != TopicKind.INPUT) {
                 long jobId = shard.getInfo().jobId();
-                bytesByJobId.merge(jobId, sizeBytes, Long::sum);
+                bytesByJobId.merge(jobId, Math.max(0, sizeBytes - shard.getObsoleteBytes()), Long::sum);
                 rowBytesByJobId.merge(jobId, shard.getInfo().kind() == TopicKind.OUTPUT ? sizeBytes : 0, Long::sum);
-                promisedBytesByTopicId.merge(getInputTopicId(jobId), promisedBytes, Long::sum);
+                promisedBytesByTopicId.merge(
+                        getInputTopicId(jobId), promisedBytes - shard.getObsoleteBytes(), Long::sum);
             } else if (!shard.getTopics().isEmpty()) {
                 bytesByTopicId.merge(shard.getTopics().get(0).id(), sizeBytes, Long::sum);
                 promisedBytesByTopicId.merge(shard.getTopics().get(0).id(), promisedBytes, Long::sum);
@@ -134,7 +136,7 @@ public final class DiskBudget {
         for (TopicInfo topic : inputTopics) {
             double remainingBytes = computeRemainingBytes(
                     storedBytesByTopicId.getOrDefault(topic.id(), 0L),
-                    promisedBytesByTopicId.getOrDefault(topic.id(), 0L),
+                    Math.max(0, promisedBytesByTopicId.getOrDefault(topic.id(), 0L)),
                     availableBytes);
             minRemainingBytes = Math.min(minRemainingBytes, remainingBytes);
             if (remainingBytes <= 0) {

@@ -135,7 +135,7 @@ public final class JobFileParser {
                 job.findField("exceptions")
                         .map(field -> readOutput(
                                 field.readSection("output", OUTPUT_RETENTION, OUTPUT_RETENTION_BYTES), retentions))
-                        .orElse(name + "-exceptions"),
+                        .orElse(JobSpec.buildDefaultExceptionsTopic(name)),
                 List.copyOf(retentions),
                 job.findField("replicas").map(YamlField::readInteger).orElse(1),
                 null);

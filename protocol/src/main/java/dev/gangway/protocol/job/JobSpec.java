@@ -110,6 +110,10 @@ public record JobSpec(
         return Math.min(MAX_KEY_GROUPS, Math.max(4 * parallelism, Math.min(16 * parallelism, 128)));
     }
 
+    public static String buildDefaultExceptionsTopic(String jobName) {
+        return jobName + "-exceptions";
+    }
+
     /** The source stage plus the keyed stages. Each copy takes {@code parallelism} slots for each. */
     public int countStages() {
         return 1 + (deduplicate == null ? 0 : 1) + windows.size();

@@ -57,6 +57,9 @@ public final class SchemaRegistryClient implements SchemaRegistryService {
     private static final int SUBJECT_NOT_FOUND = 40401;
     private static final int VERSION_NOT_FOUND = 40402;
     private static final int SCHEMA_NOT_FOUND = 40403;
+    /** Unauthorized, forbidden, incompatible, and an invalid schema or a read-only subject. */
+    private static final Set<Integer> REFUSAL_STATUSES = Set.of(401, 403, 409, 422);
+
     private static final int MAX_REFERENCE_COUNT = 256;
     private static final int MAX_BODY_BYTES = 8 << 20;
 
@@ -192,6 +195,9 @@ public final class SchemaRegistryClient implements SchemaRegistryService {
         executor.execute(() -> {
             try {
                 result.complete(call.call());
+            } catch (RegistryRefusalException e) {
+                result.completeExceptionally(
+                        new RegistryRefusalException("schema registry " + url + ": " + e.getMessage()));
             } catch (Exception e) {
                 String detail = e.getClass() == IOException.class ? e.getMessage() : e.toString();
                 result.completeExceptionally(new IOException("schema registry " + url + ": " + detail));
@@ -305,7 +311,8 @@ public final class SchemaRegistryClient implements SchemaRegistryService {
                     case 409 -> "; the schema is incompatible with the subject's earlier versions";
                     default -> "";
                 };
-        throw new IOException(path + " answered status=" + status + " error_code=" + errorCode + advice);
+        String message = path + " answered status=" + status + " error_code=" + errorCode + advice;
+        throw REFUSAL_STATUSES.contains(status) ? new RegistryRefusalException(message) : new IOException(message);
     }
 
     /** Cloud metadata services have such addresses. The request finds the same answer in the JVM's DNS cache. */

@@ -1,5 +1,6 @@
 package dev.gangway.simulation.cluster;
 
+import dev.gangway.protocol.registry.RegistryRefusalException;
 import dev.gangway.protocol.registry.SchemaRegistryService;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -64,7 +65,7 @@ public final class SimulatedSchemaRegistry implements SchemaRegistryService {
     public CompletableFuture<Integer> registerSchema(String url, String subject, String schema) {
         if (refusedSubjects.contains(subject)) {
             return CompletableFuture.failedFuture(
-                    new IOException("schema registry " + url + ": status 409 for subject " + subject));
+                    new RegistryRefusalException("schema registry " + url + ": status 409 for subject " + subject));
         }
         return createAnswer(url, () -> addSchema(schema));
     }

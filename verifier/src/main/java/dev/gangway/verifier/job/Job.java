@@ -203,6 +203,10 @@ public record Job(
                 source, deduplicate, newWindows, exceptionsTopic, newWindows.isEmpty() ? null : corrections, history);
     }
 
+    public Job replaceExceptionsTopic(String newExceptionsTopic) {
+        return new Job(source, deduplicate, windows, newExceptionsTopic, corrections, history);
+    }
+
     public Job replaceHistory(JobHistory newHistory) {
         return new Job(source, deduplicate, windows, exceptionsTopic, corrections, newHistory);
     }

@@ -48,15 +48,36 @@ public final class JobReader {
         if (!history.isObject()) {
             throw new IllegalArgumentException(statusFile + " is not the output of 'job status --json'");
         }
-        return addCorrections(
-                addHistory(
-                        readJobWithSchema(
-                                file,
-                                startFrom != null ? startFrom : successorStart,
-                                name -> history.path("schema").textValue()),
-                        history,
-                        successorStart != null),
-                status);
+        Job job = readJobWithSchema(
+                file,
+                startFrom != null ? startFrom : successorStart,
+                name -> history.path("schema").textValue());
+        job = job.replaceExceptionsTopic(readExceptionsTopic(JobYaml.readTree(file), status));
+        return addCorrections(addHistory(job, history, successorStart != null), status);
+    }
+
+    /**
+     * The default of a successor is the successor of the original job's default. Its number is that in the job's name, unless
+     * {@code status} has another.
+     */
+    private static String readExceptionsTopic(JsonNode root, @Nullable JsonNode status) {
+        String name = root.path("name").asText();
+        String originalName = removeSuccessorSuffix(name);
+        String originalTopic = originalName + "-exceptions";
+        String defaultTopic = status == null
+                ? originalTopic + name.substring(originalName.length())
+                : status.path("predecessor")
+                        .path("topics")
+                        .valueStream()
+                        .map(JsonNode::asText)
+                        .filter(topic -> removeSuccessorSuffix(topic).equals(originalTopic))
+                        .findFirst()
+                        .orElse(name + "-exceptions");
+        return root.path("exceptions").path("output").asText(defaultTopic);
+    }
+
+    private static String removeSuccessorSuffix(String name) {
+        return name.replaceFirst("\\.successor-[0-9]+$", "");
     }
 
     public static Job readJobWithSchema(Path file, @Nullable String startFrom, SchemaLookup schemas)
@@ -70,7 +91,7 @@ public final class JobReader {
                 source,
                 deduplicate.isObject() ? readDeduplicate(deduplicate) : null,
                 windows,
-                root.path("exceptions").path("output").asText(root.path("name").asText() + "-exceptions"));
+                readExceptionsTopic(root, null));
         JsonNode corrections = root.path("corrections");
         return windows.isEmpty()
                 ? job

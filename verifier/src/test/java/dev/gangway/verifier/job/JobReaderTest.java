@@ -44,6 +44,19 @@ class JobReaderTest {
     }
 
     @Test
+    void successorWithoutAnExceptionsSectionHasTheSuccessorOfTheDefaultTopic(@TempDir Path directory)
+            throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("job.yaml"), "{name: job.successor-1, source: {topic: in, format: json}}");
+        Path status = Files.writeString(
+                directory.resolve("status.json"),
+                "{\"predecessor\":{\"topics\":{\"job-exceptions\":\"job-exceptions.successor-2\"}},\"history\":{}}");
+
+        assertThat(JobReader.readJob(file, null).exceptionsTopic()).isEqualTo("job-exceptions.successor-1");
+        assertThat(JobReader.readJob(file, null, status).exceptionsTopic()).isEqualTo("job-exceptions.successor-2");
+    }
+
+    @Test
     void readsSchemaWithByteOrderMarkAndStartWithSpaces(@TempDir Path directory) throws IOException {
         Files.writeString(directory.resolve("event.avsc"), "\uFEFF" + formatSchema("card"));
         Path file = Files.writeString(
