@@ -97,6 +97,7 @@ The [manual](../README.md) describes the present.
 - [leader-changes](decisions/leader-changes.md): Changes of a shard's leader are made rare and cheap.
 - [replica-moves](decisions/replica-moves.md): A new replica catches up before it votes; placement policy is separate from safety.
 - [retention](decisions/retention.md): Each topic has its own retention in shared shards, and a full disk refuses writes instead of deleting.
+- [remedies](decisions/remedies.md): An update frees a full disk or ends a refused stage without waiting for the watermark.
 - [lagging-rows-space](decisions/lagging-rows-space.md): The disk budget keeps space for a job's lagging rows.
 - [kafka-endpoint](decisions/kafka-endpoint.md): The endpoint validates every record; its other choices for stock clients.
 

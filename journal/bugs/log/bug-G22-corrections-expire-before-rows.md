@@ -5,6 +5,6 @@
 **Cause.** Only `job update` gave the corrections topic the retention of its rows, and only if the update changed that.
 
 **Fix.** Every change of a retention passes `CorrectionTopics.changeRetention`. The corrections follow their rows, keep a longer retention that was set for them, and refuse a shorter one.
-A size limit on the corrections topic itself is still accepted, since it is the only bound on their disk space (G79).
+For size limits, see [G79](../upgrades/bug-G79-upgrade-adds-unbounded-topic.md).
 
 **Test.** `CorrectionTopicsTest.noCommandLetsCorrectionsExpireBeforeTheirRows` draws 60 commands.

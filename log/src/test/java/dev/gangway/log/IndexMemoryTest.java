@@ -3,7 +3,9 @@ package dev.gangway.log;
 import static dev.gangway.log.fixture.FakeCoordinator.INPUT_TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.log.fixture.FakeCoordinator;
 import dev.gangway.log.fixture.LogCluster;
+import dev.gangway.log.fixture.OutputAppender;
 import dev.gangway.log.fixture.TestBatches;
 import dev.gangway.log.node.LogNodeConfig;
 import dev.gangway.log.node.PartitionService.ProduceResult;
@@ -157,6 +159,38 @@ class IndexMemoryTest {
 
         assertThat(countSegments()).isBetween(20L, 120L);
         assertAllRecords(0);
+    }
+
+    /** Each erasure would seal a segment, which the other output keeps for a day. */
+    @Test
+    void outputWithAShortRetentionLeavesSpaceForTheSummariesOfItsShard() {
+        startCluster(1, "log.", 16 << 10);
+        int shortTopicId = 20;
+        cluster.getCoordinator()
+                .putTopic(new TopicInfo(
+                        shortTopicId,
+                        "short",
+                        TopicKind.OUTPUT,
+                        2,
+                        List.of(FakeCoordinator.OUTPUT_SHARD),
+                        1_000,
+                        TopicInfo.UNLIMITED));
+        cluster.runForMs(100);
+        OutputAppender output = new OutputAppender(cluster);
+
+        for (int index = 0; index < 300; index++) {
+            // The first batches fill a segment each, so that the summaries become scarce in a short time.
+            boolean fillsSegment = index < 260;
+            output.appendBatches(
+                    new int[] {shortTopicId, FakeCoordinator.OUTPUT_TOPIC},
+                    new long[] {index, index},
+                    fillsSegment ? 9 << 10 : 0);
+            cluster.runForMs(fillsSegment ? 10 : 11_000);
+        }
+
+        assertThat(findDetail(FakeCoordinator.OUTPUT_SHARD)).isNull();
+        assertThat(cluster.readValues(FakeCoordinator.OUTPUT_TOPIC, 0)).hasSize(300);
+        assertThat(cluster.readValues(shortTopicId, 0)).isEmpty();
     }
 
     @ParameterizedTest

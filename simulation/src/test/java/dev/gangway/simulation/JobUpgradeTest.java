@@ -1,6 +1,5 @@
 package dev.gangway.simulation;
 
-import dev.gangway.protocol.cluster.TopicInfo;
 import static dev.gangway.protocol.job.JobSpec.Source.EARLIEST;
 import static dev.gangway.simulation.CountingFixture.WINDOW_MS;
 import static dev.gangway.simulation.CountingFixture.createWindow;
@@ -14,6 +13,7 @@ import dev.gangway.log.node.PartitionService;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.Timeliness;
+import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.DecodingRules;
 import dev.gangway.protocol.job.JobSpec;

@@ -114,7 +114,7 @@ class RandomRemediesTest {
         Scenario(long seed) {
             base = new RecoveryFixture(1, seed, 1, 32);
             random = new Random(base.simulator.getRandom().nextLong());
-            fault = Fault.values()[(int) (seed % Fault.values().length)];
+            fault = List.of(Fault.values()).get((int) (seed % Fault.values().length));
             hasLookup = seed / Fault.values().length % 2 == 1;
             suspends = random.nextInt(3) == 0;
             slideMs = List.of(1L, 100L, 1_000L, 2_000L).get(random.nextInt(4));

@@ -595,6 +595,33 @@ class SchemaRegistryTest {
         assertThat(readChannels()).containsExactlyInAnyOrder("POS", "ATM");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void previousFileUndoesAnEnumSymbolThatTheRegistryRefuses(boolean hasLookup) throws IOException {
+        JobSpec.Window window = CountingFixture.createWindow("channel", "cards");
+        String first = createEnumSchema("POS", "ATM");
+        fixture.submitJob(createJob(first, window));
+        sendEvent(first);
+        if (hasLookup) {
+            fixture.requestLookup();
+        }
+        registry.refusedSubjects.add("cards-value");
+        var update = base.cluster
+                .chooseAdminEndpoint()
+                .service()
+                .updateJob(
+                        new AdminRequest.UpdateJob("extend", createJob(createEnumSchema("POS", "ATM", "WEB"), window)));
+        base.runForSeconds(61);
+        assertThat(update)
+                .isCompletedWithValueMatching(status -> status.reason().contains("status 409"));
+        sendEvent(first);
+
+        fixture.updateJob(createJob(first, window));
+        fixture.stopSending("job");
+
+        assertThat(readChannels()).containsExactlyInAnyOrder("POS", "ATM");
+    }
+
     /** The watermark is held below the end of the deferred switch, so the former stage writes the row of the new symbol. */
     @ParameterizedTest
     @CsvSource({"true,false", "false,false", "true,true"})

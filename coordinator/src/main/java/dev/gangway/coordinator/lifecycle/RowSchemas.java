@@ -194,6 +194,19 @@ public final class RowSchemas {
         }
     }
 
+    /**
+     * Whether no attempt could run the job's definition, because a stage lacks its schema id. A switch stays pending meanwhile, so
+     * that the previous file can undo it without running that definition.
+     */
+    public static boolean awaitsSchemaId(Job job) {
+        SchemaRegistry registry = job.spec().source().decoding().registry();
+        return registry != null
+                && job.definition().listCurrentStages().stream()
+                        .anyMatch(stage -> stage.stageId() != JobSpec.DEDUPLICATE_STAGE_ID
+                                && !stage.bootstrapping()
+                                && !registry.outputIdsByStageId().containsKey(stage.stageId()));
+    }
+
     /** The subject may have the schema of the stage's replacement already, and accepts only one that reads those rows. */
     private static void requireRegistrableSchema(Job old, JobDefinition.Stage stage, Topic topic, TopicSchema schema) {
         String newestText = topic.schema() == null ? null : topic.schema().schema();

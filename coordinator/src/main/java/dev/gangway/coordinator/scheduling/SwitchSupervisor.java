@@ -8,6 +8,7 @@ import dev.gangway.coordinator.lifecycle.FormerStages;
 import dev.gangway.coordinator.lifecycle.JobSteps;
 import dev.gangway.coordinator.lifecycle.JobSwitches;
 import dev.gangway.coordinator.lifecycle.JobTransitions;
+import dev.gangway.coordinator.lifecycle.RowSchemas;
 import dev.gangway.coordinator.lifecycle.StageBootstraps;
 import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.metadata.BootstrapProgress;
@@ -27,7 +28,6 @@ import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.UpdateHistory;
 import dev.gangway.protocol.job.Watermarks;
-import dev.gangway.protocol.registry.SchemaRegistry;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -156,7 +156,7 @@ public final class SwitchSupervisor {
                 && job.findCommittedEpoch().watermark() >= endWatermark
                 && !hasUnfinishedStage(job)
                 && !awaitsLogTime(job)
-                && !awaitsSchemaId(job)
+                && !RowSchemas.awaitsSchemaId(job)
                 && !awaitsFormerLookups(job, pending);
         long answeredWatermark = committed ? findAnsweredWatermark(job, pending) : Watermarks.MIN;
         if (answeredWatermark > job.findCommittedEpoch().watermark()) {
@@ -208,15 +208,6 @@ public final class SwitchSupervisor {
         return job.spec().source().decoding().updates().outOfOrderness().stream()
                         .anyMatch(value -> value.untilMs() == UpdateHistory.PENDING)
                 && membership.estimateLogTimeMs().isEmpty();
-    }
-
-    /** Whether a stage that starts at the switch lacks its schema id. No attempt could run it, not even to remove it again. */
-    private static boolean awaitsSchemaId(Job job) {
-        SchemaRegistry registry = job.spec().source().decoding().registry();
-        return registry != null
-                && job.definition().stages().stream()
-                        .anyMatch(stage -> stage.historyStart() == JobDefinition.Stage.NEXT_SWITCH
-                                && !registry.outputIdsByStageId().containsKey(stage.stageId()));
     }
 
     /** Whether an unbounded attempt may still answer lookups by settings of the source or of deduplication that the switch replaces. */

@@ -3,6 +3,7 @@ package dev.gangway.coordinator.update;
 import static java.util.Objects.requireNonNull;
 
 import dev.gangway.coordinator.lifecycle.JobSwitches;
+import dev.gangway.coordinator.lifecycle.RowSchemas;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.Metadata;
@@ -171,9 +172,16 @@ public final class JobSchemas {
         if (AvroSchemas.parseSchema(oldText).toString().equals(requested.toString())) {
             return source;
         }
-        Stream.concat(
-                        Stream.of(oldText),
-                        source.decoding().formerSchemas().stream().map(Decoding.FormerSchema::schema))
+        List<Decoding.FormerSchema> formerSchemas = source.decoding().formerSchemas();
+        for (int index = 0; index < formerSchemas.size() && RowSchemas.awaitsSchemaId(job); index++) {
+            Decoding.FormerSchema former = formerSchemas.get(index);
+            // No record has been read with a later schema, so even an enum's added symbols can be removed.
+            if (former.untilWatermark() == Decoding.FormerSchema.NEXT_SWITCH
+                    && AvroSchemas.parseSchema(former.schema()).toString().equals(requested.toString())) {
+                return source.replaceSchema(former.schema(), source.decoding().limitFormerSchemas(index));
+            }
+        }
+        Stream.concat(Stream.of(oldText), formerSchemas.stream().map(Decoding.FormerSchema::schema))
                 .forEach(text -> requireEqualTypes("", AvroSchemas.parseSchema(text), requested, new HashSet<>()));
         return switchSchema(job, requested, timeMs);
     }

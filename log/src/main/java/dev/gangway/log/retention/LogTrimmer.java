@@ -74,7 +74,7 @@ final class LogTrimmer {
         SegmentIndex openSegment = store.getIndex().getOpenSegment();
         PassTrigger trigger = new PassTrigger(
                 openSegment.getBasePosition(), policy.topics(), policy.pins().size());
-        if (openSegmentErasable || isOpenSegmentOld(policy)) {
+        if ((openSegmentErasable && maySealForErasure()) || isOpenSegmentOld(policy)) {
             leader.rollSegment();
         } else if (policy.shard().kind() == TopicKind.CHANGELOG) {
             trimChangelog(policy);
@@ -83,6 +83,13 @@ final class LogTrimmer {
             passStartNs = services.node().getNanoTime();
             findExpiredPositions(policy);
         }
+    }
+
+    /** Another topic may keep each segment and its summary for days, and a full pool would stop the job for as long. */
+    private boolean maySealForErasure() {
+        return !store.getMemory().summaries().isScarce()
+                || store.getIndex().getOpenSegment().getFirstBatchClockMs()
+                        <= services.clock().getTimeMs() - RetentionPolicy.MAX_SEGMENT_MS;
     }
 
     /** Sealing by age saves the rewrite of a segment with expired records, but costs a summary. A changelog is rarely rewritten. */

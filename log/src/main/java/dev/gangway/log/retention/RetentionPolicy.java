@@ -22,7 +22,7 @@ public record RetentionPolicy(ShardInfo shard, List<TopicInfo> topics, List<Rete
     private static final int MIN_SNAPSHOTS_PER_SEGMENT = 4;
     private static final long MIN_SEGMENT_BYTES = 64 << 10;
     private static final long MIN_SEGMENT_MS = 1_000;
-    private static final long MAX_SEGMENT_MS = TimeUnit.HOURS.toMillis(1);
+    static final long MAX_SEGMENT_MS = TimeUnit.HOURS.toMillis(1);
     private static final long CHANGELOG_SEGMENT_MS = TimeUnit.MINUTES.toMillis(1);
     private static final long MIN_ERASE_DELAY_MS = 5_000;
     private static final long MAX_ERASE_DELAY_MS = TimeUnit.MINUTES.toMillis(5);

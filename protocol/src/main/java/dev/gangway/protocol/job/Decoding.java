@@ -45,11 +45,17 @@ public record Decoding(
         return new Decoding(legacyRules, newSchemas, registry, updates, readsOutput, rules);
     }
 
+    /** Keeps the first {@code count} former schemas. */
+    public Decoding limitFormerSchemas(int count) {
+        return new Decoding(
+                legacyRules, List.copyOf(formerSchemas.subList(0, count)), registry, updates, readsOutput, rules);
+    }
+
     /** Each former schema from {@code firstIndex} on that awaits a switch also applies below the append time {@code untilAppendMs}. */
     public Decoding extendFormerSchemas(int firstIndex, long untilAppendMs) {
         List<FormerSchema> newSchemas = new ArrayList<>(formerSchemas);
         newSchemas
-                .subList(firstIndex, newSchemas.size())
+                .subList(Math.min(firstIndex, newSchemas.size()), newSchemas.size())
                 .replaceAll(former -> former.untilWatermark() == FormerSchema.NEXT_SWITCH
                         ? new FormerSchema(former.schema(), former.untilWatermark(), untilAppendMs)
                         : former);

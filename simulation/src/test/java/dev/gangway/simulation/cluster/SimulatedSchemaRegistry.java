@@ -4,8 +4,11 @@ import dev.gangway.protocol.registry.RegistryRefusalException;
 import dev.gangway.protocol.registry.SchemaRegistryService;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -14,10 +17,11 @@ public final class SimulatedSchemaRegistry implements SchemaRegistryService {
     /** One for each request for an id. */
     public final List<String> fetchedSubjects = new ArrayList<>();
 
-    /** Each registration under one of these subjects fails, as for an incompatible schema. */
+    /** Each registration of a new schema under one of these subjects fails, as for an incompatible schema. */
     public final List<String> refusedSubjects = new ArrayList<>();
 
     private final List<String> schemas = new ArrayList<>();
+    private final Set<Map.Entry<String, String>> registrations = new HashSet<>();
     private boolean reachable = true;
     private boolean denying;
     private CompletableFuture<Void> release = CompletableFuture.completedFuture(null);
@@ -63,10 +67,11 @@ public final class SimulatedSchemaRegistry implements SchemaRegistryService {
 
     @Override
     public CompletableFuture<Integer> registerSchema(String url, String subject, String schema) {
-        if (refusedSubjects.contains(subject)) {
+        if (refusedSubjects.contains(subject) && !registrations.contains(Map.entry(subject, schema))) {
             return CompletableFuture.failedFuture(
                     new RegistryRefusalException("schema registry " + url + ": status 409 for subject " + subject));
         }
+        registrations.add(Map.entry(subject, schema));
         return createAnswer(url, () -> addSchema(schema));
     }
 
