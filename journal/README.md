@@ -59,6 +59,8 @@ The [manual](../README.md) describes the present.
 - [failure-detection](decisions/failure-detection.md): Adaptive timeouts find a silent node, and the members' waits show whom to blame. **Partly superseded** by [fewer-heuristics](decisions/fewer-heuristics.md): several rules were merged or removed.
 - [slow-nodes](decisions/slow-nodes.md): The rules of release 0.2.0 for nodes that are slow but alive. **Superseded** by [fewer-heuristics](decisions/fewer-heuristics.md).
 - [fewer-heuristics](decisions/fewer-heuristics.md): Two detectors decide on exclusions: one from probes, one from the members' waits.
+- [broken-paths](decisions/broken-paths.md): Workers check both ends of a broken path against others, and the evidence outlives the restart.
+- [drains](decisions/drains.md): A backlog that shrinks fast enough defers exclusions for slowness and optional moves.
 - [saturation-and-failure](decisions/saturation-and-failure.md): Handshakes and throughput tell a failed node or path from a saturated one, where a delay cannot.
 - [restart-critical-path](decisions/restart-critical-path.md): A trace of each member in a restart, and the steps that left its path.
 - [timeliness](decisions/timeliness.md): Status derives a verdict from the watermark's lag, and stores delays and outages.

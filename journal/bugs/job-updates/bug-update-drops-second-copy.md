@@ -1,9 +1,9 @@
-# An update that `job submit` would refuse stops one of two copies
+# An update left the second copy waiting for slots
 
-**Found by** a model tester. On three workers with 8 slots each, an update raised `parallelism` and `min_parallelism` of a job with `replicas: 2` from 4 to 5. It exited with 0, and copy 1 stayed in `WAITING_FOR_SLOTS`.
+**Found by** a model tester: two copies of 10 slots each were accepted on three workers with 8.
 
-**Cause.** `JobOperations.applyUpdate` checks only the total of free slots, and calls `requireFullGroups` only if `replicas` rises. `MovePlanner.stopDisplacedCopy` then stops the copy that no longer fits.
+**Cause.** An update compared only the total of free slots, unless it added the copy. And when the first copy had to make room for a waiting second one, that move counted as balancing, which waits up to 5 minutes for a lost worker.
 
-**Fix.** None: the bug is open.
+**Fix.** An update that takes more slots plans both copies first. A move that leaves workers to the other copy counts as growth.
 
-**Test.** `BlockedUpdateTest.rescaleThatDoesNotFitKeepsBothCopies`, an expected failure.
+**Tests.** `BlockedUpdateTest.rescaleThatDoesNotFitKeepsBothCopies` and `CopySchedulingTest.bothCopiesGetTheirParallelismWheneverTheyFit`.

@@ -197,6 +197,7 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
 
     @Override
     public void onExclusion() {
+        executor.checkProgress();
         leaderSupervisor.superviseLeaders();
     }
 

@@ -17,7 +17,6 @@ import dev.gangway.protocol.admin.TopicStatus;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.simulatedruntime.SimulatedHost;
-import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -141,8 +140,26 @@ class AdmissionTest {
         long refusalMs =
                 Duration.ofNanos(cluster.simulator.getElapsedNs() - startNs).toMillis();
 
-        KnownIssue.expectFailure(
-                "G72", "refusalMs", () -> assertThat(refusalMs).as("refusalMs").isLessThan(2_000));
+        assertThat(refusalMs).isLessThan(1_200);
+        assertThat(cluster.getJob("first").restartCount()).isZero();
+    }
+
+    /** The registered workers have enough slots, but not for two copies on separate workers. */
+    @Test
+    void refusalOfTwoCopiesDoesNotWaitForAWorkerThatIsMissingAfterAFailover() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 4, 8, 3);
+        cluster.runForMs(3_000);
+        cluster.getHost("worker-3").pauseProcess();
+        cluster.getLeaderHost().killProcess();
+        cluster.getClusterStatus();
+        long startNs = cluster.simulator.getElapsedNs();
+
+        assertRefused(
+                () -> cluster.submitJob(JobSpecs.createSpec("job", 3).replaceReplicas(2)),
+                Kind.REFUSED_FOR_SLOTS,
+                "separate workers");
+
+        assertThat(Duration.ofNanos(cluster.simulator.getElapsedNs() - startNs)).isLessThan(Duration.ofMillis(1_700));
     }
 
     /** The job needs every slot. Before the submission, the worker is idle, and its silence is not yet a failure. */

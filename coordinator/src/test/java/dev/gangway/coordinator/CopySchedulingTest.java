@@ -15,12 +15,16 @@ import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.LookupRoute;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.runtime.Address;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Slots, placement and failures of jobs with {@code replicas: 2}. A job has four stages. */
 class CopySchedulingTest {
@@ -38,6 +42,59 @@ class CopySchedulingTest {
         assertRefused(() -> cluster.submitJob(createSpec(2)), Kind.REFUSED_FOR_SLOTS, "separate workers");
         assertThat(cluster.getClusterStatus().freeSlots()).isEqualTo(16);
         assertThat(cluster.callAdmin(AdminService::listTopics)).hasSize(1);
+    }
+
+    static LongStream listSeeds() {
+        return LongStream.range(0, Long.getLong("gangway.copySeedCount", 6));
+    }
+
+    /** Workers are killed and added, and the parallelism changes. Both copies must run whenever they fit on separate workers. */
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("listSeeds")
+    void bothCopiesGetTheirParallelismWheneverTheyFit(long seed) {
+        Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+        int slotsPerWorker = 4 + random.nextInt(7);
+        cluster = new SimulatedCluster(seed, 3 + random.nextInt(4), slotsPerWorker, 1);
+        List<String> liveIds = new ArrayList<>(cluster.workers.keySet());
+        boolean isRigid = random.nextBoolean();
+        int parallelism = 1;
+        cluster.submitJob(createSpec(parallelism));
+        for (int step = 0; step < 6; step++) {
+            int action = random.nextInt(4);
+            if (action == 0 && liveIds.size() > 2) {
+                cluster.getHost(liveIds.remove(random.nextInt(liveIds.size()))).killProcess();
+            } else if (action <= 1) {
+                liveIds.add(cluster.addWorker(slotsPerWorker));
+            } else {
+                int requested = 1 + random.nextInt(liveIds.size() * slotsPerWorker / 8);
+                JobSpec base = createSpec(requested);
+                JobSpec spec = new JobSpec(
+                                "job",
+                                requested,
+                                isRigid ? requested : 1,
+                                JobSpec.computeDefaultMaxParallelism(1),
+                                base.source(),
+                                base.deduplicate(),
+                                base.windows(),
+                                base.exceptionsTopic())
+                        .replaceReplicas(2);
+                if (4 * requested <= liveIds.size() / 2 * slotsPerWorker) {
+                    cluster.updateJob(spec);
+                    parallelism = requested;
+                } else if (requested > parallelism) {
+                    assertRefused(() -> cluster.updateJob(spec), Kind.REFUSED_FOR_SLOTS, "slots");
+                }
+            }
+            cluster.runForMs(12_000);
+            if (4 * parallelism <= liveIds.size() / 2 * slotsPerWorker) {
+                JobStatus job = cluster.getJob("job");
+                assertThat(job.runningTasks())
+                        .as(
+                                "step=%d parallelism=%d slotsPerWorker=%d workers=%s %s",
+                                step, parallelism, slotsPerWorker, liveIds, job.copies())
+                        .isEqualTo(8 * parallelism);
+            }
+        }
     }
 
     @Test

@@ -52,12 +52,18 @@ public final class Shuffle {
         rounds = new ShuffleRound[config.roundCount() + 1];
         Arrays.setAll(rounds, round -> new ShuffleRound(links, config, round, receiver));
         transport.addShuffle(config.attempt(), this);
-        // Only the lower index connects, so that both directions share one connection.
-        Arrays.stream(rounds)
+        for (int peer : Arrays.stream(rounds)
                 .flatMapToInt(ShuffleRound::streamPeers)
                 .distinct()
-                .filter(peer -> peer > config.memberIndex())
-                .forEach(peer -> transport.prepareConnection(config.addresses().get(peer)));
+                .toArray()) {
+            // The first frame may be due before the peer's new connection has arrived, so both ends discard the old
+            // one.
+            transport.discardStaleConnection(config.addresses().get(peer));
+            // Only the lower index connects, so that both directions share one connection.
+            if (peer > config.memberIndex()) {
+                links.getOrConnect(peer);
+            }
+        }
     }
 
     /** Copies the record and pushes it towards {@code destination}. Never refuses: callers poll {@link #isWritable}. */

@@ -82,14 +82,13 @@ public final class ShuffleTransport {
         }
     }
 
-    /** Opens a connection for a new attempt, unless one is open and has recently carried frames. */
-    void prepareConnection(Address peer) {
+    /** Keeps a new attempt from using the connection to {@code peer}, unless that has recently carried frames. */
+    void discardStaleConnection(Address peer) {
         Link link = linksByAddress.get(peer.toString());
         if (link != null && environment.loop().getNanoTime() - link.lastReceiveNs > STALE_CONNECTION_NS) {
             replacedLinks.add(new ReplacedLink(link, new HashSet<>(shufflesByAttempt.keySet())));
             linksByAddress.remove(peer.toString());
         }
-        getOrConnect(peer);
     }
 
     Connection getOrConnect(Address peer) {

@@ -38,7 +38,12 @@ final class ProcessNetwork implements Network {
     @Override
     public void probeAddress(Address address, Runnable onHandshake) {
         process.scheduleTask(network.sampleDelayNs() + network.sampleDelayNs(), () -> {
-            if (isReachable(network.findHost(address)) && network.findLiveBinding(address) != null) {
+            SimulatedHost remoteHost = network.findHost(address);
+            // A lost SYN or SYN-ACK is retransmitted after 1 s, which is too late for a probe.
+            boolean isLost = network.sampleLossDelayNs(process.getHost(), remoteHost)
+                            + network.sampleLossDelayNs(process.getHost(), remoteHost)
+                    > 0;
+            if (!isLost && isReachable(remoteHost) && network.findLiveBinding(address) != null) {
                 onHandshake.run();
             }
         });

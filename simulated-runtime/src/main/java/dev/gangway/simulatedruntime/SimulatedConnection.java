@@ -175,7 +175,8 @@ final class SimulatedConnection implements Connection {
     }
 
     private void enqueueSegment(byte @Nullable [] payload, @Nullable Runnable hostAction) {
-        long delayNs = network.sampleDelayNs();
+        long delayNs = network.sampleDelayNs()
+                + network.sampleLossDelayNs(process.getHost(), peer == null ? null : peer.process.getHost());
         Segment segment = new Segment(Math.max(stallEndNs, events.getTimeNs() + delayNs), payload, hostAction);
         framesInFlight.add(segment);
         undeliveredBytes += segment.getByteCount();

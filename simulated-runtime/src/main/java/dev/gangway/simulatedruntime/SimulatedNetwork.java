@@ -26,6 +26,7 @@ public final class SimulatedNetwork {
     /** Linux's minimum retransmission timeout. */
     static final long RETRANSMISSION_TIMEOUT_NS = Duration.ofMillis(200).toNanos();
 
+    private static final int MAX_LOSS_COUNT = 6;
     private static final int MAX_SMALL_PACKET_BYTES = 1_400;
 
     private final EventQueue events;
@@ -36,6 +37,7 @@ public final class SimulatedNetwork {
 
     private final Set<Link> cutLinks = new HashSet<>();
     private final Set<Link> linksWithoutLargePackets = new HashSet<>();
+    private final Map<Link, Double> lossProbabilitiesByLink = new HashMap<>();
     private final Set<SimulatedConnection> blockedSenders = new LinkedHashSet<>();
     private final Set<SimulatedConnection> openConnections = new LinkedHashSet<>();
     private Latency latency = new Latency(50_000, 500_000);
@@ -63,6 +65,12 @@ public final class SimulatedNetwork {
             throw new IllegalArgumentException("probability=" + probability + " must be in [0, 1)");
         }
         lossProbability = probability;
+    }
+
+    /** Loses packets in both directions between two hosts, until {@link #healAllLinks}. Each further loss of a frame doubles its timeout. */
+    public void setLossProbability(SimulatedHost first, SimulatedHost second, double probability) {
+        lossProbabilitiesByLink.put(new Link(first, second), probability);
+        lossProbabilitiesByLink.put(new Link(second, first), probability);
     }
 
     /** Undelivered bytes beyond this size, by default 1 MiB, count as {@link Connection#getPendingBytes}. */
@@ -111,6 +119,7 @@ public final class SimulatedNetwork {
     public void healAllLinks() {
         cutLinks.clear();
         linksWithoutLargePackets.clear();
+        lossProbabilitiesByLink.clear();
         retransmitBlockedFrames();
     }
 
@@ -172,6 +181,18 @@ public final class SimulatedNetwork {
             delayNs += RETRANSMISSION_TIMEOUT_NS;
         }
         return delayNs;
+    }
+
+    /** The time for which a packet waits for retransmissions on a link with its own loss probability. */
+    long sampleLossDelayNs(SimulatedHost source, @Nullable SimulatedHost destination) {
+        Double probability = destination == null || lossProbabilitiesByLink.isEmpty()
+                ? null
+                : lossProbabilitiesByLink.get(new Link(source, destination));
+        int lossCount = 0;
+        while (probability != null && lossCount < MAX_LOSS_COUNT && random.nextDouble() < probability) {
+            lossCount++;
+        }
+        return RETRANSMISSION_TIMEOUT_NS * ((1L << lossCount) - 1);
     }
 
     /** {@code sender} retransmits when a link is healed or a host starts. */

@@ -41,12 +41,10 @@ class BlockedUpdateTest {
         base.runForSeconds(30);
         assertThat(update).isDone();
 
-        KnownIssue.expectFailure(
-                "update-drops-second-copy",
-                "WAITING_FOR_SLOTS",
-                () -> assertThat(base.getJob(JOB).copies())
-                        .map(JobStatus.Copy::state)
-                        .containsExactly(JobState.RUNNING, JobState.RUNNING));
+        assertThat(update).isCompletedExceptionally();
+        assertThat(base.getJob(JOB).copies())
+                .map(JobStatus.Copy::state)
+                .containsExactly(JobState.RUNNING, JobState.RUNNING);
     }
 
     /** The bootstrap of the removed stage would wait for a schema id, and no other bootstrap starts meanwhile. */

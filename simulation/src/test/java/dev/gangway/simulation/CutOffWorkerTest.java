@@ -14,7 +14,6 @@ import dev.gangway.simulation.client.AdminSession;
 import dev.gangway.simulation.cluster.SimulatedCluster;
 import dev.gangway.simulation.scenario.ClusterShape;
 import dev.gangway.simulation.scenario.Experiments;
-import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -47,7 +46,7 @@ class CutOffWorkerTest {
         cutLinks(List.of(cutOff), cluster.getWorkers());
         simulator.runFor(EXCLUSION_TIMEOUT);
 
-        expectRecoveryWithout("G62", List.of(cutOff), "excluded healthy nodes [worker-");
+        assertRecoveryWithout(List.of(cutOff));
     }
 
     @Test
@@ -64,7 +63,7 @@ class CutOffWorkerTest {
         cutLinks(cutOff, cluster.getLogNodes());
         simulator.runFor(Duration.ofSeconds(60));
 
-        expectRecoveryWithout("G63", cutOff, "excluded healthy nodes [log-");
+        assertRecoveryWithout(cutOff);
     }
 
     /** The drain begins after the first exclusion of worker-4 has ended. The other three have slots for the job. */
@@ -81,23 +80,18 @@ class CutOffWorkerTest {
         JobStatus job = getJob();
         assertThat(job.timeliness().state()).isEqualTo(Timeliness.State.ON_TIME);
 
-        KnownIssue.expectFailure(
-                "G64",
-                "workers after the drain",
-                () -> assertThat(job.workers()).as("workers after the drain").doesNotContain("worker-0"));
+        assertThat(job.workers()).as("workers after the drain").doesNotContain("worker-0");
+        assertThat(listExcludedIds()).containsExactly("worker-4");
     }
 
-    private void expectRecoveryWithout(String issueId, List<SimulatedHost> cutOff, String expectedMessage)
-            throws Exception {
+    private void assertRecoveryWithout(List<SimulatedHost> cutOff) {
         List<String> cutOffIds = cutOff.stream().map(SimulatedHost::getName).toList();
         List<String> healthyIds =
                 listExcludedIds().stream().filter(id -> !cutOffIds.contains(id)).toList();
         JobStatus job = getJob();
-        KnownIssue.expectFailure(issueId, expectedMessage, () -> {
-            assertThat(healthyIds).as("excluded healthy nodes %s", healthyIds).isEmpty();
-            assertThat(job.workers()).doesNotContainAnyElementsOf(cutOffIds);
-            assertThat(job.timeliness().state()).isEqualTo(Timeliness.State.ON_TIME);
-        });
+        assertThat(healthyIds).as("excluded healthy nodes %s", healthyIds).isEmpty();
+        assertThat(job.workers()).doesNotContainAnyElementsOf(cutOffIds);
+        assertThat(job.timeliness().state()).isEqualTo(Timeliness.State.ON_TIME);
     }
 
     private List<String> listExcludedIds() {

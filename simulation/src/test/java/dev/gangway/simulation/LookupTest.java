@@ -74,6 +74,30 @@ class LookupTest {
         checkAnswers(JOB);
     }
 
+    /** The rows of a backlog need no commit, so with a slow log the state would stay over 5 s ahead of the last one. */
+    @Test
+    void lookupsAnswerThroughoutADrainThatWaitsForTheLog() {
+        base.cluster.setMemoryLimit(1 << 20);
+        startJob(JOB, 0);
+        pollCards(100);
+        base.callAdmin((service, id) -> service.suspendJob(new AdminRequest.ChangeJob(id, "job")));
+        base.runForSeconds(200);
+        base.getLogNode(0).getDisk().setLatency(Duration.ofMillis(100), Duration.ofMillis(150));
+        long startWatermark = base.getJob("job").committedWatermark();
+        base.callAdmin((service, id) -> service.resumeJob(new AdminRequest.ChangeJob(id, "job")));
+        while (base.getJob("job").committedWatermark() < startWatermark + 10_000) {
+            pollCards(200);
+        }
+
+        List<Outcome> duringDrain = pollCardsAfter(() -> {});
+
+        assertThat(base.getJob("job").committedWatermark()).isLessThan(fixture.getTimeMs() - 30_000);
+        assertThat(duringDrain).map(Outcome::error).containsOnlyNulls();
+        assertThat(duringDrain).hasSizeGreaterThan(200);
+        base.getLogNode(0).getDisk().setLatency(Duration.ofMillis(1), Duration.ofMillis(2));
+        checkAnswers(JOB);
+    }
+
     @Test
     void statusCountsAnswersAndErrorsAcrossACoordinatorRestart() {
         startJob(JOB, 0);

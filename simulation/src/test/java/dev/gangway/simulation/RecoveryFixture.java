@@ -66,18 +66,23 @@ final class RecoveryFixture {
     }
 
     RecoveryFixture(int logNodeCount, long seed, int workerCount, int slotsPerWorker) {
-        this(new Simulator(seed), logNodeCount, "", workerCount, slotsPerWorker);
+        this(new Simulator(seed), logNodeCount, "", workerCount, 1, slotsPerWorker);
         runForSeconds(3);
         createTopic(TOPIC);
     }
 
     /** Runs no simulated time, so that the caller can still replace the disks. */
     RecoveryFixture(Simulator simulator, int logNodeCount, String hostPrefix) {
-        this(simulator, logNodeCount, hostPrefix, WORKER_COUNT, SLOTS_PER_WORKER);
+        this(simulator, logNodeCount, hostPrefix, WORKER_COUNT, 1, SLOTS_PER_WORKER);
     }
 
     private RecoveryFixture(
-            Simulator simulator, int logNodeCount, String hostPrefix, int workerCount, int slotsPerWorker) {
+            Simulator simulator,
+            int logNodeCount,
+            String hostPrefix,
+            int workerCount,
+            int workersPerHost,
+            int slotsPerWorker) {
         this.simulator = simulator;
         ClusterShape shape = new ClusterShape(
                 3,
@@ -92,10 +97,20 @@ final class RecoveryFixture {
                 60_000,
                 true,
                 Experiments.NONE);
-        cluster = new SimulatedCluster(simulator, shape, 1, hostPrefix);
+        cluster = new SimulatedCluster(simulator, shape, workersPerHost, hostPrefix);
         events = new EventSource(simulator.getRandom(), JobSpec.Format.JSON, true);
         admin = new AdminSession(cluster, hostPrefix + "request");
         lastProducerId = hostPrefix.isEmpty() ? 0 : 1_000;
+    }
+
+    /** Has three log nodes, and a topic with a shard on each. */
+    static RecoveryFixture createWithHosts(long seed, int workerCount, int workersPerHost, int slotsPerWorker) {
+        RecoveryFixture fixture =
+                new RecoveryFixture(new Simulator(seed), 3, "", workerCount, workersPerHost, slotsPerWorker);
+        fixture.runForSeconds(3);
+        fixture.callAdmin((service, requestId) ->
+                service.createTopic(new AdminRequest.CreateTopic(requestId, TOPIC, 6, null, null, null)));
+        return fixture;
     }
 
     /** A cluster of version 7, whose upgrade {@link #finalizeUpgrade} completes. */

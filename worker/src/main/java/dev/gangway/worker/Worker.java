@@ -47,6 +47,7 @@ public final class Worker implements CoordinatorSession.Listener {
     private static final long MAX_WARM_UP_INPUT_RECORDS = 5_000;
 
     private final WorkerConfig config;
+    private final Environment control;
     private final EventLoop loop;
     private final CoordinatorClient session;
     private final List<DataLoop> dataLoops = new ArrayList<>();
@@ -73,6 +74,7 @@ public final class Worker implements CoordinatorSession.Listener {
             @Nullable SampleWarmUp warmUp) {
         this.warmUp = warmUp;
         this.config = config;
+        this.control = control;
         loop = control.loop();
         incarnation = loop.getRandom().nextLong();
         for (Environment environment : dataEnvironments) {
@@ -174,6 +176,12 @@ public final class Worker implements CoordinatorSession.Listener {
             startPreload(preload);
         } else if (message instanceof CoordinatorMessage.PrepareTakeover takeover) {
             dataLoops.forEach(dataLoop -> dataLoop.executeTask(self -> self.prepareTakeover(takeover)));
+        } else if (message instanceof CoordinatorMessage.CheckPath check) {
+            PacketLossCheck.checkAddress(
+                    control,
+                    check.address(),
+                    usable ->
+                            session.sendMessage(new NodeMessage.PathChecked(check.checkId(), check.nodeId(), usable)));
         } else if (message instanceof CoordinatorMessage.DiscardHistory) {
             discardHistory();
         }

@@ -18,6 +18,7 @@ import dev.gangway.coordinator.metadata.Submission;
 import dev.gangway.coordinator.metadata.TaskGroup;
 import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.coordinator.placement.GroupPlanner;
 import dev.gangway.coordinator.placement.SlotAllocator;
 import dev.gangway.coordinator.placement.WorkerSlots;
 import dev.gangway.coordinator.scheduling.Scheduler;
@@ -48,7 +49,6 @@ import dev.gangway.protocol.job.OutputRetention;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.wire.VersionRange;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +59,11 @@ import org.jspecify.annotations.Nullable;
 final class JobOperations {
     /** With the client's start and the commit, a refusal takes under 2 s. */
     private static final long CAPACITY_TIMEOUT_MS = 1_400;
+
+    /** A worker has this long to answer before an admission, or the lower bound if the submission has already waited. */
+    private static final long MAX_PROBE_TIMEOUT_MS = 1_000;
+
+    private static final long MIN_PROBE_TIMEOUT_MS = 200;
 
     /** By request id, when a submission first had to wait for workers. */
     private final Map<String, Long> capacityWaitStartsMs = new HashMap<>();
@@ -81,6 +86,12 @@ final class JobOperations {
             throw new AdminException(Kind.NOT_FOUND, "job " + name + " does not exist");
         }
         return job;
+    }
+
+    /** The waits of one submission share {@link #CAPACITY_TIMEOUT_MS}. */
+    long computeProbeTimeoutMs(String requestId) {
+        long waitedMs = clock.getTimeMs() - capacityWaitStartsMs.getOrDefault(requestId, clock.getTimeMs());
+        return Math.max(MIN_PROBE_TIMEOUT_MS, Math.min(MAX_PROBE_TIMEOUT_MS, CAPACITY_TIMEOUT_MS - waitedMs));
     }
 
     /** Admission: the topics, the job and all of its slots are one command. */
@@ -128,7 +139,10 @@ final class JobOperations {
             transaction.addChange(new Change.AddCopy(jobId));
         }
         scheduler.deployJob(transaction, jobId, new Scheduler.Trigger(null, "submitted", false));
-        requireFullGroups(metadata, jobId);
+        if (!hasFullGroups(metadata, jobId)) {
+            requireCapacityInTime(spec, request, "its copies do not fit on separate workers");
+            throw refuseSeparateCopies(metadata, spec);
+        }
         transaction.addChange(
                 new Change.PutSubmission(new Submission(jobId, request, input != null && input.schema() == null)));
     }
@@ -301,9 +315,15 @@ final class JobOperations {
                     transaction,
                     job.id(),
                     new Scheduler.Trigger(null, "updated", job.state().occupiesSlots()));
-            if (spec.replicas() > job.spec().replicas()) {
-                requireFullGroups(metadata, job.id());
+            if (spec.replicas() > job.spec().replicas() && !hasFullGroups(metadata, job.id())) {
+                throw refuseSeparateCopies(metadata, spec);
             }
+        }
+        if (job.needsSlots()
+                && spec.replicas() > 1
+                && SlotAllocator.countFullSlots(spec) > SlotAllocator.countFullSlots(job.spec())
+                && !canSeparateCopies(metadata, metadata.getJob(job.id()))) {
+            throw refuseSeparateCopies(metadata, spec);
         }
     }
 
@@ -337,23 +357,40 @@ final class JobOperations {
     }
 
     /** Enough free slots in total do not suffice for two copies, which share no worker. */
-    private void requireFullGroups(Metadata metadata, long jobId) {
-        JobSpec spec = metadata.getJob(jobId).spec();
-        List<Integer> taskCounts = metadata.listCopies(metadata.getJob(jobId)).stream()
-                .map(Job::findActiveGroup)
-                .map(group -> group == null ? 0 : group.countTasks())
-                .toList();
-        int copySlots = spec.parallelism() * spec.countStages();
-        if (Collections.min(taskCounts) < copySlots) {
-            requireCompleteMembership();
-            throw new AdminException(
-                    Kind.REFUSED_FOR_SLOTS,
-                    "job " + spec.name() + " needs " + SlotAllocator.countFullSlots(spec)
-                            + " slots, " + copySlots + " for each of replicas=" + spec.replicas()
-                            + " on separate workers, but the "
-                            + (pool.countFreeSlots(metadata) + SlotAllocator.countFullSlots(spec))
-                            + " that are free cannot be divided so");
+    private static boolean hasFullGroups(Metadata metadata, long jobId) {
+        return metadata.listCopies(metadata.getJob(jobId)).stream()
+                .allMatch(copy -> isFullGroup(copy, copy.findActiveGroup()));
+    }
+
+    /** Whether planned moves can give both copies their parallelism. They may also move the jobs with one copy. */
+    private boolean canSeparateCopies(Metadata metadata, Job job) {
+        Map<Long, Integer> parallelisms = new HashMap<>();
+        for (Job copy : metadata.getCopies()) {
+            if (copy.firstCopyId() == job.id() || (copy.spec().replicas() == 1 && copy.needsSlots())) {
+                parallelisms.put(copy.id(), copy.spec().parallelism());
+            }
         }
+        Map<Long, TaskGroup> groups =
+                GroupPlanner.planCopiesFirst(pool.listPreferredWorkers(metadata), metadata.getCopies(), parallelisms);
+        return hasFullGroups(metadata, job.id())
+                || metadata.listCopies(job).stream().allMatch(copy -> isFullGroup(copy, groups.get(copy.id())));
+    }
+
+    private static boolean isFullGroup(Job copy, @Nullable TaskGroup group) {
+        return group != null
+                && group.countTasks() >= copy.spec().parallelism() * copy.spec().countStages();
+    }
+
+    private AdminException refuseSeparateCopies(Metadata metadata, JobSpec spec) {
+        requireCompleteMembership();
+        return new AdminException(
+                Kind.REFUSED_FOR_SLOTS,
+                "job " + spec.name() + " needs " + SlotAllocator.countFullSlots(spec)
+                        + " slots, " + spec.parallelism() * spec.countStages() + " for each of replicas="
+                        + spec.replicas()
+                        + " on separate workers, but the "
+                        + (pool.countFreeSlots(metadata) + SlotAllocator.countFullSlots(spec))
+                        + " that are free cannot be divided so");
     }
 
     void resumeJob(Transaction transaction, String name) {
@@ -456,21 +493,30 @@ final class JobOperations {
         }
     }
 
-    /** A new leader cannot tell a dead worker from one that still waits for the former leader, so it may refuse a job that fits. */
     private void requireSlotsInTime(Metadata metadata, JobSpec spec, RequestRecord request) {
         int neededSlots = SlotAllocator.countFullSlots(spec);
-        int freeSlots = pool.countFreeSlots(metadata);
         if (!membership.isIncomplete()) {
             capacityWaitStartsMs.clear();
-        } else if (neededSlots > freeSlots
+        } else if (neededSlots > pool.countFreeSlots(metadata)) {
+            requireCapacityInTime(spec, request, pool.countFreeSlots(metadata) + " are free");
+        }
+        requireFreeSlots(metadata, spec, neededSlots, "");
+    }
+
+    /**
+     * Refuses a submission that has waited too long for missing workers. A new leader cannot tell a dead worker from one
+     * that still waits for the former leader, so it may refuse a job that fits.
+     */
+    private void requireCapacityInTime(JobSpec spec, RequestRecord request, String shortage) {
+        if (membership.isIncomplete()
                 && clock.getTimeMs() - capacityWaitStartsMs.computeIfAbsent(request.id(), id -> clock.getTimeMs())
                         >= CAPACITY_TIMEOUT_MS) {
             throw new AdminException(
                     Kind.REFUSED_FOR_SLOTS,
-                    "capacity unknown: job " + spec.name() + " needs " + neededSlots + " slots, but " + freeSlots
-                            + " are free while workers are still registering with a new active coordinator; submit it again");
+                    "capacity unknown: job " + spec.name() + " needs " + SlotAllocator.countFullSlots(spec)
+                            + " slots, but " + shortage
+                            + " while workers are still registering with a new active coordinator; submit it again");
         }
-        requireFreeSlots(metadata, spec, neededSlots, "");
     }
 
     private void requireFreeSlots(Metadata metadata, JobSpec spec, int neededSlots, String qualifier) {

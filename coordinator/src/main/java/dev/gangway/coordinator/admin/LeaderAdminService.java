@@ -154,6 +154,7 @@ public final class LeaderAdminService implements AdminService {
         JobOperations.validateRequestedSpec(request.spec());
         return requests.executeSubmission(
                 request,
+                jobOperations.computeProbeTimeoutMs(request.requestId()),
                 (transaction, record) -> jobOperations.submitJob(transaction, request.spec(), record),
                 () -> findSubmittedJob(request.spec().name()));
     }

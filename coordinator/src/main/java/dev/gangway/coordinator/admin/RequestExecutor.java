@@ -148,9 +148,10 @@ final class RequestExecutor {
         return secondStep.get();
     }
 
-    /** As {@link #executeRequest}, but an admission waits until it is known which idle workers are alive. */
+    /** As {@link #executeRequest}, but an admission waits until it is known which workers are alive, for up to {@code probeTimeoutMs}. */
     <T> CompletableFuture<T> executeSubmission(
             AdminRequest.SubmitJob request,
+            long probeTimeoutMs,
             BiConsumer<Transaction, RequestRecord> admission,
             Supplier<Optional<T>> submittedJob) {
         if (hasRollback()) {
@@ -161,7 +162,7 @@ final class RequestExecutor {
         CompletableFuture<T> result = awaitRequest(record, submittedJob);
         // A trial run refuses at once.
         if (decideSubmission(record, decision, result) != null) {
-            membership.probeWorkers(() -> {
+            membership.probeWorkers(probeTimeoutMs, () -> {
                 Transaction transaction = decideSubmission(record, decision, result);
                 if (transaction != null) {
                     proposeSubmission(transaction, record, result);

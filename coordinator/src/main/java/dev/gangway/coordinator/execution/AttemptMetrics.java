@@ -161,6 +161,12 @@ public final class AttemptMetrics {
                 .orElse(null);
     }
 
+    /** Null unless every member has reported recently. */
+    @Nullable
+    Long countUnreadRecords() {
+        return sumMetric(MemberMetrics::inputLag);
+    }
+
     int getBarrierIntervalMs() {
         return barrierInterval.getIntervalMs();
     }

@@ -3,15 +3,18 @@ package dev.gangway.coordinator.execution;
 import static java.util.Objects.requireNonNull;
 
 import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.coordinator.membership.BrokenPaths;
 import dev.gangway.coordinator.membership.Exclusions;
 import dev.gangway.coordinator.membership.Membership;
+import dev.gangway.coordinator.membership.NetworkPath;
 import dev.gangway.coordinator.membership.SlowNodeDetector;
 import dev.gangway.coordinator.membership.WorkerSession;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -39,9 +42,10 @@ public final class Execution {
     private final Runnable failureListener;
     private final long startMs;
     private final int earlierErrorCount;
+    private final DrainTracker drain = new DrainTracker();
     private final VoteCounter suspects = new VoteCounter();
-    /** The workers at an end of a connection between two hosts that has broken. */
-    private final Set<String> linkEndIds = new HashSet<>();
+    /** The paths between the attempt's workers on which a connection has closed. */
+    private final Set<NetworkPath> closedPaths = new LinkedHashSet<>();
 
     private @Nullable String reportedError;
     private @Nullable AttemptFailure failure;
@@ -68,7 +72,7 @@ public final class Execution {
         crashWatermark = previous == null ? null : previous.crashWatermark;
         earlierErrorCount = previous == null ? 0 : previous.countConsecutiveErrors();
         this.failureListener = failureListener;
-        stalls = new StallDetector(clock, store, membership, driver);
+        stalls = new StallDetector(clock, store, membership, driver, this::handleStalledPaths);
         startMs = clock.getTimeMs();
     }
 
@@ -95,6 +99,11 @@ public final class Execution {
         return clock.getTimeMs() - startMs;
     }
 
+    /** See {@link DrainTracker#isCatchingUp}. */
+    public boolean isCatchingUp() {
+        return drain.isCatchingUp(clock.getTimeMs());
+    }
+
     public long countRestoringMembers() {
         return stalls.countRestoringMembers();
     }
@@ -117,6 +126,23 @@ public final class Execution {
     void stop() {
         stopped = true;
         driver.stop();
+    }
+
+    /** The backlog of a backfill or a stage bootstrap delays no live row, so it protects no slow node. */
+    void trackBacklog(long logTimeMs) {
+        Job job = store.getCommitted().findJob(driver.getJobId());
+        if (job == null
+                || job.definition().parentId() != 0
+                || job.spec().source().mode() == JobSpec.Mode.BACKFILL
+                || job.findRowWatermark() <= 0) {
+            return;
+        }
+        long watermark = job.findRowWatermark();
+        long lagMs = logTimeMs - job.spec().source().maxOutOfOrdernessMs() - watermark;
+        if (drain.recordBacklog(
+                clock.getTimeMs(), watermark, lagMs, driver.getMetrics().countUnreadRecords())) {
+            membership.getSlowNodes().recordDrain(driver.listSessions());
+        }
     }
 
     void checkProgress() {
@@ -246,10 +272,8 @@ public final class Execution {
         suspects.addVotes(workerId, 1);
         String peer = error.peer();
         if (peer != null && driver.getWorkerIds().contains(peer)) {
-            suspects.addVotes(peer, 1.5);
-            WorkerSession peerSession = membership.findLiveWorker(peer);
-            if (peerSession != null && !peerSession.getHost().equals(session.getHost())) {
-                linkEndIds.addAll(List.of(workerId, peer));
+            if (!peer.equals(workerId)) {
+                closedPaths.add(new NetworkPath(workerId, peer));
             }
             membership.stopAwaiting(peer, "lost its connection to " + workerId);
         }
@@ -257,24 +281,40 @@ public final class Execution {
             reportedError = cause;
             int doublingCount = getAgeMs() > STABLE_PERIOD_MS ? 0 : earlierErrorCount;
             clock.scheduleMs(
-                    Math.min(MAX_REPORT_DELAY_MS, REPORT_DELAY_MS << doublingCount),
-                    () -> failWithMostVotedWorker(cause));
+                    Math.min(MAX_REPORT_DELAY_MS, REPORT_DELAY_MS << doublingCount), () -> failForError(cause));
         }
     }
 
-    private void failWithMostVotedWorker(String cause) {
-        if (failure == null && !stopped) {
-            String workerId = requireNonNull(suspects.findMostVotedNode());
-            WorkerSession suspect = membership.findLiveWorker(workerId);
-            if (suspect != null && linkEndIds.contains(workerId)) {
-                // Excluding the workers of a host with a bad network one restart at a time would outlast each
-                // exclusion.
-                membership.excludeWorkers(suspect.getHost(), Exclusions.Fault.ERROR, cause, startMs);
-            } else {
-                membership.getExclusions().recordFault(workerId, Exclusions.Fault.ERROR, cause, startMs);
-            }
-            failAttempt(new AttemptFailure(workerId, cause, false));
+    private void failForError(String cause) {
+        if (failure != null || stopped) {
+            return;
         }
+        if (closedPaths.isEmpty()) {
+            String workerId = requireNonNull(suspects.findMostVotedNode());
+            membership.getExclusions().recordFault(workerId, Exclusions.Fault.ERROR, cause, startMs);
+            failAttempt(new AttemptFailure(workerId, cause, false));
+        } else {
+            failAfterDiagnosis(List.copyOf(closedPaths), cause);
+        }
+    }
+
+    private void handleStalledPaths(List<NetworkPath> paths) {
+        reportedError = "worker " + paths.get(0).workerId() + " receives no frames from worker "
+                + paths.get(0).targetId();
+        failAfterDiagnosis(paths, reportedError);
+    }
+
+    /** The next attempt then avoids the node at fault, if there is one. */
+    private void failAfterDiagnosis(List<NetworkPath> paths, String cause) {
+        membership.getBrokenPaths().recordFailedConnections(paths, startMs, () -> {
+            BrokenPaths.Blame blame = membership.getBrokenPaths().findBlame(driver.getWorkerIds());
+            if (!stopped) {
+                failAttempt(
+                        blame == null || blame.lastAttempt() < driver.getAttempt()
+                                ? new AttemptFailure(paths.get(0).targetId(), cause, false)
+                                : StallDetector.describeBlame(blame));
+            }
+        });
     }
 
     private void failAttempt(AttemptFailure newFailure) {

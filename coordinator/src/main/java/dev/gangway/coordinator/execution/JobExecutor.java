@@ -43,9 +43,15 @@ public final class JobExecutor {
         this.fixedEpochIntervalMs = fixedEpochIntervalMs;
         this.failureListener = failureListener;
 
-        clock.schedulePeriodicTask(
-                StallDetector.CHECK_INTERVAL_MS,
-                () -> executionsByJobId.values().forEach(Execution::checkProgress));
+        clock.schedulePeriodicTask(StallDetector.CHECK_INTERVAL_MS, () -> {
+            long logTimeMs = membership.estimateLogTimeOrWallClockMs();
+            executionsByJobId.values().forEach(execution -> execution.trackBacklog(logTimeMs));
+            checkProgress();
+        });
+    }
+
+    public void checkProgress() {
+        executionsByJobId.values().forEach(Execution::checkProgress);
     }
 
     /** The execution of the job's current attempt; null if it has no tasks, or is not yet committed. */

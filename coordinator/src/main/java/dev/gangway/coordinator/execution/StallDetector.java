@@ -1,10 +1,10 @@
 package dev.gangway.coordinator.execution;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.coordinator.membership.BrokenPaths;
 import dev.gangway.coordinator.membership.Exclusions;
 import dev.gangway.coordinator.membership.Membership;
+import dev.gangway.coordinator.membership.NetworkPath;
 import dev.gangway.coordinator.membership.WorkerSession;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
@@ -14,19 +14,19 @@ import dev.gangway.coordinator.shard.ShardHealth;
 import dev.gangway.protocol.control.NodeMessage.MemberProgress;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.Arrays;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Excludes the live node that keeps an attempt from advancing. It follows what the members at the lowest durable
- * watermark wait for: a log node, nothing, or other workers. See journal/decisions/fewer-heuristics.md.
+ * Finds what keeps an attempt from advancing. It follows what the members at the lowest durable watermark wait for: a
+ * log node, nothing, or other workers. It excludes a node that blocks the others itself, and leaves the choice between
+ * the ends of a path to {@link BrokenPaths}. See journal/decisions/fewer-heuristics.md.
  */
 final class StallDetector {
     static final long CHECK_INTERVAL_MS = 250;
@@ -39,17 +39,13 @@ final class StallDetector {
     /** Reports and operations are current within this time. */
     private static final long MAX_DELAY_MS = 500;
 
-    /** Members check their paths at different instants of a heartbeat interval. */
-    private static final long REPORT_SPREAD_MS = 150;
-
-    /** A member of {@code workerId} waits for the worker or log node {@code nodeId}. */
-    private record Wait(String workerId, String nodeId) {}
-
     private final LeaderClock clock;
     private final MetadataStore store;
     private final Membership membership;
     private final ShardHealth health;
     private final AttemptDriver driver;
+    private final BrokenPaths brokenPaths;
+    private final Consumer<List<NetworkPath>> stalledPathListener;
     private final MemberProgress[] progressByMember;
     private final long[] receiveTimesMs;
     /** The last time at which no node was to blame: the log was unhealthy, nodes were missing, or a restore advanced. */
@@ -57,10 +53,21 @@ final class StallDetector {
     /** The last check at which the waits did not point to a link. */
     private long linksHealthyMs;
 
-    /** The waits of the current stall whose path is broken, with the time of their first report. */
-    private final Map<Wait, Long> brokenPaths = new LinkedHashMap<>();
+    private long nextDiagnosisMs;
+    private boolean diagnosing;
 
-    StallDetector(LeaderClock clock, MetadataStore store, Membership membership, AttemptDriver driver) {
+    /** The paths that members have reported as unreachable since the last check, with the time of their report. */
+    private final Map<NetworkPath, Long> reportTimesMs = new LinkedHashMap<>();
+
+    /** {@code stalledPathListener} must end the attempt. It receives the paths between workers on which frames are overdue. */
+    StallDetector(
+            LeaderClock clock,
+            MetadataStore store,
+            Membership membership,
+            AttemptDriver driver,
+            Consumer<List<NetworkPath>> stalledPathListener) {
+        this.stalledPathListener = stalledPathListener;
+        brokenPaths = membership.getBrokenPaths();
         this.clock = clock;
         this.store = store;
         this.membership = membership;
@@ -82,7 +89,7 @@ final class StallDetector {
     /** A node that does not answer this coordinator promptly either has failed or is overloaded, whatever the path does. */
     void recordUnreachable(String workerId, String nodeId) {
         if (membership.isResponsive(workerId) && membership.isResponsive(nodeId)) {
-            brokenPaths.putIfAbsent(new Wait(workerId, nodeId), clock.getTimeMs());
+            reportTimesMs.put(new NetworkPath(workerId, nodeId), clock.getTimeMs());
         }
     }
 
@@ -98,18 +105,18 @@ final class StallDetector {
             timerStartMs = nowMs;
         }
         long stallMs = nowMs - Math.max(timerStartMs, findLastProgressMs());
-        // The leaders of an excluded log node are about to move.
-        brokenPaths
-                .entrySet()
-                .removeIf(path -> path.getValue() <= nowMs - Math.min(stallMs, MAX_DELAY_MS)
-                        || (isLogNode(path.getKey().nodeId())
-                                && membership
-                                        .getExclusions()
-                                        .isExcluded(path.getKey().nodeId())));
-        if (!brokenPaths.isEmpty()) {
-            AttemptFailure failure = handleBrokenPaths(stallMs);
-            if (failure != null) {
-                return failure;
+        reportTimesMs.values().removeIf(timeMs -> timeMs <= nowMs - stallMs);
+        List<NetworkPath> unreachablePaths = List.copyOf(reportTimesMs.keySet());
+        reportTimesMs.clear();
+        brokenPaths.recordUnreachable(unreachablePaths, driver.getAttempt());
+        BrokenPaths.Blame blame = driver.isFenced() ? brokenPaths.findBlame(driver.getWorkerIds()) : null;
+        if (blame != null) {
+            // A later attempt has the excluded worker for lack of others, so its restart would get it again.
+            boolean isRequired = driver.getAttempt() > blame.lastAttempt();
+            if (isRequired ? stallMs >= START_TIMEOUT_MS : nowMs - findLastProgressMs() >= CHECK_INTERVAL_MS) {
+                return describeBlame(blame);
+            } else if (brokenPaths.isStillUnreachable(blame.nodeId())) {
+                return null;
             }
         }
         if (stallMs < CHECK_INTERVAL_MS || timerStartMs >= nowMs) {
@@ -133,26 +140,8 @@ final class StallDetector {
                 .reduce(lastProgressMs, Math::min);
     }
 
-    /** Acts without a timeout. Only the first exclusion of a log node, which restarts nothing, does not wait for all reports. */
-    private @Nullable AttemptFailure handleBrokenPaths(long stallMs) {
-        List<Wait> logWaits = brokenPaths.keySet().stream()
-                .filter(wait -> isLogNode(wait.nodeId()))
-                .toList();
-        if (clock.getTimeMs() - Collections.min(brokenPaths.values()) < REPORT_SPREAD_MS && !isFirstLogNode(logWaits)) {
-            return null;
-        } else if (!logWaits.isEmpty()) {
-            return handleLogWaits(logWaits, stallMs);
-        }
-        String host = countHosts(brokenPaths.keySet()).findMostVotedNode();
-        if (host != null) {
-            return excludeHost(host, Exclusions.Fault.BLOCKING);
-        }
-        VoteCounter workers = new VoteCounter();
-        for (Wait wait : brokenPaths.keySet()) {
-            workers.addVotes(wait.workerId(), 1);
-            workers.addVotes(wait.nodeId(), 1.5);
-        }
-        return excludeWorker(requireNonNull(workers.findMostVotedNode()), "cannot exchange frames with another worker");
+    static AttemptFailure describeBlame(BrokenPaths.Blame blame) {
+        return new AttemptFailure(blame.nodeId(), "worker " + blame.nodeId() + " " + blame.cause(), false);
     }
 
     private @Nullable AttemptFailure findBlockingNode(long stallMs) {
@@ -160,26 +149,30 @@ final class StallDetector {
         List<MemberProgress> blocked = listBlockedMembers();
         boolean waitForWorkers = blocked.stream().allMatch(this::isWaitingForWorkers);
         // If the members at the earliest shuffle step wait for responsive workers, those have sent their frames.
-        String host = waitForWorkers && Arrays.stream(receiveTimesMs).allMatch(timeMs -> nowMs - timeMs < MAX_DELAY_MS)
-                ? countHosts(listWaits(listEarliestMembers(blocked))).findMostVotedNode()
-                : null;
-        linksHealthyMs = host == null ? nowMs : linksHealthyMs;
+        List<NetworkPath> linkWaits =
+                waitForWorkers && Arrays.stream(receiveTimesMs).allMatch(timeMs -> nowMs - timeMs < MAX_DELAY_MS)
+                        ? listWaits(listEarliestMembers(blocked)).stream()
+                                .filter(this::isBetweenHosts)
+                                .toList()
+                        : List.of();
+        linksHealthyMs = linkWaits.isEmpty() ? nowMs : linksHealthyMs;
         // A member that the log has just answered only waits for its next request.
-        List<Wait> logWaits =
+        List<NetworkPath> logWaits =
                 listWaits(blocked.stream()
                                 .filter(member -> member.stalledMs() >= MAX_DELAY_MS)
                                 .toList())
                         .stream()
-                        .filter(wait -> isLogNode(wait.nodeId()))
+                        .filter(wait -> isLogNode(wait.targetId()))
                         .toList();
         if (stallMs < (waitsForSaturatedNode(blocked) ? START_TIMEOUT_MS : scaleTimeoutMs())) {
             return null;
-        } else if (host != null && nowMs - linksHealthyMs > MAX_DELAY_MS) {
-            // Members report at different instants, so only a wait that lasts is evidence. The link passes new
-            // connections, so a restart may cure it, and only a repetition excludes the host.
-            return excludeHost(host, Exclusions.Fault.ERROR);
+        } else if (nowMs - linksHealthyMs > MAX_DELAY_MS) {
+            // Members report at different instants, so only a wait that lasts is evidence.
+            stalledPathListener.accept(linkWaits);
+            return null;
         } else if (!logWaits.isEmpty()) {
-            return handleLogWaits(logWaits, stallMs);
+            handleLogWaits(logWaits, stallMs);
+            return null;
         } else if (isBootstrap()) {
             return stallMs < BOOTSTRAP_TIMEOUT_MS
                     ? null
@@ -191,8 +184,18 @@ final class StallDetector {
                 .filter(member -> member.waitingFor().isEmpty())
                 .max(Comparator.comparingLong(MemberProgress::stalledMs))
                 .map(this::getWorkerId)
-                .orElseGet(() -> countAwaitedNodes(listEarliestMembers(blocked)).findMostVotedNode());
-        return workerId == null ? null : excludeWorker(workerId, "blocked the job for " + stallMs + " ms");
+                .orElse(null);
+        if (workerId == null) {
+            // Packet loss looks the same, and the end at fault may be the one that waits.
+            List<MemberProgress> earliest = listEarliestMembers(blocked);
+            workerId = countAwaitedNodes(earliest).findMostVotedNode();
+            if (workerId == null
+                    || !diagnoseWaits(listWaits(earliest))
+                    || (isLogNode(workerId) && brokenPaths.isStillUnreachable(workerId))) {
+                return null;
+            }
+        }
+        return excludeWorker(workerId, "blocked the job for " + stallMs + " ms");
     }
 
     /** A bootstrap may be slow on healthy workers. Its parent has the same members, and finds one that hangs. */
@@ -208,43 +211,32 @@ final class StallDetector {
         return Math.max(STALL_TIMEOUT_MS, Math.min(START_TIMEOUT_MS, 4 * survivedMs));
     }
 
-    /**
-     * Workers cannot reach a log node that works. Moving its leaders restarts nothing, so that comes first. A worker
-     * that then cannot reach the next leader either is itself the cause. If most workers of the cluster wait for several log nodes,
-     * the log is probably overloaded.
-     */
-    private @Nullable AttemptFailure handleLogWaits(List<Wait> waits, long stallMs) {
-        VoteCounter logNodes = new VoteCounter();
-        VoteCounter workers = new VoteCounter();
-        for (Wait wait : waits) {
-            logNodes.addVotes(wait.nodeId(), 1);
-            workers.addVotes(wait.workerId(), 1);
-        }
-        Exclusions exclusions = membership.getExclusions();
-        String logNodeId = requireNonNull(logNodes.findMostVotedNode());
-        boolean leadersCanMove = membership.getLogNodes().size() > 1 && !exclusions.isExcluded(logNodeId);
-        // Workers outside the attempt are presumed to reach the log, until the replacement of one waits too.
-        int workerCount = exclusions.countExcluded(membership.getWorkers()) == 0
-                ? membership.getWorkers().size()
-                : driver.getWorkerIds().size();
-        if (!isFirstLogNode(waits) && 2 * workers.countNodes() <= workerCount) {
-            return excludeWorker(requireNonNull(workers.findMostVotedNode()), "cannot reach log node " + logNodeId);
-        } else if (leadersCanMove && (logNodes.countNodes() == 1 || stallMs >= START_TIMEOUT_MS)) {
-            exclusions.recordFault(
-                    logNodeId,
-                    Exclusions.Fault.BLOCKING,
-                    "does not answer " + workers.countNodes() + " workers",
-                    timerStartMs);
+    /** If most workers wait for several log nodes, the log is probably overloaded, and only a failed check is evidence. */
+    private void handleLogWaits(List<NetworkPath> waits, long stallMs) {
+        long waitingCount = waits.stream().map(NetworkPath::workerId).distinct().count();
+        // A worker that the log has left without an answer before counts as waiting too.
+        waitingCount += membership.getWorkers().stream()
+                .filter(worker -> brokenPaths.findBlame(List.of(worker.getNodeId())) != null)
+                .count();
+        boolean isOverloaded =
+                waits.stream().map(NetworkPath::targetId).distinct().count() > 1
+                        && 2 * waitingCount > membership.getWorkers().size();
+        if (!isOverloaded || stallMs >= START_TIMEOUT_MS) {
             timerStartMs = clock.getTimeMs();
+            brokenPaths.recordLogTimeouts(waits, driver.getAttempt());
+        } else {
+            diagnoseWaits(waits);
         }
-        return null;
     }
 
-    /** Whether all {@code waits} are for one log node whose leaders can move, and no other is excluded. */
-    private boolean isFirstLogNode(List<Wait> waits) {
-        return waits.stream().map(Wait::nodeId).distinct().count() == 1
-                && membership.getLogNodes().size() > 1
-                && membership.getExclusions().countExcluded(membership.getLogNodes()) == 0;
+    /** Starts a diagnosis, unless one is recent. Returns whether that has ended. */
+    private boolean diagnoseWaits(List<NetworkPath> waits) {
+        if (clock.getTimeMs() >= nextDiagnosisMs) {
+            nextDiagnosisMs = clock.getTimeMs() + STALL_TIMEOUT_MS;
+            diagnosing = true;
+            brokenPaths.checkSuspectPaths(waits, () -> diagnosing = false);
+        }
+        return !diagnosing;
     }
 
     private List<MemberProgress> listBlockedMembers() {
@@ -263,9 +255,11 @@ final class StallDetector {
         return blocked.stream().filter(member -> member.shuffleStep() == step).toList();
     }
 
-    private List<Wait> listWaits(List<MemberProgress> members) {
+    private List<NetworkPath> listWaits(List<MemberProgress> members) {
         return members.stream()
-                .flatMap(member -> member.waitingFor().stream().map(nodeId -> new Wait(getWorkerId(member), nodeId)))
+                .flatMap(member ->
+                        member.waitingFor().stream().map(nodeId -> new NetworkPath(getWorkerId(member), nodeId)))
+                .distinct()
                 .toList();
     }
 
@@ -277,18 +271,10 @@ final class StallDetector {
         return votes;
     }
 
-    /** Votes for both hosts of each wait for a worker on another host. */
-    private VoteCounter countHosts(Collection<Wait> waits) {
-        VoteCounter votes = new VoteCounter();
-        for (Wait wait : waits) {
-            WorkerSession waiting = membership.findLiveWorker(wait.workerId());
-            WorkerSession awaited = membership.findLiveWorker(wait.nodeId());
-            if (waiting != null && awaited != null && !waiting.getHost().equals(awaited.getHost())) {
-                votes.addVotes(waiting.getHost(), 1);
-                votes.addVotes(awaited.getHost(), 1);
-            }
-        }
-        return votes;
+    private boolean isBetweenHosts(NetworkPath wait) {
+        WorkerSession waiting = membership.findLiveWorker(wait.workerId());
+        WorkerSession awaited = membership.findLiveWorker(wait.targetId());
+        return waiting != null && awaited != null && !waiting.getHost().equals(awaited.getHost());
     }
 
     private boolean isWaitingForWorkers(MemberProgress member) {
@@ -321,12 +307,6 @@ final class StallDetector {
                 .map(metadata::getShard)
                 .map(shard -> health.lacksSpace(shard) ? null : health.findServingReport(shard))
                 .allMatch(report -> report != null && report.stalledMs() < MAX_DELAY_MS);
-    }
-
-    private AttemptFailure excludeHost(String host, Exclusions.Fault fault) {
-        String cause = "cannot exchange frames with another host";
-        membership.excludeWorkers(host, fault, "is on a host that " + cause, timerStartMs);
-        return new AttemptFailure(null, "host " + host + " " + cause, false);
     }
 
     private AttemptFailure excludeWorker(String workerId, String cause) {

@@ -12,10 +12,6 @@ final class VoteCounter {
         votes.merge(nodeId, count, Double::sum);
     }
 
-    int countNodes() {
-        return votes.size();
-    }
-
     /** The node with the most votes; of several, the one with the smallest id. */
     @Nullable
     String findMostVotedNode() {

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps work away from nodes that keep failing. Each fault adds to a node's score. From a score of {@link #THRESHOLD}
  * the node is excluded, for a time that doubles with each further multiple of it, and then for as long as it is slower
- * than its peers. A period without a fault resets the score. Exclusions in force are replicated; lower scores are not.
+ * than its peers or has a broken path. A period without a fault resets the score. Exclusions in force are replicated; lower scores are not.
  */
 public final class Exclusions {
     /** The severity of a fault. */
@@ -54,19 +54,19 @@ public final class Exclusions {
 
     private final LeaderClock clock;
     private final MetadataStore store;
-    private final Predicate<String> isLagging;
+    private final Predicate<String> isStillFaulty;
     private final Runnable exclusionListener;
     private final Map<String, Exclusion> exclusions = new TreeMap<>();
     private final Map<String, LastFault> lastFaults = new TreeMap<>();
     /** By excluded worker, the id of a copy that has run out of memory without it. */
     private final Map<String, Long> dependentCopyIds = new TreeMap<>();
 
-    /** An exclusion does not end while {@code isLagging} is true for its node id. {@code exclusionListener} runs as a task after each new one. */
-    Exclusions(LeaderClock clock, MetadataStore store, Predicate<String> isLagging, Runnable exclusionListener) {
+    /** An exclusion does not end while {@code isStillFaulty} is true for its node id. {@code exclusionListener} runs as a task after each new one. */
+    Exclusions(LeaderClock clock, MetadataStore store, Predicate<String> isStillFaulty, Runnable exclusionListener) {
         this.exclusionListener = exclusionListener;
         this.clock = clock;
         this.store = store;
-        this.isLagging = isLagging;
+        this.isStillFaulty = isStillFaulty;
         store.getProposed()
                 .getExclusions()
                 .forEach(stored -> setScore(stored.nodeId(), stored.score(), stored.cause()));
@@ -95,6 +95,15 @@ public final class Exclusions {
         if (score >= THRESHOLD) {
             LOG.warn("Excluding {} for at least {} ms: {}", nodeId, computeDurationMs(score), cause);
             clock.scheduleNs(0, exclusionListener);
+        }
+    }
+
+    /** Ends the node's exclusion and resets its score, unless another cause has replaced {@code cause}. */
+    void withdrawExclusion(String nodeId, String cause) {
+        Exclusion exclusion = exclusions.get(nodeId);
+        if (exclusion != null && exclusion.cause().equals(cause)) {
+            exclusions.remove(nodeId);
+            lastFaults.remove(nodeId);
         }
     }
 
@@ -144,7 +153,7 @@ public final class Exclusions {
         dependentCopyIds.keySet().retainAll(exclusions.keySet());
         long minEndMs = nowMs + 4 * CHECK_INTERVAL_MS;
         exclusions.replaceAll(
-                (nodeId, exclusion) -> isExcluded(nodeId) && exclusion.endMs() < minEndMs && isLagging.test(nodeId)
+                (nodeId, exclusion) -> isExcluded(nodeId) && exclusion.endMs() < minEndMs && isStillFaulty.test(nodeId)
                         ? new Exclusion(exclusion.score(), minEndMs, exclusion.cause())
                         : exclusion);
         replicateExclusions();

@@ -16,6 +16,12 @@ final class Liveness {
     /** When a worker last reported that it cannot connect to the node. */
     long unreachableMs = Long.MIN_VALUE;
 
+    /** When a job that uses the node was last draining a backlog. */
+    long drainMs = Long.MIN_VALUE;
+
+    /** When the node last missed the deadline of an admission's probe. */
+    long missedProbeMs = Long.MIN_VALUE;
+
     /** The start of the current period of frequent heartbeats. */
     long busySinceMs = NEVER;
 

@@ -67,6 +67,7 @@ public final class Membership {
     private final Listener listener;
     private final FailureDetector detector;
     private final Exclusions exclusions;
+    private final BrokenPaths brokenPaths;
     private final SlowNodeDetector slowNodes;
     private final HostVerifier hostVerifier;
     private final WorkerProbes workerProbes;
@@ -89,7 +90,8 @@ public final class Membership {
         this.listener = listener;
         joins = new WorkerJoins(clock);
         detector = new FailureDetector(clock);
-        exclusions = new Exclusions(clock, store, this::isLagging, listener::onExclusion);
+        exclusions = new Exclusions(clock, store, this::isStillFaulty, listener::onExclusion);
+        brokenPaths = new BrokenPaths(clock, store, exclusions, sessions);
         slowNodes =
                 new SlowNodeDetector(clock, workers.values(), logNodes.values(), exclusions, listener::onSlowWorkers);
         hostVerifier = new HostVerifier(clock, detector, lost -> {
@@ -109,6 +111,10 @@ public final class Membership {
 
     public Exclusions getExclusions() {
         return exclusions;
+    }
+
+    public BrokenPaths getBrokenPaths() {
+        return brokenPaths;
     }
 
     public MetadataRollbackDetector getRollbackDetector() {
@@ -208,13 +214,9 @@ public final class Membership {
         return detector.getLongestTimeoutMs();
     }
 
-    /** Runs {@code onCompletion} when every live worker has answered a probe or is lost; never if the term ends first. */
-    public void probeWorkers(Runnable onCompletion) {
-        workerProbes.probeWorkers(workers.values(), onCompletion);
-    }
-
-    public void excludeWorkers(String host, Exclusions.Fault fault, String cause, long sinceMs) {
-        listLiveWorkers(host).forEach(worker -> exclusions.recordFault(worker.getNodeId(), fault, cause, sinceMs));
+    /** Runs {@code onCompletion} when every live worker has answered a probe or is lost, or after {@code timeoutMs}; never if the term ends first. */
+    public void probeWorkers(long timeoutMs, Runnable onCompletion) {
+        workerProbes.probeWorkers(workers.values(), timeoutMs, onCompletion);
     }
 
     /** Ends the grace period of one node, because another node has seen it fail. */
@@ -278,9 +280,9 @@ public final class Membership {
         sessions.values().forEach(session -> redirector.redirectSession(session.getConnection()));
     }
 
-    private boolean isLagging(String nodeId) {
+    private boolean isStillFaulty(String nodeId) {
         Session session = sessions.get(nodeId);
-        return session != null && slowNodes.isLagging(session);
+        return session != null && (slowNodes.isLagging(session) || brokenPaths.isStillUnreachable(nodeId));
     }
 
     private List<WorkerSession> listLiveWorkers(String host) {
@@ -361,6 +363,9 @@ public final class Membership {
             log.recordHeartbeat(heartbeat, liveness.lastReceivedMs);
         } else if (message instanceof NodeMessage.UsageReport report) {
             session.setUsage(report.usage());
+            return;
+        } else if (message instanceof NodeMessage.PathChecked result) {
+            brokenPaths.handleResult(session, result);
             return;
         } else if (message instanceof NodeMessage.Unreachable report) {
             Session target = sessions.get(report.nodeId());

@@ -75,6 +75,8 @@ final class NodeMessageValidator {
             return isName(request.nodeId());
         } else if (message instanceof NodeMessage.Unreachable report) {
             return isName(report.nodeId());
+        } else if (message instanceof NodeMessage.PathChecked result) {
+            return isName(result.nodeId());
         } else if (message instanceof NodeMessage.AttemptFailed failure) {
             return failure.reason() != null;
         } else if (message instanceof NodeMessage.NeedSchemas request) {

@@ -5,6 +5,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Excludes the nodes that are far slower than their peers. A node's <em>delay</em> is the round trip of a probe through
@@ -14,7 +16,11 @@ public final class SlowNodeDetector {
     public static final String CAUSE = "is far slower than its peers";
 
     static final int OUTLIER_FACTOR = 5;
+    private static final Logger LOG = LoggerFactory.getLogger(SlowNodeDetector.class);
+
+    /** For a backlog that is no drain: it is still growing, or belongs to a restore or a backfill. */
     private static final long BACKLOG_LIMIT_MS = 200;
+
     private static final double LAG_FACTOR = 1.5;
     private static final double LAG_MARGIN_MS = 4;
 
@@ -74,12 +80,24 @@ public final class SlowNodeDetector {
         return node.getDelays().computeMeanMs(startMs) > LAG_FACTOR * medianMs + LAG_MARGIN_MS;
     }
 
+    /** A job on {@code jobWorkers} is draining a backlog, which takes all the capacity that they and the log have. */
+    public void recordDrain(Collection<WorkerSession> jobWorkers) {
+        Stream.<Session>concat(jobWorkers.stream(), logNodes.stream())
+                .forEach(node -> node.getLiveness().drainMs = clock.getTimeMs());
+    }
+
+    /** Whether any job has drained a backlog since {@code startMs}. */
+    public boolean hasDrainedSince(long startMs) {
+        return logNodes.stream().anyMatch(node -> node.getLiveness().drainMs >= startMs);
+    }
+
     /**
-     * Whether {@code node} is a log node that has done more than its usual work since {@code startMs}. Its delay is then a
+     * Whether {@code node} has served a drain since {@code startMs}, or is a log node that has done more than its usual work. Its delay is then a
      * queue, and no fault. Reads count only while workers catch up, since they also rise when it leads more shards.
      */
     public boolean isSaturatedSince(Session node, long startMs) {
-        return node instanceof LogSession logNode && logNode.isAboveUsualRate(startMs, hadBacklogSince(startMs));
+        return node.getLiveness().drainMs >= startMs
+                || (node instanceof LogSession logNode && logNode.isAboveUsualRate(startMs, hadBacklogSince(startMs)));
     }
 
     private void checkLogNodes() {
@@ -87,7 +105,7 @@ public final class SlowNodeDetector {
         Session.sendProbeUnlessPending(logNodes, clock.getNanoTime());
         for (LogSession node : listSlowNodes(logNodes, LOG_NODE)) {
             if (node.isLeader() && mayExcludeNode(logNodes)) {
-                exclusions.recordFault(node.getNodeId(), Exclusions.Fault.BLOCKING, CAUSE);
+                excludeNode(node, logNodes);
             }
         }
     }
@@ -105,15 +123,24 @@ public final class SlowNodeDetector {
                 .toList();
         if (!slowHosts.isEmpty() && mayExcludeNode(workers)) {
             // The workers of a slow host reach their limit at different times, and each would cause a restart.
-            List<String> slowIds = probed.stream()
+            List<WorkerSession> selected = probed.stream()
                     .filter(worker -> slowHosts.contains(worker.getHost())
                             && (slow.contains(worker)
                                     || (!exclusions.isExcluded(worker.getNodeId()) && isLagging(worker))))
-                    .map(Session::getNodeId)
                     .toList();
-            slowIds.forEach(workerId -> exclusions.recordFault(workerId, Exclusions.Fault.BLOCKING, CAUSE));
-            slowWorkerListener.accept(slowIds);
+            selected.forEach(worker -> excludeNode(worker, probed));
+            slowWorkerListener.accept(selected.stream().map(Session::getNodeId).toList());
         }
+    }
+
+    private void excludeNode(Session node, Collection<? extends Session> peers) {
+        long startMs = clock.getTimeMs() - MIN_PERIOD_MS;
+        LOG.info(
+                "Node {} is slow: delayMs={} medianDelayMs={}",
+                node.getNodeId(),
+                Math.round(node.getDelays().computeMeanMs(startMs)),
+                Math.round(computeMedianMs(peers, startMs)));
+        exclusions.recordFault(node.getNodeId(), Exclusions.Fault.BLOCKING, CAUSE);
     }
 
     /** The others take a slow node's load. If they then become slow in turn, the load is the cause. */

@@ -21,13 +21,15 @@ final class WorkerProbes {
     private static final class Round {
         final long startNs;
         final long startMs;
+        final long deadlineMs;
         final List<Session> unanswered;
         final Runnable onCompletion;
         long longestRoundTripMs;
 
-        Round(LeaderClock clock, List<Session> workers, Runnable onCompletion) {
+        Round(LeaderClock clock, List<Session> workers, long timeoutMs, Runnable onCompletion) {
             startNs = clock.getNanoTime();
             startMs = clock.getTimeMs();
+            deadlineMs = startMs + timeoutMs;
             unanswered = workers;
             this.onCompletion = onCompletion;
         }
@@ -43,9 +45,9 @@ final class WorkerProbes {
         this.lossListener = lossListener;
     }
 
-    /** Runs {@code onCompletion} when each of {@code workers} has answered or is lost. */
-    void probeWorkers(Collection<? extends Session> workers, Runnable onCompletion) {
-        Round round = new Round(clock, new ArrayList<>(workers), onCompletion);
+    /** Runs {@code onCompletion} when each of {@code workers} has answered or is lost, and at the latest after {@code timeoutMs}. */
+    void probeWorkers(Collection<? extends Session> workers, long timeoutMs, Runnable onCompletion) {
+        Round round = new Round(clock, new ArrayList<>(workers), timeoutMs, onCompletion);
         round.unanswered.removeIf(worker -> !worker.isAlive());
         rounds.add(round);
         Session.sendProbe(round.unanswered, new CoordinatorMessage.Probe(round.startNs));
@@ -65,7 +67,7 @@ final class WorkerProbes {
         rounds.forEach(round -> round.unanswered.remove(session));
     }
 
-    /** A busy worker is left to the failure detector, because its loss restarts a job. */
+    /** A busy worker is left to the failure detector, because its loss restarts a job. Its slots admit nothing while it stays silent. */
     void checkTimeouts() {
         for (Round round : List.copyOf(rounds)) {
             if (clock.getTimeMs() - round.startMs >= BASE_TIMEOUT_MS + ROUND_TRIP_FACTOR * round.longestRoundTripMs) {
@@ -74,6 +76,10 @@ final class WorkerProbes {
                         .toList());
             }
             round.unanswered.removeIf(worker -> !worker.isAlive());
+            if (clock.getTimeMs() >= round.deadlineMs) {
+                round.unanswered.forEach(worker -> worker.getLiveness().missedProbeMs = clock.getTimeMs());
+                round.unanswered.clear();
+            }
         }
         completeRounds();
     }

@@ -46,6 +46,11 @@ public final class WorkerSession extends Session {
         return assignedAttempts;
     }
 
+    /** Whether it has sent nothing since it missed the deadline of an admission's probe. */
+    public boolean hasMissedProbe() {
+        return getLiveness().missedProbeMs > getLiveness().lastReceivedMs;
+    }
+
     public @Nullable LookupCounts getLookupCounts() {
         return lookupCounts;
     }

@@ -56,6 +56,9 @@ public final class MovePlanner {
      */
     private static final long PRELOAD_TIMEOUT_MS = 600_000;
 
+    /** Between two moves of one job that only balance it or move its relays. A restart delays about 1.5 s of rows, which is then 0.5% of them. */
+    private static final long OPTIONAL_MOVE_INTERVAL_MS = 300_000;
+
     private static final long ORPHAN_DELAY_MS = 5_000;
 
     private final LeaderClock clock;
@@ -68,6 +71,9 @@ public final class MovePlanner {
     private final Map<Long, PlannedMove> movesByJobId = new TreeMap<>();
     /** Attempts that were balanced, and that only an added worker gives a reason to balance again. */
     private final Set<Long> balancedAttempts = new HashSet<>();
+
+    /** By job, the time of its last optional move, for {@link #OPTIONAL_MOVE_INTERVAL_MS}. */
+    private final Map<Long, Long> optionalMoveTimesMs = new TreeMap<>();
 
     private long preloadStartMs;
     private @Nullable PlanInput plannedInput;
@@ -114,7 +120,7 @@ public final class MovePlanner {
         PlannedMove move = movesByJobId.get(message.jobId());
         if (move != null) {
             move.handlePreloaded(session, message);
-            if (move.isPreloaded()) {
+            if (move.isReady()) {
                 planMoves();
             }
         }
@@ -140,8 +146,10 @@ public final class MovePlanner {
                 .filter(job -> job.state().occupiesSlots())
                 .toList();
         List<WorkerSlots> workers = pool.listUsableWorkers(metadata);
+        Map<Long, Integer> allocation = WorkerPool.allocateSlots(metadata, workers);
+        optionalMoveTimesMs.values().removeIf(timeMs -> clock.getTimeMs() - timeMs >= OPTIONAL_MOVE_INTERVAL_MS);
         Set<Long> blockedIds = runningJobs.stream()
-                .filter(job -> isBlocked(job, workers))
+                .filter(job -> isBlocked(job, workers, allocation))
                 .map(Job::firstCopyId)
                 .collect(Collectors.toSet());
         if (membership.isIncomplete()
@@ -150,7 +158,6 @@ public final class MovePlanner {
             return;
         }
         recentWorkerCounts.addValue(workers.size());
-        Map<Long, Integer> allocation = WorkerPool.allocateSlots(metadata, workers);
         if (metadata.getJobs().stream()
                 .anyMatch(job ->
                         metadata.listCopies(job).stream().anyMatch(copy -> allocation.getOrDefault(copy.id(), 0) > 0)
@@ -172,15 +179,19 @@ public final class MovePlanner {
         Map<Long, TaskGroup> currentTargets = new TreeMap<>();
         movesByJobId.forEach((jobId, move) -> currentTargets.put(jobId, move.getTarget()));
         if (!targets.equals(currentTargets)) {
-            replaceMoves(targets, workers);
+            replaceMoves(targets, workers, allocation);
         }
+        movesByJobId
+                .values()
+                .forEach(move -> move.checkPaths(
+                        membership.getBrokenPaths(), clock.getTimeMs(), () -> clock.scheduleNs(0, this::planMoves)));
         if (movesByJobId.isEmpty() && runningJobs.stream().anyMatch(this::moveStarvedRelays)) {
             return;
         }
-        if ((movesByJobId.values().stream().allMatch(PlannedMove::isPreloaded)
+        if ((movesByJobId.values().stream().allMatch(PlannedMove::isReady)
                         && movesByJobId.keySet().stream().allMatch(this::mayInterruptCopy))
                 || clock.getTimeMs() - preloadStartMs >= PRELOAD_TIMEOUT_MS) {
-            switchPlacements(workers);
+            switchPlacements(workers, allocation);
         }
     }
 
@@ -279,13 +290,15 @@ public final class MovePlanner {
         Execution execution = executor.findExecution(job);
         if (execution == null
                 || !isSteady(job)
-                || execution.getAgeMs() < BALANCE_DELAY_MS
+                || !hasRecovered(execution)
+                || optionalMoveTimesMs.containsKey(job.id())
                 || execution.countRestoringMembers() > 0
                 || !mayInterruptCopy(job.id())) {
             return false;
         }
-        StarvedRelays.Move move = starvedRelays.takeMove(job.id(), execution.getDriver());
+        StarvedRelays.Move move = starvedRelays.findMove(execution.getDriver());
         if (move != null) {
+            optionalMoveTimesMs.put(job.id(), clock.getTimeMs());
             String cause = "planned move: worker " + move.workerId() + " is a relay, and its host loses CPU time";
             Scheduler.Trigger trigger = new Scheduler.Trigger(move.workerId(), cause, true);
             store.proposeChanges(List.of(Scheduler.buildAttempt(job, move.group(), trigger, clock.getWallClockMs())));
@@ -340,12 +353,35 @@ public final class MovePlanner {
                 && findUnusableWorker(group, input.workers()) == null;
     }
 
-    /** Such a job may not become steady for hours, so it stays where it is while the others move. A deferred switch does not keep it on a drained or excluded worker. */
-    private boolean isBlocked(Job job, List<WorkerSlots> workers) {
+    /**
+     * Such a job stays where it is while the others move: it may not become steady for hours, or it is catching up and
+     * needs no move. A deferred switch does not keep it on a drained or excluded worker.
+     */
+    private boolean isBlocked(Job job, List<WorkerSlots> workers, Map<Long, Integer> allocation) {
         Execution execution = executor.findExecution(job);
         AttemptFailure failure = execution == null ? null : execution.getFailure();
         boolean leavesWorker = store.getProposed().listCopies(job).stream().anyMatch(copy -> mustMove(copy, workers));
-        return (job.fence().defersSwitch() && !leavesWorker) || (failure != null && failure.fatal());
+        return (job.fence().defersSwitch() && !leavesWorker)
+                || (failure != null && failure.fatal())
+                || (execution != null && execution.isCatchingUp() && !leavesWorker && hasAllocation(job, allocation));
+    }
+
+    /** Whether each copy of the job runs with the parallelism that is allocated to it. */
+    private boolean hasAllocation(Job job, Map<Long, Integer> allocation) {
+        return store.getProposed().listCopies(job).stream().allMatch(copy -> {
+            TaskGroup group = copy.findActiveGroup();
+            return (group == null ? 0 : group.parallelism()) == allocation.getOrDefault(copy.id(), 0);
+        });
+    }
+
+    private static boolean hasRecovered(Execution execution) {
+        return execution.getAgeMs() >= BALANCE_DELAY_MS && !execution.isCatchingUp();
+    }
+
+    /** Only a worker that has joined since justifies another move within the interval. One whose exclusion has ended may soon be excluded again. */
+    private boolean mayBalance(Job job) {
+        Long moveMs = optionalMoveTimesMs.get(job.id());
+        return moveMs == null || membership.getTimeSinceWorkerJoinMs() < clock.getTimeMs() - moveMs;
     }
 
     private boolean isSteady(Job job) {
@@ -356,14 +392,14 @@ public final class MovePlanner {
                 && execution.findError() == null;
     }
 
-    private void replaceMoves(Map<Long, TaskGroup> targets, List<WorkerSlots> workers) {
+    private void replaceMoves(Map<Long, TaskGroup> targets, List<WorkerSlots> workers, Map<Long, Integer> allocation) {
         if (!movesByJobId.isEmpty()) {
             endMoves();
             membership.getWorkers().forEach(this::releaseAttempts);
         }
         Metadata metadata = store.getProposed();
         if (targets.entrySet().stream()
-                .noneMatch(entry -> isDue(metadata.getJob(entry.getKey()), entry.getValue(), workers))) {
+                .noneMatch(entry -> isDue(metadata.getJob(entry.getKey()), entry.getValue(), workers, allocation))) {
             return;
         }
         preloadStartMs = clock.getTimeMs();
@@ -376,23 +412,35 @@ public final class MovePlanner {
         });
     }
 
-    private boolean isDue(Job job, TaskGroup target, List<WorkerSlots> workers) {
+    private boolean isDue(Job job, TaskGroup target, List<WorkerSlots> workers, Map<Long, Integer> allocation) {
         Execution execution = requireNonNull(executor.findExecution(job));
         TaskGroup current = execution.getDriver().getGroup();
         if (findUnusableWorker(current, workers) != null) {
             return true;
         }
         boolean balanceIsDue =
-                execution.getAgeMs() >= BALANCE_DELAY_MS && workers.size() >= recentWorkerCounts.getMaximum();
-        return (target.parallelism() == current.parallelism() ? balanceIsDue : execution.getAgeMs() >= GROW_DELAY_MS)
+                hasRecovered(execution) && mayBalance(job) && workers.size() >= recentWorkerCounts.getMaximum();
+        return (isOptional(job, target, allocation) ? balanceIsDue : execution.getAgeMs() >= GROW_DELAY_MS)
                 && membership.getTimeSinceWorkerJoinMs() >= GROW_DELAY_MS
                 && execution.countRestoringMembers() == 0;
     }
 
-    private void switchPlacements(List<WorkerSlots> workers) {
+    /** False if the move changes the job's parallelism, or leaves workers to its other copy, which lacks slots. */
+    private boolean isOptional(Job job, TaskGroup target, Map<Long, Integer> allocation) {
+        TaskGroup current = requireNonNull(job.findActiveGroup());
+        boolean freesWorkers = !target.countTasksByWorker()
+                .keySet()
+                .containsAll(current.countTasksByWorker().keySet());
+        return target.parallelism() == current.parallelism() && (!freesWorkers || hasAllocation(job, allocation));
+    }
+
+    private void switchPlacements(List<WorkerSlots> workers, Map<Long, Integer> allocation) {
         List<Change> changes = new ArrayList<>();
         movesByJobId.forEach((jobId, move) -> {
             Job job = store.getProposed().getJob(jobId);
+            if (!mustMove(job, workers) && isOptional(job, move.getTarget(), allocation)) {
+                optionalMoveTimesMs.put(jobId, clock.getTimeMs());
+            }
             Scheduler.Trigger trigger = describeMove(
                     requireNonNull(job.findActiveGroup()), move.getTarget().parallelism(), workers);
             changes.add(Scheduler.buildAttempt(job, move.getTarget(), trigger, clock.getWallClockMs()));

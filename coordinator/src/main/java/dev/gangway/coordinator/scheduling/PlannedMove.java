@@ -1,6 +1,7 @@
 package dev.gangway.coordinator.scheduling;
 
 import dev.gangway.coordinator.execution.AttemptDriver;
+import dev.gangway.coordinator.membership.BrokenPaths;
 import dev.gangway.coordinator.membership.Session;
 import dev.gangway.coordinator.membership.WorkerSession;
 import dev.gangway.coordinator.metadata.Job;
@@ -19,12 +20,17 @@ import java.util.TreeSet;
 
 /** The move of one running job to a new placement, while the new owners of its key groups preload their state. */
 final class PlannedMove {
+    /** A path may break during a long preload. */
+    private static final long PATH_CHECK_INTERVAL_MS = 10_000;
+
     private final AttemptDriver driver;
     private final TaskGroup target;
     private final long preloadId;
     private final long startWatermark;
     private final Map<String, List<PreloadedKeyGroup>> keyGroupsByWorker = new TreeMap<>();
     private final Set<String> pendingWorkers = new TreeSet<>();
+    private long nextPathCheckMs;
+    private boolean pathsChecked;
 
     PlannedMove(Job job, AttemptDriver driver, TaskGroup target, long preloadId) {
         this.driver = driver;
@@ -64,8 +70,23 @@ final class PlannedMove {
         return keyGroupsByWorker.containsKey(session.getNodeId());
     }
 
-    boolean isPreloaded() {
-        return pendingWorkers.isEmpty();
+    /** Whether the new owners have their state, and no path of the added workers is known to be broken. */
+    boolean isReady() {
+        return pendingWorkers.isEmpty() && pathsChecked;
+    }
+
+    /** Checks the paths of the workers that the move adds, if that is due. A broken one excludes a node, which changes the target. */
+    void checkPaths(BrokenPaths brokenPaths, long nowMs, Runnable onDecision) {
+        if (nowMs >= nextPathCheckMs) {
+            nextPathCheckMs = nowMs + PATH_CHECK_INTERVAL_MS;
+            Set<String> workerIds = new TreeSet<>(target.countTasksByWorker().keySet());
+            Set<String> addedIds = new TreeSet<>(workerIds);
+            addedIds.removeAll(driver.getWorkerIds());
+            brokenPaths.checkPlacement(addedIds, workerIds, () -> {
+                pathsChecked = true;
+                onDecision.run();
+            });
+        }
     }
 
     /** Sends each of the {@code sessions} its part, if it has one. */

@@ -28,28 +28,19 @@ final class StarvedRelays {
     /** A host with more steal is likely to reach {@link #MOVE_RATIO} as a relay. */
     private static final double MAX_HEALTHY_RATIO = 0.05;
 
-    /** A restart delays about 1.5 s of rows, which is then 0.5% of them. */
-    private static final long MIN_MOVE_INTERVAL_MS = 300_000;
-
     /** {@code group} is the current placement with other starved workers. */
     record Move(String workerId, TaskGroup group) {}
 
-    private final LeaderClock clock;
     private final Membership membership;
     private Map<String, Double> stealRatiosByWorker = Map.of();
 
-    /** By job, the time until which it gets no further move. */
-    private final Map<Long, Long> backoffEndsMs = new HashMap<>();
-
     StarvedRelays(LeaderClock clock, Membership membership) {
-        this.clock = clock;
         this.membership = membership;
         clock.schedulePeriodicTask(SAMPLE_INTERVAL_MS, this::sampleWorkers);
     }
 
-    /** The caller must make the returned move. */
     @Nullable
-    Move takeMove(long jobId, AttemptDriver driver) {
+    Move findMove(AttemptDriver driver) {
         TaskGroup group = driver.getGroup();
         String workerId = driver.getMetrics()
                 .streamMovableRelays()
@@ -58,7 +49,7 @@ final class StarvedRelays {
                         && !group.starvedWorkerIds().contains(id))
                 .findFirst()
                 .orElse(null);
-        if (workerId == null || backoffEndsMs.containsKey(jobId)) {
+        if (workerId == null) {
             return null;
         }
         List<String> starvedIds = driver.getWorkerIds().stream()
@@ -68,7 +59,6 @@ final class StarvedRelays {
             // The load is the cause, and it would starve the next relays too.
             return null;
         }
-        backoffEndsMs.put(jobId, clock.getTimeMs() + MIN_MOVE_INTERVAL_MS);
         return new Move(workerId, new TaskGroup(group.parallelism(), group.members(), group.stages(), starvedIds));
     }
 
@@ -86,6 +76,5 @@ final class StarvedRelays {
             }
         }
         stealRatiosByWorker = ratios;
-        backoffEndsMs.values().removeIf(endMs -> endMs <= clock.getTimeMs());
     }
 }

@@ -31,9 +31,10 @@ public final class WorkerPool {
         this.membership = membership;
     }
 
-    /** The workers that are neither drained nor excluded. Only their slots admit a job. */
+    /** The workers that are neither drained, excluded nor silent. Only their slots admit a job. */
     public List<WorkerSlots> listPreferredWorkers(Metadata metadata) {
-        return listLiveWorkers(session -> isActive(metadata, session) && findExclusionEndMs(session) == 0);
+        return listLiveWorkers(session ->
+                isActive(metadata, session) && findExclusionEndMs(session) == 0 && !session.hasMissedProbe());
     }
 
     /** What a new job can get: the slots that no earlier job needs. */

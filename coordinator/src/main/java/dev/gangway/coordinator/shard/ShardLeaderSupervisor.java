@@ -231,7 +231,8 @@ public final class ShardLeaderSupervisor {
 
     private void rebalanceLeaders() {
         Metadata metadata = store.getProposed();
-        if (metadata.getJobs().stream().anyMatch(job -> job.state() == JobState.RECOVERING)) {
+        if (metadata.getJobs().stream().anyMatch(job -> job.state() == JobState.RECOVERING)
+                || membership.getSlowNodes().hasDrainedSince(clock.getTimeMs() - STABLE_PERIOD_MS)) {
             return;
         }
         boolean balanced = metadata.getShards().stream()

@@ -11,6 +11,7 @@ import dev.gangway.protocol.cluster.RetentionPin;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.registry.WriterSchema;
 import dev.gangway.protocol.wire.MessageCodec;
+import dev.gangway.protocol.wire.Since;
 import dev.gangway.protocol.wire.VersionRange;
 import dev.gangway.runtime.Address;
 import java.nio.ByteBuffer;
@@ -39,7 +40,8 @@ public sealed interface CoordinatorMessage {
                     DiscardHistory.class,
                     LookupRoutes.class,
                     Versions.class,
-                    PrepareTakeover.class));
+                    PrepareTakeover.class,
+                    CheckPath.class));
 
     /** Answers {@link NodeMessage.FetchVersions}. */
     record Versions(VersionRange range) implements CoordinatorMessage {}
@@ -69,6 +71,10 @@ public sealed interface CoordinatorMessage {
 
     /** Measures how quickly the node's event loop answers. {@code timeNs} is a time of the coordinator. */
     record Probe(long timeNs) implements CoordinatorMessage {}
+
+    /** Asks a worker whether it can open connections to the node {@code nodeId}. It answers with {@link NodeMessage.PathChecked}. */
+    @Since(VersionRange.VERSION_8)
+    record CheckPath(long checkId, String nodeId, Address address) implements CoordinatorMessage {}
 
     /** To workers, at registration and on each change. */
     record Topology(LogTopology topology, MetadataPosition position, Map<String, Long> incarnationsByLogNodeId)

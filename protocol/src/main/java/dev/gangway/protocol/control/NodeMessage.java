@@ -55,7 +55,8 @@ public sealed interface NodeMessage {
                     FetchJobWatermark.class,
                     UsageReport.class,
                     LookupReport.class,
-                    NeedEarlierStart.class));
+                    NeedEarlierStart.class,
+                    PathChecked.class));
 
     record UsageReport(ProcessUsage usage) implements NodeMessage {}
 
@@ -235,6 +236,10 @@ public sealed interface NodeMessage {
 
     /** Answers the {@link CoordinatorMessage.Probe} with {@code timeNs}. */
     record ProbeReply(long timeNs) implements NodeMessage {}
+
+    /** Answers {@link CoordinatorMessage.CheckPath}. The path is not {@code usable} if it is cut, or loses many packets. */
+    @Since(VersionRange.VERSION_8)
+    record PathChecked(long checkId, String nodeId, boolean usable) implements NodeMessage {}
 
     /** The node is alive, and is about to close this connection because the coordinator was silent. */
     record Reconnecting() implements NodeMessage {}

@@ -5,6 +5,7 @@ import dev.gangway.operators.stage.KeyGroupProcessor;
 import dev.gangway.operators.stage.Stage;
 import dev.gangway.operators.state.ChangelogBatches;
 import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.cluster.LookupRoute;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.worker.log.OutputAppender;
@@ -80,6 +81,9 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
 
     /** Whether the last call of {@link #emitRows} could do nothing. */
     private boolean isEmissionIdle;
+
+    /** Whether the last call of {@link #emitRows} found the rows at {@link #findLookupLimit}. */
+    private boolean awaitsCommit;
 
     private long passTimeNs;
     /** The wall time between the last two passes. */
@@ -208,19 +212,30 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
     }
 
     private boolean emitRows(int maxWork) {
-        int work = hasWork() ? workLimiter.applyAsInt(maxWork) : 0;
+        long limit = findLookupLimit();
+        awaitsCommit = limit < inputWatermark && limit <= state.getEmittedThrough();
+        int work = !awaitsCommit && hasWork() ? workLimiter.applyAsInt(maxWork) : 0;
         isEmissionIdle = work == 0;
         if (isEmissionIdle) {
             return false;
         }
         applyBatches();
-        long watermark = replica.getAppliedThrough();
-
+        long watermark = Math.min(limit, replica.getAppliedThrough());
         if (finishedWatermark < watermark && state.emitRows(watermark, work, rows)) {
             finishedWatermark = watermark;
         }
         rows.sealRange(state.getEmittedThrough());
         return true;
+    }
+
+    /** The rows of a backlog would run far ahead of the commits, and no lookup could read that state. */
+    private long findLookupLimit() {
+        return committedWatermark > Watermarks.MIN
+                        && !isBackfill
+                        && context.getServices().scheduler().expectsLookups()
+                        && context.expectsCommits()
+                ? Math.min(Watermarks.MAX, committedWatermark + LookupRoute.MAX_LEAD_MS)
+                : Watermarks.MAX;
     }
 
     private boolean isRestoring() {
@@ -233,6 +248,9 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
         committedWatermark = watermark;
         committedPosition = position;
         replica.markCommitted(watermark, position);
+        if (awaitsCommit) {
+            context.schedulePoll();
+        }
         while (queuedBytes > maxBufferedBytes && findStepEnd(queue.element()) <= watermark) {
             queueStart = findStepEnd(removeBatch());
         }

@@ -233,6 +233,13 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
                                 < TimeUnit.MILLISECONDS.toNanos(LookupRoute.MAX_LEAD_MS));
     }
 
+    /** It becomes false before the rows of a job that is on time reach {@link LookupRoute#MAX_LEAD_MS} beyond the last commit. */
+    @Override
+    public boolean expectsCommits() {
+        return services.loop().getNanoTime() - epochRequestNs
+                < TimeUnit.MILLISECONDS.toNanos(LookupRoute.MAX_LEAD_MS / 2);
+    }
+
     public boolean isRunning() {
         return state == State.RUNNING;
     }

@@ -21,6 +21,7 @@ public final class MemberScheduler {
     static final long LOOKUP_QUANTUM_NS = TimeUnit.MICROSECONDS.toNanos(100);
 
     private static final long LOOKUP_PERIOD_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long LOOKUP_EXPECTATION_NS = TimeUnit.MINUTES.toNanos(1);
 
     /** The virtual time of a member with a backlog advances this many times faster, so it gets at least a fifth. */
     static final int BACKLOG_COST_FACTOR = 4;
@@ -33,6 +34,7 @@ public final class MemberScheduler {
     private final Runnable quantumTask = this::runNextQuantum;
     private Runnable quantumListener = () -> {};
     private long shortQuantaEndNs;
+    private long lookupsExpectedUntilNs;
     private long virtualClockNs;
     private boolean quantumScheduled;
 
@@ -47,6 +49,7 @@ public final class MemberScheduler {
     public MemberScheduler(EventLoop loop) {
         this.loop = loop;
         shortQuantaEndNs = loop.getNanoTime();
+        lookupsExpectedUntilNs = shortQuantaEndNs;
     }
 
     /** {@code listener} runs after each quantum, which may have advanced the state. */
@@ -57,6 +60,12 @@ public final class MemberScheduler {
     /** Call it when a lookup arrives. */
     public void shortenQuanta() {
         shortQuantaEndNs = loop.getNanoTime() + LOOKUP_PERIOD_NS;
+        lookupsExpectedUntilNs = loop.getNanoTime() + LOOKUP_EXPECTATION_NS;
+    }
+
+    /** Whether the loop has had a lookup in the last minute, so that further ones are likely. */
+    boolean expectsLookups() {
+        return loop.getNanoTime() - lookupsExpectedUntilNs < 0;
     }
 
     Registration registerMember(Schedulable member) {

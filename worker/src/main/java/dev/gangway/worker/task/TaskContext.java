@@ -24,6 +24,9 @@ interface TaskContext {
 
     OutputAppender getAppender();
 
+    /** Whether the coordinator still requests epochs, so that a wait for a commit will end. */
+    boolean expectsCommits();
+
     /** Reports progress, and has the tasks polled soon. */
     void schedulePoll();
 
