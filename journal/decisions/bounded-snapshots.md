@@ -39,6 +39,9 @@ The reproductions ran on real processes, once each, before snapshots could be sk
 | G50 | `OutOfMemoryError` after 23 s | 118 MiB of state after 121 s |
 | G51 | a crash after 512,000 events | all 864,000 |
 | G52, G56 | `FAILED` at 80 MiB | running |
+| G59, with skipped snapshots | 330 to 350 MiB in the log, for an estimate of 77 | 52 MiB, for 51 |
+
+The longer pause of a large snapshot, and the wait at the end of a long slide, were not timed.
 
 Runs, filters and snapshots have no version. `SnapshotFormatTest` and `ColdIdsTest` pin their bytes, and pass on the classes of 0.6.0 too.
 Those classes also loaded a new snapshot of 17 chunks with split queues, in random order, and then wrote the same 59,400 rows.

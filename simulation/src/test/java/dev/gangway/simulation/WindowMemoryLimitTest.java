@@ -9,6 +9,7 @@ import dev.gangway.protocol.job.ExpressionParser;
 import dev.gangway.protocol.job.WindowRules;
 import dev.gangway.protocol.job.WindowRules.Function;
 import dev.gangway.simulatedruntime.SimulatedHost;
+import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -37,6 +38,24 @@ class WindowMemoryLimitTest {
             fixture.assertJobCatchesUp("after the late event");
         }
         assertThat(fixture.counting.readRows("job-corrections")).isNotEmpty();
+    }
+
+    /** The pairs of one key take 1.6 MB, and each of the two windows of its replay has them again. */
+    @Test
+    void lateEventOfAKeyWithMostOfTheTotalsIsCorrected() throws Exception {
+        MemoryLimitFixture fixture = new MemoryLimitFixture(1, 4 << 20);
+        fixture.counting.submitJob(
+                createJob(1, null, createWindow(1, createAggregates(Function.COUNT_DISTINCT, 4), DAY_SECONDS)));
+        fixture.importEvents(10_000, 1_000, index -> formatFields(7, index));
+        fixture.assertJobCatchesUp("before the late event");
+
+        fixture.importLateEvent(formatFields(7, 0), 10_000);
+
+        KnownIssue.expectFailure("replay-copies-key-totals", "after the late event: worker worker-0: state of", () -> {
+            for (int round = 0; round < 3; round++) {
+                fixture.assertJobCatchesUp("after the late event");
+            }
+        });
     }
 
     /** Each size of each key group reads ahead as soon as the snapshot is loaded, before the first commit. */
