@@ -27,13 +27,31 @@ class LogOutageMemoryLimitTest {
                 .mapToObj(index -> createWindow(1, createAggregates(Function.SUM, 6), 1 + index % 3))
                 .toArray(JobSpec.Window[]::new);
         submitLiveJob(createJob(1, new JobSpec.Deduplicate("id", 60_000, null), windows));
-        fixture.counting.startSending(() -> appendEvents(15, 2));
+        fixture.counting.startSending(() -> appendEvents(fixture, 15, 2));
         fixture.assertJobCommits("before the restart", JOB, fixture.counting.getTimeMs() + 2_000);
 
         base.getLogNode(0).restartProcess();
 
         long watermark = fixture.counting.getTimeMs() + 15_000;
         fixture.assertJobCommits("during the hold", JOB, watermark);
+    }
+
+    /** All jobs hold their records at the same time. */
+    @Test
+    void holdOfManyJobsFits() throws Exception {
+        List<String> jobNames = IntStream.range(0, 15).mapToObj(index -> "job" + index).toList();
+        MemoryLimitFixture small = new MemoryLimitFixture(1, 2 << 20);
+        for (String name : jobNames) {
+            JobSpec job = createJob(1, new JobSpec.Deduplicate("id", 1_000, "unique"));
+            small.counting.submitJob(toLiveJob(job).replaceNames(name, topic -> topic.equals(RecoveryFixture.TOPIC) ? topic : name + "-" + topic));
+        }
+        small.counting.startSending(() -> appendEvents(small, 15, 2));
+        small.assertJobCommits("before the restart", jobNames.get(0), small.counting.getTimeMs() + 2_000);
+
+        small.base.getLogNode(0).restartProcess();
+
+        long watermark = small.counting.getTimeMs() + 15_000;
+        jobNames.forEach(name -> small.assertJobCommits("during the hold", name, watermark));
     }
 
     /** The rows of one window end have about 300 KB, and those of all window ends of the outage exceed the memory limit. */
@@ -53,7 +71,7 @@ class LogOutageMemoryLimitTest {
                         JobSpec.Emit.EVERY_WINDOW,
                         "rows",
                         rules)));
-        appendEvents(200, 200);
+        appendEvents(fixture, 200, 200);
         fixture.assertJobCommits("before the outage", JOB, fixture.counting.getTimeMs() + 2_000);
 
         base.getLogNode(0).killProcess();
@@ -65,17 +83,20 @@ class LogOutageMemoryLimitTest {
     }
 
     private void submitLiveJob(JobSpec job) {
-        fixture.counting.submitJob(job.replaceSource(
-                new SourceBuilder(job.source()).setMode(JobSpec.Mode.LIVE).buildSource()));
+        fixture.counting.submitJob(toLiveJob(job));
     }
 
-    private void appendEvents(int batchSize, int keyCount) {
+    private static JobSpec toLiveJob(JobSpec job) {
+        return job.replaceSource(new SourceBuilder(job.source()).setMode(JobSpec.Mode.LIVE).buildSource());
+    }
+
+    private void appendEvents(MemoryLimitFixture target, int batchSize, int keyCount) {
         byte[][] values = new byte[batchSize][];
         for (int index = 0; index < batchSize; index++, eventCount++) {
             values[index] = "{\"id\":%d,\"key\":%d,\"value\":1250,\"time\":%d}"
-                    .formatted(eventCount, eventCount % keyCount, fixture.counting.getTimeMs())
+                    .formatted(eventCount, eventCount % keyCount, target.counting.getTimeMs())
                     .getBytes(US_ASCII);
         }
-        fixture.counting.appendValue(0, values);
+        target.counting.appendValue(0, values);
     }
 }

@@ -19,7 +19,7 @@ public final class InputHistogram {
 
     private final SplittableRandom random = new SplittableRandom(0);
     private final long minSampleBytes;
-    private final long maxStepBytes;
+    private long maxStepBytes;
     private TreeMap<CanonicalPosition, Long> bytesByPosition = new TreeMap<>();
     private CanonicalPosition jobPosition = CanonicalPosition.MIN;
     private long totalBytes;
@@ -32,6 +32,10 @@ public final class InputHistogram {
         this.maxStepBytes = maxStepBytes;
         this.minSampleBytes = minSampleBytes;
         nextSampleBytes = minSampleBytes;
+    }
+
+    void setMaxStepBytes(long byteCount) {
+        maxStepBytes = byteCount;
     }
 
     void addRecord(long effectiveTime, long sequence, int byteCount) {

@@ -32,7 +32,7 @@ public final class SourceOperator {
     final UpdatedDuration outOfOrderness;
 
     private final JobSpec.Source source;
-    private final long budgetBytes;
+    private long budgetBytes;
     private final InputHistogram histogram;
 
     /** The records that range readers have pushed ahead of their limit. */
@@ -110,6 +110,13 @@ public final class SourceOperator {
     /** The caller advances its job watermark. */
     public InputHistogram getHistogram() {
         return histogram;
+    }
+
+    /** Applies to the input that is pushed from now on. */
+    public void setBudgetBytes(long byteCount) {
+        budgetBytes = byteCount;
+        histogram.setMaxStepBytes(byteCount);
+        outliers.setMaxStepBytes(byteCount);
     }
 
     boolean isOverBudget() {

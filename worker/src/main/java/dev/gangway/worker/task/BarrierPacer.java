@@ -29,8 +29,8 @@ final class BarrierPacer {
     private final long baseWatermark;
     private final long endWatermark;
     private final long checkUntilMs;
-    private final long barrierBytes;
-    private final long maxLeadBytes;
+    private long barrierBytes;
+    private long maxLeadBytes;
     /** The uncommitted job watermarks that released input, ascending. */
     private final ArrayDeque<Release> releases = new ArrayDeque<>();
 
@@ -108,6 +108,11 @@ final class BarrierPacer {
      */
     void deferBacklog() {
         defersBacklog = true;
+    }
+
+    void setLimits(long newBarrierBytes, long newMaxLeadBytes) {
+        barrierBytes = newBarrierBytes;
+        maxLeadBytes = newMaxLeadBytes;
     }
 
     private long getMaxLeadBytes() {

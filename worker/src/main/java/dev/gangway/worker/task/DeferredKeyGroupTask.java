@@ -58,7 +58,6 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
     private final PartitionWriter changelogWriter;
     private final PartitionWriter rows;
     private final Consumer<byte[]> batchObserver;
-    private final long maxBufferedBytes;
     private final long workPerMs;
     private final int maxGrantMs;
     private final boolean isBackfill;
@@ -66,6 +65,7 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
     /** Every entry from {@code queueStart}, which begins a step, up to {@code inputWatermark}. */
     private final ArrayDeque<byte[]> queue = new ArrayDeque<>();
 
+    private long maxBufferedBytes;
     private long queueStart;
     private long queuedBytes;
     private long inputWatermark;
@@ -134,6 +134,10 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
         batchObserver = corrections.addKeyGroup(replica.getId(), state, changelogWriter::getDurableTime);
         queueStart = base.watermark();
         inputWatermark = base.watermark();
+    }
+
+    void setMaxBufferedBytes(long byteCount) {
+        maxBufferedBytes = byteCount;
     }
 
     KeyGroupId getId() {

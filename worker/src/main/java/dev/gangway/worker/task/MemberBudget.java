@@ -12,6 +12,11 @@ record MemberBudget(long memoryLimitBytes, int memberCount, int sourceFactor) {
 
     private static final long MIB = 1 << 20;
 
+    /** The budget for the input that a member holds beside those of other jobs. An outage makes all hold it at the same time. */
+    MemberBudget divideAmongJobs(int jobCount) {
+        return new MemberBudget(memoryLimitBytes / Math.max(1, jobCount), memberCount, sourceFactor);
+    }
+
     /**
      * The input that one epoch of a backlog releases. A large group takes less per member, as they all wait for each.
      */

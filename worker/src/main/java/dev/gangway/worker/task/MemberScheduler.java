@@ -74,6 +74,11 @@ public final class MemberScheduler {
         return registration;
     }
 
+    /** The number of jobs that have a member on the loop. */
+    int getMemberCount() {
+        return registrations.size();
+    }
+
     /** Whether several jobs have a member on the loop. */
     boolean isShared() {
         return registrations.size() > 1;

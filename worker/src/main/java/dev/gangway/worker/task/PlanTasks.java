@@ -39,7 +39,7 @@ final class PlanTasks {
     private final ChangelogFetcher changelog;
     private final BarrierStopwatch stopwatch;
     private final MemberBudget budget;
-    private final long keyGroupQueueBytes;
+    private final int deferredCount;
     private final CorrectionScheduler corrections;
     private final StepCounts counts = new StepCounts();
     private final StartCheck startCheck = new StartCheck();
@@ -78,14 +78,12 @@ final class PlanTasks {
         counts.setStartMs(context.getDeployment().bounds().startMs());
         startCheck.setUntilMs(context.getDeployment().bounds().checkUntilMs());
         Map<KeyGroupId, VersionedKeyGroup> replicas = new HashMap<>();
-        int deferredCount = 0;
         for (VersionedKeyGroup replica : ownedReplicas) {
             replicas.put(replica.getId(), replica);
-            deferredCount += replica.getState() instanceof DeferredState ? 1 : 0;
             replica.attachFetcher(
                     changelog, true, context::schedulePoll, () -> context.failForDeletedChangelog(replica.getId()));
         }
-        keyGroupQueueBytes = budget.computeKeyGroupQueueBytes(deferredCount);
+        deferredCount = (int) ownedReplicas.stream().filter(replica -> replica.getState() instanceof DeferredState).count();
         for (List<Stage> stages : context.getPlan().getRounds()) {
             rounds.add(createRound(stages, replicas));
         }
@@ -167,7 +165,7 @@ final class PlanTasks {
         processorsByStageId[stage.getStageId()][keyGroup] = processor;
         if (replica != null && replica.getState() instanceof DeferredState state) {
             DeferredKeyGroupTask task = new DeferredKeyGroupTask(
-                    context, changelog, stage, processor, replica, state, corrections, keyGroupQueueBytes);
+                    context, changelog, stage, processor, replica, state, corrections, computeKeyGroupQueueBytes());
             deferredTasks.add(task);
             return task;
         } else if (replica != null) {
@@ -377,7 +375,13 @@ final class PlanTasks {
 
     void markCommitted(long watermark, List<EmitPosition> emitPositions) {
         Map<KeyGroupId, Long> positions = KeyGroupId.indexPositions(emitPositions, false);
+        long queueBytes = computeKeyGroupQueueBytes();
+        deferredTasks.forEach(task -> task.setMaxBufferedBytes(queueBytes));
         rounds.forEach(round -> round.tasks.forEach(task -> task.markCommitted(watermark, positions)));
+    }
+
+    private long computeKeyGroupQueueBytes() {
+        return budget.divideAmongJobs(context.getServices().scheduler().getMemberCount()).computeKeyGroupQueueBytes(deferredCount);
     }
 
     StartCheck getStartCheck() {

@@ -25,7 +25,7 @@ final class SourcePacer {
 
     private final List<InputPartition> partitions;
     private final InputHistogram histogram;
-    private final long epochBytes;
+    private long epochBytes;
 
     /** One request, with the cursor of each position. It {@code hasBacklog} if it is known to return records, and {@code scansAll} if it has exactly the scan of each partition. */
     record FetchPlan(
@@ -38,6 +38,10 @@ final class SourcePacer {
         this.partitions = partitions;
         this.histogram = histogram;
         this.epochBytes = epochBytes;
+    }
+
+    void setEpochBytes(long byteCount) {
+        epochBytes = byteCount;
     }
 
     /** Plans a fetch among {@code candidates}. The sizes of scans follow lag, so a backlog drains in time order. */

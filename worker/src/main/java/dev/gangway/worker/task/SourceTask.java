@@ -75,6 +75,11 @@ final class SourceTask {
     private final SourcePacer pacer;
     private final int decodeSliceBytes;
     private final BarrierPacer barriers;
+    private final MemberBudget loopBudget;
+
+    /** The number of jobs among which {@link #loopBudget} is divided. */
+    private int jobCount = 1;
+
     private int unopenedShardCount;
     private long deletedThroughMs = Watermarks.MIN;
     /** If another job writes the input, its rows up to this watermark are visible. */
@@ -94,6 +99,7 @@ final class SourceTask {
 
     SourceTask(TaskContext context, BarrierStopwatch stopwatch, SourceAssignment assignment, MemberBudget budget) {
         this.assignment = assignment;
+        loopBudget = budget;
         this.stopwatch = stopwatch;
         this.context = context;
         deployment = context.getDeployment();
@@ -227,9 +233,21 @@ final class SourceTask {
 
     /** Sends the barrier and the requests that credits or a pacer had stopped. */
     void resumeInput() {
+        updateBudget();
         if (!barriers.isAtEnd()) {
             sendBarrier();
             fetchers.forEach(ShardFetcher::sendFetch);
+        }
+    }
+
+    private void updateBudget() {
+        int currentCount = context.getServices().scheduler().getMemberCount();
+        if (currentCount != jobCount) {
+            jobCount = currentCount;
+            MemberBudget budget = loopBudget.divideAmongJobs(jobCount);
+            operator.setBudgetBytes(budget.computePushedInputBytes());
+            barriers.setLimits(budget.computeBarrierBytes(), budget.computeLeadBytes());
+            pacer.setEpochBytes(budget.computeBarrierBytes());
         }
     }
 
