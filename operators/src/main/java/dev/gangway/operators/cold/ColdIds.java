@@ -142,7 +142,7 @@ public final class ColdIds implements ColdTier {
             long maxRunBytes = Math.min(hotSet.countIdBytes(), getRunBytes() + MAX_EXTRA_RUN_BYTES);
             getStore().acquireRunPermit(BUILDER_SIZE_FACTOR * maxRunBytes, release -> {
                 permitRelease = release;
-                startRun(maxRunBytes);
+                startRun(Math.min(maxRunBytes, getStore().getRunCapacityBytes() / BUILDER_SIZE_FACTOR));
             });
         }
     }

@@ -53,6 +53,9 @@ public interface ColdStore {
      */
     void acquireRunPermit(long byteCount, Consumer<Runnable> callback);
 
+    /** What all run permits may have together. A larger one is granted alone. */
+    long getRunCapacityBytes();
+
     /** Runs {@code slice} after the loop's other work. */
     void executeSlice(Runnable slice);
 

@@ -149,6 +149,11 @@ public final class MemoryLog {
         }
 
         @Override
+        public long getRunCapacityBytes() {
+            return Long.MAX_VALUE;
+        }
+
+        @Override
         public void readChunk(long address, Consumer<byte[]> callback) {
             chunkReadCount++;
             executeSlice(() -> callback.accept(address < deletedCount ? null : entries.get((int) address).value));

@@ -127,11 +127,12 @@ public final class StatusMonitor {
         }
         require(Set.copyOf(job.workers()).size() == job.workers().size(), "two copies share a worker: %s", job);
         require(
-                job.state() != JobState.FAILED
-                        || (job.reason().contains("memory limit")
-                                && scenario.cluster().loopMemoryBytes() < ClusterShape.AMPLE_MEMORY_BYTES),
-                "job=%s has failed: %s",
+                job.reason().contains("memory limit")
+                        ? scenario.cluster().loopMemoryBytes() < ClusterShape.SUFFICIENT_MEMORY_BYTES
+                        : job.state() != JobState.FAILED,
+                "job=%s has failed with loopMemoryBytes=%d: %s",
                 job.name(),
+                scenario.cluster().loopMemoryBytes(),
                 job.reason());
         for (JobStatus.Restart restart : job.recentRestarts()) {
             require(

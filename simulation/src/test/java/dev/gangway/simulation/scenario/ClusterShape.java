@@ -25,6 +25,9 @@ public record ClusterShape(
     /** No simulated job's state reaches this limit. */
     public static final long AMPLE_MEMORY_BYTES = 1 << 30;
 
+    /** With this limit, what cannot spill of any simulated job fits. So no attempt may fail for memory. */
+    public static final long SUFFICIENT_MEMORY_BYTES = 256 << 10;
+
     static ClusterShape generateShape(RandomGenerator random, List<JobSpec> jobs, boolean failoverOnly) {
         int workerCount = chooseInt(random, 1, 2, 3, 3, 4, 5, 6);
         // The slots suffice for the first job only, for all jobs exactly, or with spare slots.

@@ -31,6 +31,10 @@ final class ByteSemaphore {
         grantPermits();
     }
 
+    long getCapacityBytes() {
+        return capacityBytes.getAsLong();
+    }
+
     void grantPermits() {
         if (isGranting) {
             return;
@@ -48,7 +52,7 @@ final class ByteSemaphore {
     }
 
     private boolean canGrant(Request request) {
-        return (reservedBytes == 0 || reservedBytes + request.byteCount <= capacityBytes.getAsLong())
+        return (reservedBytes == 0 || reservedBytes + request.byteCount <= getCapacityBytes())
                 && !isPaused.getAsBoolean();
     }
 }

@@ -21,7 +21,8 @@ final class JobBudget {
     /** The chunks of the snapshots that are being written take this part of the limit. */
     private static final int SNAPSHOT_DIVISOR = 16;
 
-    private static final int MIN_RESTORE_REQUEST_COUNT = 8;
+    /** A few large requests, since a response has at least one batch however small the request is. */
+    private static final int MIN_RESTORE_REQUEST_COUNT = 2;
 
     /** The assumed number of key groups on a loop that owns none yet. */
     private static final int PRELOADED_COUNT = 32;

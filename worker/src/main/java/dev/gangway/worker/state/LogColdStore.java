@@ -253,6 +253,11 @@ final class LogColdStore implements ColdStore {
     }
 
     @Override
+    public long getRunCapacityBytes() {
+        return budget.getRunPermits().getCapacityBytes();
+    }
+
+    @Override
     public void executeSlice(Runnable slice) {
         fetcher.coldSlices.addSlice(() -> runIfOpen(slice));
     }

@@ -13,7 +13,7 @@ public final class SpillBudget {
     private static final double EXHAUSTED_SHARE = 0.65;
 
     /** Above this share of owned state, the stages with a short history spill too. */
-    private static final double CRITICAL_SHARE = 0.75;
+    private static final double CRITICAL_SHARE = 0.7;
 
     /** If state and buffers together exceed this share, the state counts as exceeding every other. */
     private static final double MAX_REQUIRED_SHARE = 0.87;
