@@ -49,6 +49,7 @@ The [manual](../README.md) describes the present.
 
 - [recovery](decisions/recovery.md): Standbys, scattered over the members, bound the restore after a failure.
 - [bounded-snapshots](decisions/bounded-snapshots.md): Snapshots, the read-ahead and replays stay within a budget, and a snapshot that saves little is not written.
+- [loop-budget](decisions/loop-budget.md): The jobs of a data loop share one spill budget, and reserve bytes for restores and runs from parts of it that last one attempt.
 - [long-state](decisions/long-state.md): Old ids and window entries move to the log, as a cache of the changelog that needs no commit.
 - [standby-state](decisions/standby-state.md): A small standby stores entries only, and builds its index when it takes over.
 - [restart-path](decisions/restart-path.md): What shortened the phases of a restart.

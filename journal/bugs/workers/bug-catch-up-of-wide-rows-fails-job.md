@@ -4,6 +4,6 @@
 
 **Cause.** `DeferredKeyGroupTask.advanceWatermark` emits a burst that is bounded by rows, not bytes, and seals it only at its end. `PartitionWriter.requireMemoryForCut` takes all open bytes for the rows of one time.
 
-**Fix.** None: the bug is open.
+**Fix.** A burst also ends between two window ends once its writer has a 64th of the limit, or 4 MiB (`BatchSink.isFull`).
 
-**Test.** `LogOutageMemoryLimitTest.stageWithWideRowsCatchesUp`, an expected failure.
+**Test.** `LogOutageMemoryLimitTest.stageWithWideRowsCatchesUp`.

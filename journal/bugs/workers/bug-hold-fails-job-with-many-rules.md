@@ -4,6 +4,6 @@
 
 **Cause.** With `deduplicate`, `RecordFilter` counts an event as its input size plus 16 bytes. The record that waits in `PendingRecords` has the projection of every stage, here 19 times as much.
 
-**Fix.** None: the bug is open.
+**Fix.** `HeldRecordSize` adds the tuple of each stage, and each further copy of a field. The size is unchanged for a job whose stages only count by different keys.
 
-**Test.** `LogOutageMemoryLimitTest.holdOfADeduplicatingJobWithManyStagesFits`, an expected failure.
+**Test.** `LogOutageMemoryLimitTest.holdOfADeduplicatingJobWithManyStagesFits`.

@@ -39,11 +39,13 @@ class LogOutageMemoryLimitTest {
     /** All jobs hold their records at the same time. */
     @Test
     void holdOfManyJobsFits() throws Exception {
-        List<String> jobNames = IntStream.range(0, 15).mapToObj(index -> "job" + index).toList();
+        List<String> jobNames =
+                IntStream.range(0, 15).mapToObj(index -> "job" + index).toList();
         MemoryLimitFixture small = new MemoryLimitFixture(1, 2 << 20);
         for (String name : jobNames) {
             JobSpec job = createJob(1, new JobSpec.Deduplicate("id", 1_000, "unique"));
-            small.counting.submitJob(toLiveJob(job).replaceNames(name, topic -> topic.equals(RecoveryFixture.TOPIC) ? topic : name + "-" + topic));
+            small.counting.submitJob(toLiveJob(job)
+                    .replaceNames(name, topic -> topic.equals(RecoveryFixture.TOPIC) ? topic : name + "-" + topic));
         }
         small.counting.startSending(() -> appendEvents(small, 15, 2));
         small.assertJobCommits("before the restart", jobNames.get(0), small.counting.getTimeMs() + 2_000);
@@ -87,7 +89,8 @@ class LogOutageMemoryLimitTest {
     }
 
     private static JobSpec toLiveJob(JobSpec job) {
-        return job.replaceSource(new SourceBuilder(job.source()).setMode(JobSpec.Mode.LIVE).buildSource());
+        return job.replaceSource(
+                new SourceBuilder(job.source()).setMode(JobSpec.Mode.LIVE).buildSource());
     }
 
     private void appendEvents(MemoryLimitFixture target, int batchSize, int keyCount) {

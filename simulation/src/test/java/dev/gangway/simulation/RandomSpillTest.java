@@ -62,16 +62,26 @@ class RandomSpillTest {
         long phaseMs = hasShortHistory ? 60_000 : 300_000;
         MemoryLimitFixture fixture =
                 new MemoryLimitFixture(workerCount, random.nextBoolean() ? LOOP_MEMORY_BYTES : 64 << 20);
-        List<String> jobNames = IntStream.range(0, jobCount).mapToObj(index -> "job" + index).toList();
+        List<String> jobNames =
+                IntStream.range(0, jobCount).mapToObj(index -> "job" + index).toList();
         for (String name : jobNames) {
             JobSpec.Deduplicate deduplicate =
                     new JobSpec.Deduplicate("id", hasShortHistory ? 280_000 : 86_400_000, "unique");
             JobSpec.Window window =
                     createWindow(1, createAggregates(WindowRules.Function.SUM, random.nextInt(5)), windowSeconds);
             JobSpec job = createJob(
-                    4 << random.nextInt(3), deduplicate, window.replaceRules(window.rules().replaceHaving(null)));
+                    4 << random.nextInt(3),
+                    deduplicate,
+                    window.replaceRules(window.rules().replaceHaving(null)));
             fixture.counting.submitJob(new JobSpec(
-                            name, workerCount, 1, job.maxParallelism(), job.source(), deduplicate, job.windows(), "exceptions")
+                            name,
+                            workerCount,
+                            1,
+                            job.maxParallelism(),
+                            job.source(),
+                            deduplicate,
+                            job.windows(),
+                            "exceptions")
                     .replaceNames(name, topic -> topic.equals(TOPIC) ? topic : name + "-" + topic));
         }
 
@@ -79,7 +89,9 @@ class RandomSpillTest {
             int textLength = new int[] {0, 30, 240}[random.nextInt(3)];
             int eventCount = PHASE_BYTES / jobCount / (EVENT_BYTES + textLength);
             fixture.importEvents(
-                    eventCount, phaseMs / eventCount, index -> createEvent(random, textLength, fixture.getEventTimeMs()));
+                    eventCount,
+                    phaseMs / eventCount,
+                    index -> createEvent(random, textLength, fixture.getEventTimeMs()));
             if (random.nextBoolean()) {
                 fixture.assertJobsCatchUp("before the fault of phase=" + phase, jobNames);
             }
@@ -99,7 +111,8 @@ class RandomSpillTest {
         fixture.assertJobsCatchUp("at the end", jobNames);
 
         for (String name : jobNames) {
-            assertThat(fixture.base.getJob(name).recentRestarts()).noneMatch(restart -> restart.cause().contains("memory"));
+            assertThat(fixture.base.getJob(name).recentRestarts())
+                    .noneMatch(restart -> restart.cause().contains("memory"));
             // The id of advanceEventTime is the additional one.
             assertThat(fixture.counting.readValues(name + "-unique").size()).isEqualTo(ids.size() + 1);
             assertThat(readCounts(fixture, name + "-rows-0", windowSeconds)).isEqualTo(recountWindows(windowSeconds));
@@ -139,8 +152,11 @@ class RandomSpillTest {
         for (byte[] value : fixture.counting.readValues(topic)) {
             JsonNode row = mapper.readTree(value);
             if (row.path("key").asInt() != 0) {
-                String name = row.path("key").asInt() + "@" + row.path("window_end").asLong();
-                assertThat(counts.put(name, row.path("count_" + windowSeconds + "s").asInt())).isNull();
+                String name =
+                        row.path("key").asInt() + "@" + row.path("window_end").asLong();
+                assertThat(counts.put(
+                                name, row.path("count_" + windowSeconds + "s").asInt()))
+                        .isNull();
             }
         }
         return counts;

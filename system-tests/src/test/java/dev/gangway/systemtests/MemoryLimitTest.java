@@ -20,15 +20,17 @@ class MemoryLimitTest {
     static final TestCluster cluster = new TestCluster(
             "--workers=1 --slots=8 --log-nodes=1 --coordinators=1 --epoch-interval-ms=50 --worker-heap=96m");
 
-    /** The ids alone take more than the 70% of the heap that state may use. Their retention is too short for them to move to the log. */
+    /** The window's keys alone take more than the 70% of the heap that state may use. Unlike ids, they cannot move to the log. */
     @Test
     void stateAboveTheLimitFailsTheJobWhichResumesWithMoreMemory() throws Exception {
         int idCount = 300_000;
         String idPrefix = "x".repeat(240);
         TestJob job = cluster.createJob("oversized", 2)
                 .setField("/source/format", "json")
-                .setField("/deduplicate/retention", "4m");
-        job.getWindows().removeAll();
+                .setField("/deduplicate/retention", "4m")
+                .setField("/windows/0/key", "event_id");
+        job.getWindows().remove(1);
+        job.getWindows().get(0).withArrayProperty("sizes").removeAll().add("4m");
         job.submitJob();
         try (EventProducer producer = job.createProducer()) {
             for (int index = 0; index < idCount + 1000; index++) {

@@ -83,7 +83,9 @@ final class PlanTasks {
             replica.attachFetcher(
                     changelog, true, context::schedulePoll, () -> context.failForDeletedChangelog(replica.getId()));
         }
-        deferredCount = (int) ownedReplicas.stream().filter(replica -> replica.getState() instanceof DeferredState).count();
+        deferredCount = (int) ownedReplicas.stream()
+                .filter(replica -> replica.getState() instanceof DeferredState)
+                .count();
         for (List<Stage> stages : context.getPlan().getRounds()) {
             rounds.add(createRound(stages, replicas));
         }
@@ -381,7 +383,8 @@ final class PlanTasks {
     }
 
     private long computeKeyGroupQueueBytes() {
-        return budget.divideAmongJobs(context.getServices().scheduler().getMemberCount()).computeKeyGroupQueueBytes(deferredCount);
+        return budget.divideAmongJobs(context.getServices().scheduler().getMemberCount())
+                .computeKeyGroupQueueBytes(deferredCount);
     }
 
     StartCheck getStartCheck() {
