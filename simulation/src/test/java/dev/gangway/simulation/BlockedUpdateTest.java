@@ -14,7 +14,6 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.WindowRules;
 import dev.gangway.protocol.registry.SchemaPrefix;
 import dev.gangway.protocol.registry.SchemaRegistry;
-import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

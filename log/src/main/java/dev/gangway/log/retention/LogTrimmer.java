@@ -129,9 +129,11 @@ final class LogTrimmer {
         }
         PartitionBounds bounds = old.bounds().copyBounds();
         boolean raised = false;
+        int[] pinningOrdinals = policy.findPinningOrdinals(store.getState().getPartitions());
         for (int ordinal = 0; ordinal < pinnedTimestampsMs.length; ordinal++) {
-            int segmentCount =
-                    needsSpace ? search.countSegmentsThrough(ordinal, pinnedTimestampsMs[ordinal]) : trimCount;
+            int segmentCount = needsSpace
+                    ? search.countSegmentsThrough(pinningOrdinals[ordinal], pinnedTimestampsMs[ordinal])
+                    : trimCount;
             raised |= segmentCount > 0
                     && bounds.raiseTo(ordinal, segments.get(segmentCount - 1).getEndBounds());
         }

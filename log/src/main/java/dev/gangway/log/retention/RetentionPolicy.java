@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** What the retention settings of a shard's topics, and the pins of jobs, mean for its partitions and segments. */
 public record RetentionPolicy(ShardInfo shard, List<TopicInfo> topics, List<RetentionPin> pins) {
@@ -81,6 +82,22 @@ public record RetentionPolicy(ShardInfo shard, List<TopicInfo> topics, List<Rete
 
     private interface PinVisitor {
         void visitOrdinal(RetentionPin pin, int partition, int ordinal);
+    }
+
+    /**
+     * By ordinal of a changelog, that of the batches which decide what it keeps. Chunks and manifests stay with the batches of
+     * their key group, since a chunk's timestamp is only an address.
+     */
+    int[] findPinningOrdinals(PartitionTable partitions) {
+        int[] ordinals = IntStream.range(0, partitions.getOrdinalCount()).toArray();
+        for (TopicInfo topic : topics) {
+            for (int ordinal : partitions.listOrdinals(topic.id())) {
+                int keyGroup = partitions.getPartition(ordinal) % topic.partitionCount();
+                int batchOrdinal = partitions.findOrdinal(topic.id(), keyGroup);
+                ordinals[ordinal] = batchOrdinal == PartitionTable.NO_ORDINAL ? ordinal : batchOrdinal;
+            }
+        }
+        return ordinals;
     }
 
     private void forEachPinnedOrdinal(PartitionTable partitions, PinVisitor visitor) {
