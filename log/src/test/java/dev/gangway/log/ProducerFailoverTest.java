@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -294,7 +295,7 @@ class ProducerFailoverTest {
 
     /** The producer's only request to log1 times out. It then retries, and stays with one of the two moved partitions. */
     @Test
-    void stickyJavaProducerIsAwaitedWithinThePromisedCatchUp() throws Exception {
+    void stickyJavaProducerIsAwaitedWithinThePromisedCatchUp() {
         Producer producer = startProducer(1, JAVA, true, MOVED_PARTITION);
         cutPower();
         assertThat(isSilentAt(35_000)).isTrue();
@@ -305,14 +306,38 @@ class ProducerFailoverTest {
                 assertThat(producer.sendBatch(MOVED_PARTITION)).isEqualTo(Status.OK);
             }
         }
-        boolean isSilent = isSilentAt(60_000);
 
-        KnownIssue.expectFailure(
-                "sticky-java-stall",
-                "silence 60 s after the power loss",
-                () -> assertThat(isSilent)
-                        .as("silence 60 s after the power loss")
-                        .isFalse());
+        assertThat(isSilentAt(60_000)).isFalse();
+    }
+
+    /** The batch arrives at 35 s. Each row but the first lacks one condition of a retry, and is awaited until 65 s. */
+    @ParameterizedTest(name = "idleMs={0} partition={1} creationMs={2} isRefusedFirst={3}")
+    @CsvSource({
+        "0, 2, -3600000, false, 45000",
+        "30000, 2, -3600000, false, 65000",
+        "0, 3, -3600000, false, 65000",
+        "0, 2, 3600000, false, 65000",
+        "0, 2, -3600000, true, 64900"
+    })
+    void onlyARetryOfAnActiveProducerShortensItsWait(
+            long idleMs, int partition, long creationMs, boolean isRefusedFirst, long expectedEndMs) {
+        Producer producer = startProducer(1, JAVA, true, MOVED_PARTITION);
+        cluster.runForMs(idleMs);
+        cutPower();
+        // Leaders request a refresh only while the topic has irregular producers.
+        assertThat(isSilentAt(31_000)).isTrue();
+        startProducer(2, REDIRECTED, true, LIVE_PARTITION);
+        assertThat(isSilentAt(34_900)).isTrue();
+        if (isRefusedFirst) {
+            assertThat(producer.sendBatch(LIVE_PARTITION)).isEqualTo(Status.NOT_LEADER);
+        }
+        cluster.runForMs(100);
+        while (producer.sendBatch(partition, failureMs + creationMs) != Status.OK) {
+            cluster.runForMs(1);
+        }
+
+        assertThat(isSilentAt(expectedEndMs - 200)).isTrue();
+        assertThat(isSilentAt(expectedEndMs + 700)).isFalse();
     }
 
     @Test
@@ -424,15 +449,47 @@ class ProducerFailoverTest {
         assertThat(isSilentAt(10_000)).isTrue();
     }
 
+    /** Only a response with a redirect counts, and a leader gets none. */
     @Test
-    void silenceContinuesWhileTheNodeIsListedAsAlive() {
-        Producer producer = startProducer(1, REDIRECTED, true, MOVED_PARTITION);
+    void silenceOfANodeThatIsListedAsAliveEndsAfterARedirect() {
+        Producer producer = startProducer(1, REDIRECTED, true, LIVE_PARTITION, MOVED_PARTITION);
         failureMs = getTimeMs();
         cluster.getHost("log1").cutPower();
-        assertThat(isSilentAt(3_000)).isTrue();
+        producer.sendBatch(LIVE_PARTITION);
+        assertThat(getUnusableNodeIds()).isEmpty();
+        assertThat(isSilentAt(5_000)).isTrue();
+        assertThat(getUnusableNodeIds()).containsExactly("log1");
+
         producer.sendBatch(MOVED_PARTITION);
 
-        assertThat(isSilentAt(5_000)).isTrue();
+        assertThat(isSilentAt(5_600)).isFalse();
+    }
+
+    private Set<String> getUnusableNodeIds() {
+        return cluster.awaitResult(
+                callback -> cluster.callService("log0", service -> callback.accept(service.getUnusableNodeIds())));
+    }
+
+    /** The second silence follows a return without leadership, or with it. */
+    @ParameterizedTest(name = "leadsAgain={0}")
+    @ValueSource(booleans = {false, true})
+    void evidenceIsValidUntilTheNodeLeadsAgain(boolean leadsAgain) {
+        Producer producer = startProducer(1, REDIRECTED, true, LIVE_PARTITION, MOVED_PARTITION);
+        failureMs = getTimeMs();
+        cluster.getHost("log1").pauseProcess();
+        assertThat(isSilentAt(3_000)).isTrue();
+        producer.sendBatch(LIVE_PARTITION);
+        assertThat(isSilentAt(4_000)).isFalse();
+        cluster.getHost("log1").resumeProcess();
+        cluster.runForMs(1_000);
+        if (leadsAgain) {
+            cluster.getCoordinator().appointLeader(2, "log1");
+        }
+        assertThat(isSilentAt(7_000)).isFalse();
+
+        cluster.getHost("log1").pauseProcess();
+
+        assertThat(isSilentAt(15_000)).isEqualTo(leadsAgain);
     }
 
     @Test

@@ -332,7 +332,7 @@ final class RecoveryFixture {
         readTopics(target, name -> true);
     }
 
-    private void readTopics(History target, Predicate<String> topicFilter) {
+    void readTopics(History target, Predicate<String> topicFilter) {
         ModelConsumers consumers = new ModelConsumers(cluster, target, topicFilter);
         consumers.finishReading();
         simulator.runUntil(consumers::isFinished, TIMEOUT);

@@ -11,7 +11,6 @@ import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.simulatedruntime.Simulator;
-import dev.gangway.testsupport.KnownIssue;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.HashMap;
@@ -38,18 +37,18 @@ class SilentLogNodeTest {
     private long lastAcknowledgementMs;
 
     @Test
-    void lossOfAZoneWithTwoLogNodesStallsResultsBriefly() throws Exception {
+    void lossOfAZoneWithTwoLogNodesStallsResultsBriefly() {
         startJob(6, 12, false);
         assertThat(listLeaderIds()).hasSize(6);
 
         fixture.getLogNode(0).cutPower();
         fixture.getLogNode(3).cutPower();
 
-        expectStall("G66", 16_000);
+        assertShortStall(16_000);
     }
 
     @Test
-    void lossOfALogNodeThatLeadsNoShardOfTheTopicStallsResultsBriefly() throws Exception {
+    void lossOfALogNodeThatLeadsNoShardOfTheTopicStallsResultsBriefly() {
         startJob(4, 6, false);
         List<String> leaderIds = listLeaderIds();
 
@@ -59,22 +58,22 @@ class SilentLogNodeTest {
                 .orElseThrow()
                 .cutPower();
 
-        expectStall("G67", 16_000);
+        assertShortStall(16_000);
     }
 
     @Test
-    void logNodeThatIsCutOffOnlyFromItsPeersStallsResultsBriefly() throws Exception {
+    void logNodeThatIsCutOffOnlyFromItsPeersStallsResultsBriefly() {
         startJob(3, 6, true);
 
         simulator.getNetwork().cutLink(fixture.getLogNode(0), fixture.getLogNode(1));
         simulator.getNetwork().cutLink(fixture.getLogNode(0), fixture.getLogNode(2));
 
-        expectStall("G68", 16_000);
+        assertShortStall(16_000);
     }
 
     /** Retransmission timeouts after packet loss make the host silent for seconds at a time, and its leaders move once. */
     @Test
-    void repeatedSilencesOfALogNodeThatLeadsNothingStallResultsBriefly() throws Exception {
+    void repeatedSilencesOfALogNodeThatLeadsNothingStallResultsBriefly() {
         startJob(3, 6, true);
         for (int index = 0; index < 10; index++) {
             simulator.scheduleAction(
@@ -85,12 +84,12 @@ class SilentLogNodeTest {
         fixture.runForSeconds(5);
         assertThat(listLeaderIds()).doesNotContain(fixture.getLogNode(0).getName());
 
-        expectStall("G65", 24_000);
+        assertShortStall(24_000);
     }
 
     /** The rebooted node leads its shards again after 15 s. */
     @Test
-    void rebootOfALogHostDoesNotRepeatTheStall() throws Exception {
+    void rebootOfALogHostDoesNotRepeatTheStall() {
         startJob(3, 6, true);
         fixture.getLogNode(0).cutPower();
         fixture.runForSeconds(10);
@@ -101,19 +100,16 @@ class SilentLogNodeTest {
 
         fixture.getLogNode(0).restartProcess();
 
-        expectStall("G69", 40_000);
+        assertShortStall(40_000);
     }
 
-    private void expectStall(String issueId, long durationMs) throws Exception {
+    private void assertShortStall(long durationMs) {
         long stallMs = fixture.measureStallMs(durationMs, 500);
         assertThat(fixture.getStatus().unavailableShardCount()).isZero();
         assertThat(simulator.getCurrentTimeMs() - lastAcknowledgementMs).isLessThan(1_000);
         String cause = fixture.getJob(RecoveryFixture.JOB).timeliness().cause();
 
-        KnownIssue.expectFailure(
-                issueId,
-                "silent log node (failover_timeout)",
-                () -> assertThat(stallMs).as("stallMs, with cause=%s", cause).isLessThan(MAX_STALL_MS));
+        assertThat(stallMs).as("stallMs, with cause=%s", cause).isLessThan(MAX_STALL_MS);
     }
 
     /** Log node {@code index} is in zone {@code index % 3}. */

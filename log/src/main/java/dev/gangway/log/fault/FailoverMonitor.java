@@ -1,55 +1,59 @@
 package dev.gangway.log.fault;
 
 import static dev.gangway.log.fault.FaultDetector.NO_SILENCE;
-import static dev.gangway.protocol.log.FaultReport.SILENCE_START_TOLERANCE_MS;
 
+import dev.gangway.log.fault.TopicSilences.Silence;
 import dev.gangway.log.partition.ProducerTable;
 import dev.gangway.log.replication.LocalNode;
 import dev.gangway.log.replication.NodeReport;
-import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.log.RecordBatches;
+import dev.gangway.protocol.wire.VersionRange;
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Ends a silence for each topic whose producers have left the silent nodes; see {@link ProducerFailover}. Leaders then
- * report it as ended, so readers need no rule for it. A silence that begins before an earlier one has ended never ends so.
+ * Ends the silence of a node for each topic whose producers have left it; see {@link ProducerFailover}. Leaders then report it as
+ * ended, so readers need no rule for it.
  */
 public final class FailoverMonitor {
-    private static final long NONE = Long.MIN_VALUE;
-
     /** A peer's rosters must be from at most this long before the silence. */
     private static final long MAX_ROSTER_AGE_MS = 1_000;
+
+    private static final long RESTART_WAIT_INTERVAL_MS = 250;
 
     private final LocalNode node;
     private final LongSupplier clockMs;
     private final Map<String, PeerPresence> peersById;
+    private final RestartWaits restartWaits;
     private final Map<Integer, Topic> topicsById = new TreeMap<>();
     private final Map<Integer, String> leadersByShardId = new HashMap<>();
     /** When each node that has led a shard was last replaced, by its id. */
     private final Map<Integer, Map<String, Long>> leaderEndsByShardIdMs = new HashMap<>();
 
+    private final Set<String> inputLeaderIds = new HashSet<>();
+    private final Set<String> deadNodeIds = new HashSet<>();
+    private Set<String> unusableNodeIds = Set.of();
+    private long nextRestartWaitMs = Long.MIN_VALUE;
+
     private static final class Topic {
         final ProducerRoster roster;
         final TopicInfo info;
-
-        @Nullable
-        ProducerFailover failover;
-
-        /** The start of the earliest silence that has not ended. */
-        long openStartMs = NONE;
-        /** The silences that began up to this time have ended. */
-        long endedStartMs = NONE;
+        final TopicSilences silences = new TopicSilences();
+        final Set<String> leaderIds = new HashSet<>();
+        boolean canBegin;
+        /** That of this node's own producers. */
+        long restartWaitMs;
 
         Topic(TopicInfo info) {
             roster = new ProducerRoster(info);
@@ -57,10 +61,12 @@ public final class FailoverMonitor {
         }
     }
 
-    FailoverMonitor(LocalNode node, LongSupplier clockMs, Map<String, PeerPresence> peersById) {
+    FailoverMonitor(
+            LocalNode node, LongSupplier clockMs, Map<String, PeerPresence> peersById, RestartWaits restartWaits) {
         this.node = node;
         this.clockMs = clockMs;
         this.peersById = peersById;
+        this.restartWaits = restartWaits;
     }
 
     void updateTopology() {
@@ -84,6 +90,17 @@ public final class FailoverMonitor {
             }
         }
         leaderEndsByShardIdMs.keySet().retainAll(leadersByShardId.keySet());
+        inputLeaderIds.clear();
+        for (Topic topic : topicsById.values()) {
+            topic.leaderIds.clear();
+            topic.info.shardIds().forEach(shardId -> topic.leaderIds.add(leadersByShardId.getOrDefault(shardId, "")));
+            inputLeaderIds.addAll(topic.leaderIds);
+            for (Silence silence : topic.silences.getSilences()) {
+                silence.hasLedSince |= silence.failover != null && topic.leaderIds.contains(silence.nodeId);
+            }
+        }
+        deadNodeIds.clear();
+        node.getTopology().nodes().stream().filter(info -> !info.alive()).forEach(info -> deadNodeIds.add(info.id()));
     }
 
     /** {@code isRefreshRequested} tells whether the batch is refused so that its client refreshes its metadata. */
@@ -104,17 +121,34 @@ public final class FailoverMonitor {
                 ? batch.getLong(index + RecordBatches.PRODUCER_ID_OFFSET)
                 : ProducerRoster.ANONYMOUS;
         topic.roster.recordBatch(connectionId, client, producerId, partition, nowMs);
-        if (topic.failover != null) {
-            topic.failover.recordBatch(connectionId, client, producerId, partition, isRefreshRequested, nowMs);
+        for (Silence silence : topic.silences.getSilences()) {
+            ProducerFailover failover = silence.findOpenFailover();
+            if (failover != null) {
+                boolean isRefreshed = client.kind() == ProducerClient.Kind.REDIRECTED
+                        ? isRedirected(silence.nodeId)
+                        : isRefreshRequested;
+                failover.recordBatch(connectionId, client, producerId, partition, isRefreshed, nowMs);
+            }
         }
     }
 
-    /** Records a batch whose sequence follows that of its producer's last one in the partition. */
-    void recordNextBatch(int topicId, ProducerClient client, long producerId, int partition) {
+    boolean isCollectingEvidence(int topicId) {
         Topic topic = topicsById.get(topicId);
-        if (topic != null && topic.failover != null) {
-            topic.failover.recordNextBatch(client, producerId, partition, clockMs.getAsLong());
+        return topic != null && !topic.silences.getSilences().isEmpty();
+    }
+
+    void recordSequence(int topicId, AcceptedBatch batch) {
+        for (Silence silence : listSilences(topicId)) {
+            ProducerFailover failover = silence.findOpenFailover();
+            if (failover != null) {
+                failover.recordSequence(batch, clockMs.getAsLong());
+            }
         }
+    }
+
+    private List<Silence> listSilences(int topicId) {
+        Topic topic = topicsById.get(topicId);
+        return topic == null ? List.of() : topic.silences.getSilences();
     }
 
     boolean hasProduced(int topicId, long connectionId) {
@@ -122,121 +156,254 @@ public final class FailoverMonitor {
         return topic != null && topic.roster.containsConnection(connectionId);
     }
 
-    public void removeConnection(long connectionId) {
-        topicsById.values().forEach(topic -> topic.roster.removeConnection(connectionId, clockMs.getAsLong()));
+    /** A node that is isolated, or has been, closes the connections of producers that continue elsewhere. */
+    public void removeConnection(long connectionId, boolean isOrderly, boolean isIsolated) {
+        for (Topic topic : topicsById.values()) {
+            boolean mayHaveEnded = isOrderly || (!isIsolated && topic.leaderIds.contains(node.getId()));
+            topic.roster.removeConnection(connectionId, mayHaveEnded, clockMs.getAsLong());
+        }
     }
 
-    /** A node keeps its evidence after the end, since its peers may need it for longer. */
+    /** The nodes that the topology lists as alive, although producers may be waiting for them. Each change yields a new set. */
+    public Set<String> getUnusableNodeIds() {
+        return unusableNodeIds;
+    }
+
+    private boolean isRedirected(String nodeId) {
+        return deadNodeIds.contains(nodeId) || unusableNodeIds.contains(nodeId);
+    }
+
     List<NodeReport.TopicProducers> createReports() {
         long nowMs = clockMs.getAsLong();
-        return topicsById.entrySet().stream()
-                .filter(entry -> !entry.getValue().roster.isEmpty(nowMs) || entry.getValue().failover != null)
-                .map(entry -> {
-                    ProducerFailover failover = entry.getValue().failover;
-                    return new NodeReport.TopicProducers(
-                            entry.getKey(),
-                            entry.getValue().roster.createReport(nowMs),
-                            failover == null ? null : failover.createEvidence(),
-                            failover == null ? 0 : nowMs - failover.getStartMs());
-                })
-                .toList();
+        boolean isVersion8 = node.getTopology().supportsVersion(VersionRange.VERSION_8);
+        List<NodeReport.TopicProducers> reports = new ArrayList<>();
+        topicsById.forEach((topicId, topic) -> {
+            List<NodeReport.NodeEvidence> evidence = topic.silences.createEvidence(nowMs);
+            long restartWaitMs = Math.max(topic.restartWaitMs, restartWaits.getLoadedWaitMs(topicId, nowMs));
+            if (topic.roster.isEmpty(nowMs) && evidence.isEmpty() && restartWaitMs == 0) {
+                return;
+            }
+            NodeReport.Roster roster = topic.roster.createReport(nowMs, isVersion8);
+            NodeReport.NodeEvidence last = evidence.isEmpty() ? null : evidence.get(evidence.size() - 1);
+            if (isVersion8) {
+                reports.add(new NodeReport.TopicProducers(topicId, roster, null, 0, evidence, restartWaitMs));
+            } else if (last != null && topic.silences.findOnlyNodeId(nowMs - last.silenceMs()) != null) {
+                reports.add(new NodeReport.TopicProducers(topicId, roster, last.evidence(), last.silenceMs(), null, 0));
+            } else {
+                reports.add(new NodeReport.TopicProducers(topicId, roster, null, 0, null, 0));
+            }
+        });
+        return reports;
     }
 
     void addReports(PeerPresence peer, List<NodeReport.TopicProducers> reports) {
-        peer.rosterTimeMs = clockMs.getAsLong();
+        long nowMs = clockMs.getAsLong();
+        peer.rosterTimeMs = nowMs;
         peer.rostersByTopicId.clear();
         for (NodeReport.TopicProducers report : reports) {
             peer.rostersByTopicId.put(report.topicId(), report.roster());
+            restartWaits.recordWait(report.topicId(), report.restartWaitMs(), nowMs);
             Topic topic = topicsById.get(report.topicId());
-            ProducerFailover failover = topic == null ? null : topic.failover;
-            if (failover != null
-                    && report.evidence() != null
-                    && isSameSilence(failover.getStartMs(), report.silenceMs())) {
-                failover.addEvidence(report.evidence());
+            if (topic != null && report.evidenceByNode() != null) {
+                report.evidenceByNode().forEach(evidence -> topic.silences.addEvidence(evidence, nowMs));
+            } else if (topic != null && report.evidence() != null) {
+                String nodeId = topic.silences.findOnlyNodeId(nowMs - report.silenceMs());
+                if (nodeId != null) {
+                    topic.silences.addEvidence(
+                            new NodeReport.NodeEvidence(nodeId, report.silenceMs(), report.evidence()), nowMs);
+                }
             }
         }
     }
 
-    private boolean isSameSilence(long startMs, long silenceMs) {
-        return Math.abs(clockMs.getAsLong() - silenceMs - startMs) <= SILENCE_START_TOLERANCE_MS;
+    /** The shortest silence of a peer that the topic's producers have not left, or {@code NO_SILENCE}. */
+    long findPeerSilenceMs(int topicId) {
+        Topic topic = topicsById.get(topicId);
+        long shortestMs = NO_SILENCE;
+        for (Map.Entry<String, PeerPresence> entry : peersById.entrySet()) {
+            long silenceMs = entry.getValue().silence.findSilenceMs();
+            if (silenceMs < shortestMs
+                    && (topic == null || !trackSilence(topic, entry.getKey(), silenceMs).haveProducersLeft)) {
+                shortestMs = silenceMs;
+            }
+        }
+        return shortestMs;
     }
 
-    /** Returns {@code NO_SILENCE} if the silence with this duration has ended for the topic. */
-    long filterSilenceMs(int topicId, long silenceMs) {
-        Topic topic = topicsById.get(topicId);
-        return topic == null || silenceMs == NO_SILENCE || clockMs.getAsLong() - silenceMs > topic.endedStartMs
-                ? silenceMs
-                : NO_SILENCE;
-    }
-
-    /**
-     * @param silenceMs the topic's shortest silence that has not ended
-     * @param canBegin whether every shard of the topic is available, and no former process or address is silent
-     */
-    void updateTopic(int topicId, long silenceMs, boolean canBegin) {
-        Topic topic = topicsById.get(topicId);
+    /** Evaluates inherited evidence at once, since a report of the silence would hold for {@code retry_timeout}. */
+    private Silence trackSilence(Topic topic, String nodeId, long silenceMs) {
         long nowMs = clockMs.getAsLong();
+        Silence silence = topic.silences.recordSilence(nodeId, nowMs - silenceMs, nowMs);
+        if (silence.isInherited) {
+            updateSilence(topic, silence, nowMs);
+        }
+        return silence;
+    }
+
+    /** The silent process of {@code nodeId} is gone, and no node saw it close its connections. */
+    void recordFormerProcess(String nodeId, long silenceMs) {
+        topicsById.values().forEach(topic -> trackSilence(topic, nodeId, silenceMs).isFormer = true);
+    }
+
+    /** The clients of the process that fell silent at {@code startMs} get a close after all. */
+    void recordClose(String nodeId, long startMs) {
+        for (Topic topic : topicsById.values()) {
+            for (Silence silence : topic.silences.getSilences()) {
+                silence.isFormer &= !(silence.nodeId.equals(nodeId) && silence.hasStartAt(startMs));
+            }
+        }
+    }
+
+    /** Whether the producers have left the nodes that fell silent at {@code startMs}. */
+    boolean hasEnded(int topicId, long startMs) {
+        Topic topic = topicsById.get(topicId);
+        return topic != null && topic.silences.hasEnded(startMs);
+    }
+
+    /** Whether this node has observed a peer's silence that began at {@code startMs}. */
+    boolean isTracked(int topicId, long startMs) {
+        Topic topic = topicsById.get(topicId);
+        return topic != null && topic.silences.containsStart(startMs);
+    }
+
+    /** Whether no producer of the topic has a reason to reconnect to the node, which has just returned. */
+    boolean isUnused(int topicId, String nodeId) {
+        Topic topic = topicsById.get(topicId);
+        Silence silence = topic == null ? null : topic.silences.findLatest(nodeId);
+        ProducerFailover failover = silence == null || silence.hasLedSince ? null : silence.findOpenFailover();
+        return failover != null && failover.isConfirmed(clockMs.getAsLong());
+    }
+
+    /** Call in each tick, before {@link #updateTopic}. A node that no peer answers may be cut off itself. */
+    void handleTick(boolean isAnyPeerAnswering) {
+        long nowMs = clockMs.getAsLong();
+        Set<String> nodeIds = new TreeSet<>();
+        peersById.forEach((nodeId, peer) -> {
+            if (peer.silence.isSilent()) {
+                nodeIds.add(nodeId);
+            }
+        });
+        for (Topic topic : topicsById.values()) {
+            for (Silence silence : topic.silences.getSilences()) {
+                if (silence.isFormer
+                        && silence.isAwaited()
+                        && nowMs - silence.startMs < FaultDetector.FAILOVER_TIMEOUT_MS) {
+                    nodeIds.add(silence.nodeId);
+                }
+            }
+        }
+        nodeIds.removeIf(
+                nodeId -> !isAnyPeerAnswering || inputLeaderIds.contains(nodeId) || deadNodeIds.contains(nodeId));
+        unusableNodeIds = nodeIds.equals(unusableNodeIds) ? unusableNodeIds : nodeIds;
+        if (nowMs >= nextRestartWaitMs && node.getTopology().supportsVersion(VersionRange.VERSION_8)) {
+            nextRestartWaitMs = nowMs + RESTART_WAIT_INTERVAL_MS;
+            topicsById.forEach((topicId, topic) -> {
+                topic.restartWaitMs = topic.roster.pollRestartWaitMs(nowMs);
+                restartWaits.recordWait(topicId, topic.restartWaitMs, nowMs);
+            });
+            restartWaits.storeWaits(topicsById.keySet(), nowMs);
+        }
+    }
+
+    /** @param canBegin whether every shard of the topic is available, and its rosters can be complete */
+    void updateTopic(int topicId, boolean canBegin) {
+        Topic topic = topicsById.get(topicId);
         if (topic == null) {
             return;
         }
-        if (topic.failover != null && nowMs - topic.failover.getStartMs() > FaultDetector.UNREACHABLE_HISTORY_MS) {
-            topic.failover = null;
-        }
-        if (silenceMs == NO_SILENCE) {
-            topic.openStartMs = NONE;
-        } else if (topic.openStartMs == NONE) {
-            topic.openStartMs = nowMs - silenceMs;
-            topic.failover = null;
-        } else if (isSameSilence(topic.openStartMs, silenceMs) && silenceMs < FaultDetector.UNREACHABLE_HISTORY_MS) {
-            if (topic.failover == null && canBegin) {
-                topic.failover = beginFailover(topicId, topic);
-            } else if (topic.failover != null && topic.failover.isComplete(nowMs)) {
-                topic.endedStartMs = topic.openStartMs + SILENCE_START_TOLERANCE_MS;
+        long nowMs = clockMs.getAsLong();
+        topic.canBegin = canBegin;
+        topic.silences.getSilences().forEach(silence -> silence.isOngoing = false);
+        peersById.forEach((nodeId, peer) -> {
+            if (peer.silence.isSilent()) {
+                topic.silences.recordSilence(nodeId, nowMs - peer.silence.findSilenceMs(), nowMs);
             }
+        });
+        topic.silences.removeExpired(nowMs);
+        topic.silences.confirmRetries(nowMs);
+        topic.silences.getSilences().forEach(silence -> updateSilence(topic, silence, nowMs));
+    }
+
+    private void updateSilence(Topic topic, Silence silence, long nowMs) {
+        if (!silence.isAwaited() || nowMs - silence.startMs > FaultDetector.UNREACHABLE_HISTORY_MS) {
+            return;
+        }
+        if (silence.isOngoing && silence.hasLedSince) {
+            silence.failover = null;
+        }
+        if (silence.findOpenFailover() == null && topic.canBegin && !topic.leaderIds.contains(silence.nodeId)) {
+            beginFailover(topic, silence);
+        }
+        ProducerFailover failover = silence.findOpenFailover();
+        if (failover != null) {
+            silence.haveProducersLeft = failover.isComplete(nowMs);
         }
     }
 
-    /** Null until the topology lists the silent nodes as dead, which redirects need, and if a peer's roster is unknown. */
-    private @Nullable ProducerFailover beginFailover(int topicId, Topic topic) {
-        ProducerFailover failover = new ProducerFailover(topic.openStartMs);
-        failover.addRoster(topic.roster.createReport(clockMs.getAsLong()), false);
-        topic.roster
-                .findSteadyConnectionIds(topic.openStartMs - MAX_ROSTER_AGE_MS)
-                .forEach(failover::addSteadyConnection);
-        long rosterTimeMs = topic.openStartMs;
-        for (LogNodeInfo info : node.getTopology().nodes()) {
-            PeerPresence peer = peersById.get(info.id());
-            if (peer == null) {
+    /** New evidence needs redirects, and the rosters of all peers. */
+    private void beginFailover(Topic topic, Silence silence) {
+        ProducerFailover inherited = silence.failover;
+        PeerPresence silentPeer = peersById.get(silence.nodeId);
+        if (silentPeer == null || (inherited == null && !(silence.isOngoing && isRedirected(silence.nodeId)))) {
+            return;
+        }
+        List<NodeReport.Roster> rosters = new ArrayList<>();
+        long rosterTimeMs = silence.startMs;
+        for (Map.Entry<String, PeerPresence> entry : peersById.entrySet()) {
+            PeerPresence peer = entry.getValue();
+            Silence other = topic.silences.findLatest(entry.getKey());
+            boolean isOtherSilent = other != null && other != silence && other.isOngoing;
+            long neededMs = isOtherSilent ? Math.min(other.startMs, silence.startMs) : silence.startMs;
+            if (peer.silence.hasClosed()
+                    || (isOtherSilent
+                            && (other.haveProducersLeft
+                                    || silence.startMs - other.startMs > FaultDetector.FAILOVER_TIMEOUT_MS))) {
                 continue;
             }
-            boolean isSilent = filterSilenceMs(topicId, peer.silence.findSilenceMs()) != NO_SILENCE;
-            boolean hasClients = !peer.silence.hasClosed() && (isSilent || !peer.silence.isSilent());
-            if ((isSilent && info.alive())
-                    || (hasClients && peer.rosterTimeMs < topic.openStartMs - MAX_ROSTER_AGE_MS)) {
-                return null;
+            if (peer.rosterTimeMs < neededMs - MAX_ROSTER_AGE_MS && (inherited == null || peer != silentPeer)) {
+                return;
             }
-            NodeReport.Roster roster = peer.rostersByTopicId.get(topicId);
-            if (hasClients && roster != null) {
-                failover.addRoster(roster, isSilent);
+            NodeReport.Roster roster = peer.rostersByTopicId.get(topic.info.id());
+            if (roster != null) {
+                rosters.add(roster);
                 rosterTimeMs = Math.min(rosterTimeMs, peer.rosterTimeMs);
             }
-            if (isSilent) {
-                addFormerPartitions(failover, topic.info, info.id());
-            }
         }
-        topic.roster.findSpreadConnectionIds(rosterTimeMs).forEach(failover::addSpreadConnection);
-        return failover;
+        ProducerFailover failover =
+                inherited != null ? inherited : createFailover(topic, silence, silentPeer, rosterTimeMs);
+        failover.restartWaits(silence.startMs);
+        failover.addRoster(topic.roster.createReport(clockMs.getAsLong(), true));
+        rosters.forEach(failover::addRoster);
+        silence.failover = failover;
+        silence.isInherited = false;
+        silence.hasLedSince = false;
     }
 
-    /** Adds the partitions for which the metadata of a client may name the node as the leader. */
-    private void addFormerPartitions(ProducerFailover failover, TopicInfo topic, String nodeId) {
-        for (int partition = 0; partition < topic.partitionCount(); partition++) {
+    private ProducerFailover createFailover(Topic topic, Silence silence, PeerPresence peer, long rosterTimeMs) {
+        ProducerFailover failover = new ProducerFailover(silence.startMs);
+        topic.roster
+                .findSteadyConnectionIds(silence.startMs - MAX_ROSTER_AGE_MS)
+                .forEach(failover::addSteadyConnection);
+        topic.roster.findSpreadConnectionIds(rosterTimeMs).forEach(failover::addSpreadConnection);
+        NodeReport.Roster roster = peer.rostersByTopicId.get(topic.info.id());
+        if (roster != null && !peer.silence.hasClosed()) {
+            failover.expectAnonymousProducers(roster);
+        }
+        // The metadata of a client may name the node as the leader of these partitions.
+        long lastEndMs = Long.MIN_VALUE;
+        for (int partition = 0; partition < topic.info.partitionCount(); partition++) {
             Long endMs = leaderEndsByShardIdMs
-                    .getOrDefault(topic.findShardId(partition), Map.of())
-                    .get(nodeId);
-            if (endMs != null && failover.getStartMs() - endMs < TopicFaults.MAX_METADATA_AGE_MS) {
-                failover.addMovedPartition(partition, endMs >= failover.getStartMs());
+                    .getOrDefault(topic.info.findShardId(partition), Map.of())
+                    .get(silence.nodeId);
+            if (endMs != null && silence.startMs - endMs < TopicFaults.MAX_METADATA_AGE_MS) {
+                failover.addMovedPartition(partition, endMs >= silence.startMs);
+                lastEndMs = Math.max(lastEndMs, endMs);
             }
         }
+        // A client refreshes its metadata when a connection closes.
+        if (lastEndMs == Long.MIN_VALUE || (peer.silence.hasClosed() && lastEndMs < silence.startMs)) {
+            failover.markUnused();
+        }
+        return failover;
     }
 }

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,7 @@ public final class FaultDetector {
     private final NetworkUptime networkUptime;
     private final FormerAddresses formerAddresses;
     private final FailoverMonitor failovers;
+    private final RestartWaits restartWaits;
     private final long startTimeMs;
     private final Map<Integer, InputShard> shardsById = new LinkedHashMap<>();
     private final Map<Integer, List<InputShard>> shardsByTopicId = new HashMap<>();
@@ -82,6 +84,9 @@ public final class FaultDetector {
     private long leadersRecordedMs;
     private long recordedPauseMs;
     private long producerStartMs = Long.MIN_VALUE;
+
+    /** Since when no node or former address has been silent. */
+    private long reachableSinceMs;
 
     private static final class InputShard {
         final int topicId;
@@ -106,13 +111,16 @@ public final class FaultDetector {
         clientQueues = new ClientQueueMonitor(node.getLoop());
         formerAddresses =
                 new FormerAddresses(node, pauses::getRunningTimeMs, SILENCE_THRESHOLD_MS, UNREACHABLE_HISTORY_MS);
-        failovers = new FailoverMonitor(node, pauses::getTimeMs, peersById);
         startTimeMs = getTimeMs();
+        reachableSinceMs = startTimeMs;
+        restartWaits = new RestartWaits(disk, startTimeMs);
+        failovers = new FailoverMonitor(node, pauses::getTimeMs, peersById, restartWaits);
     }
 
     /** {@code storedTopology} is null for a new data directory. */
     public void start(@Nullable LogTopology storedTopology) throws IOException {
         networkUptime.loadNamespace();
+        restartWaits.loadWaits();
         if (storedTopology != null) {
             formerAddresses.addStoredNodes(storedTopology.nodes());
         }
@@ -134,7 +142,7 @@ public final class FaultDetector {
         failovers.updateTopology();
         recordLeaders();
         long nowMs = getTimeMs();
-        formerAddresses.updateTopology(
+        boolean hasLostAddress = formerAddresses.updateTopology(
                 peerId -> {
                     PeerPresence peer = peersById.get(peerId);
                     boolean wasLeader = findKnownAsLeaderUntilMs(peerId) > pauses.getRunningTimeMs();
@@ -153,7 +161,7 @@ public final class FaultDetector {
             }
         });
         peersById.keySet().retainAll(peerIds);
-        peerIds.forEach(peerId -> peersById.putIfAbsent(peerId, new PeerPresence(pauses)));
+        peerIds.forEach(peerId -> peersById.putIfAbsent(peerId, new PeerPresence(peerId, pauses)));
 
         Map<Integer, InputShard> previous = new HashMap<>(shardsById);
         shardsById.clear();
@@ -170,6 +178,10 @@ public final class FaultDetector {
             }
         }
         topicsById.keySet().retainAll(shardsByTopicId.keySet());
+        if (hasLostAddress) {
+            // No host may ever answer the clients that use that address.
+            topicsById.keySet().forEach(topicId -> restartWaits.recordWait(topicId, ProducerFailover.NEVER, nowMs));
+        }
         for (ShardInfo info : node.getTopology().shards()) {
             InputShard shard = shardsById.get(info.id());
             if (shard != null && !shard.leader.equals(info.leader())) {
@@ -219,11 +231,7 @@ public final class FaultDetector {
                 && peersById.values().stream().noneMatch(peer -> peer.hasAnsweredWithin(ISOLATION_MS, runningMs)));
         protectStartingProducer();
         recordUnseenRefusals(runningMs);
-        topicsById.forEach((topicId, topic) -> failovers.updateTopic(
-                topicId,
-                findSilenceMs(topic),
-                !blockedTopicIds.contains(topicId)
-                        && failovers.filterSilenceMs(topicId, findAnyFormerSilenceMs(topic)) == NO_SILENCE));
+        updateSilences();
         topicsById.forEach(this::updateMetadataRefresh);
         recordPause();
         for (TopicFaults topic : topicsById.values()) {
@@ -235,6 +243,28 @@ public final class FaultDetector {
             rejoinDeadlineMs = Long.MIN_VALUE;
             rejoinListener.run();
         }
+    }
+
+    private void updateSilences() {
+        long nowMs = getTimeMs();
+        boolean isReachable = !hasSilentPeer() && formerAddresses.findSilenceMs() == NO_SILENCE;
+        reachableSinceMs = isReachable ? reachableSinceMs : nowMs;
+        failovers.handleTick(isAnyPeerAnswering());
+        topicsById.forEach((topicId, topic) -> {
+            topic.unreachableStartsMs.removeIf(startMs -> nowMs - startMs > UNREACHABLE_HISTORY_MS
+                    || failovers.hasEnded(topicId, startMs)
+                    || haveRequestsTimedOut(topicId, startMs, nowMs));
+            // The producers that wait for an unknown process are in no roster.
+            long unknownMs = findAnyFormerSilenceMs(topic, startMs -> !failovers.isTracked(topicId, startMs));
+            failovers.updateTopic(topicId, !blockedTopicIds.contains(topicId) && unknownMs > FAILOVER_TIMEOUT_MS);
+        });
+    }
+
+    /** Once every host answers, it resets a connection of a former process at its next request. Earlier requests time out. */
+    private boolean haveRequestsTimedOut(int topicId, long silenceStartMs, long nowMs) {
+        long waitMs = restartWaits.findWaitMs(topicId, silenceStartMs);
+        return nowMs - silenceStartMs >= waitMs
+                && nowMs - reachableSinceMs >= waitMs - ProducerRoster.NEXT_SEND_WAIT_MS;
     }
 
     private void recordPause() {
@@ -322,7 +352,7 @@ public final class FaultDetector {
                         .map(entry -> new NodeReport.WrittenTopic(
                                 entry.getKey(),
                                 entry.getValue().getIrregularForMs(nowMs),
-                                findFormerSilenceMs(entry.getValue())))
+                                findFormerSilenceMs(entry.getValue(), createOpenFilter(entry.getKey()))))
                         .toList(),
                 includesProducers ? failovers.createReports() : null);
     }
@@ -426,7 +456,7 @@ public final class FaultDetector {
             return;
         }
         topicsById.forEach((topicId, topic) -> {
-            if (wasSilent || getUnavailableMs(topicId) > 0) {
+            if ((wasSilent || getUnavailableMs(topicId) > 0) && !failovers.isUnused(topicId, peer.id)) {
                 topic.recordReconnect(unreachableMs, getTimeMs());
             }
         });
@@ -478,6 +508,7 @@ public final class FaultDetector {
             if (peer.unobservedEnd == null) {
                 peer.unobservedEnd = new UnobservedEnd(peer.silence.getIncarnation(), peer.network);
             }
+            failovers.recordFormerProcess(peer.id, peer.silence.findSilenceMs());
             peer.unobservedEnd.recordSilence(getTimeMs() - peer.silence.findSilenceMs());
             peer.unobservedEnd.recordClose(peer.silence.getClosedIncarnation());
         }
@@ -490,11 +521,14 @@ public final class FaultDetector {
             return;
         }
         for (TopicFaults topic : topicsById.values()) {
-            if (end.reachesClients()) {
-                topic.recordReconnect(getTimeMs() - end.getSilenceStartMs(), getTimeMs());
-            } else {
+            if (!end.reachesClients()) {
                 topic.recordUnreachability(end.getSilenceStartMs());
+            } else if (!failovers.isUnused(topic.id, peer.id)) {
+                topic.recordReconnect(getTimeMs() - end.getSilenceStartMs(), getTimeMs());
             }
+        }
+        if (end.reachesClients()) {
+            failovers.recordClose(peer.id, end.getSilenceStartMs());
         }
         peer.unobservedEnd = null;
     }
@@ -611,27 +645,42 @@ public final class FaultDetector {
 
     /** The shortest silence that this node or a peer knows, unless the topic's producers have left it, or {@code NO_SILENCE}. */
     long findSilenceMs(TopicFaults topic) {
-        return failovers.filterSilenceMs(topic.id, Math.min(findPeerSilenceMs(), findAnyFormerSilenceMs(topic)));
+        return Math.min(
+                failovers.findPeerSilenceMs(topic.id), findAnyFormerSilenceMs(topic, createOpenFilter(topic.id)));
     }
 
-    private long findAnyFormerSilenceMs(TopicFaults topic) {
-        long shortestMs = findFormerSilenceMs(topic);
+    /** Accepts the start of each silence that has not ended for the topic. */
+    private LongPredicate createOpenFilter(int topicId) {
+        return startMs -> !failovers.hasEnded(topicId, startMs);
+    }
+
+    /** Includes the silences that peers report. */
+    private long findAnyFormerSilenceMs(TopicFaults topic, LongPredicate startFilter) {
+        long shortestMs = findFormerSilenceMs(topic, startFilter);
         for (long startMs : topic.formerSilenceStartsByReporterMs.values()) {
-            shortestMs = Math.min(shortestMs, getTimeMs() - startMs);
+            shortestMs = Math.min(shortestMs, computeSilenceMs(startMs, startFilter));
         }
         return shortestMs;
     }
 
-    private long findFormerSilenceMs(TopicFaults topic) {
-        long nowMs = getTimeMs();
-        long startMs = topic.unreachableSinceMs;
+    /** The shortest silence of a former process or address whose start passes {@code startFilter}. */
+    private long findFormerSilenceMs(TopicFaults topic, LongPredicate startFilter) {
+        long shortestMs = formerAddresses.findSilenceMs();
+        for (long startMs : topic.unreachableStartsMs) {
+            shortestMs = Math.min(shortestMs, computeSilenceMs(startMs, startFilter));
+        }
         for (PeerPresence peer : peersById.values()) {
             if (peer.unobservedEnd != null) {
-                startMs = Math.max(startMs, peer.unobservedEnd.getSilenceStartMs());
+                shortestMs =
+                        Math.min(shortestMs, computeSilenceMs(peer.unobservedEnd.getSilenceStartMs(), startFilter));
             }
         }
-        long silenceMs = startMs > nowMs - UNREACHABLE_HISTORY_MS ? nowMs - startMs : NO_SILENCE;
-        return Math.min(silenceMs, formerAddresses.findSilenceMs());
+        return shortestMs;
+    }
+
+    private long computeSilenceMs(long startMs, LongPredicate startFilter) {
+        long nowMs = getTimeMs();
+        return startMs > nowMs - UNREACHABLE_HISTORY_MS && startFilter.test(startMs) ? nowMs - startMs : NO_SILENCE;
     }
 
     public boolean hasSilentPeer() {

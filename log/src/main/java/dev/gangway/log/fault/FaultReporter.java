@@ -87,9 +87,13 @@ public final class FaultReporter {
         topic.refusalAges.recordAppend(connectionId, partition);
     }
 
-    /** See {@link FailoverMonitor#recordNextBatch}. */
-    public void recordNextBatch(ProducerClient client, long producerId, int partition) {
-        detector.getFailovers().recordNextBatch(topicId, client, producerId, partition);
+    /** Whether {@link #recordSequence} has an effect. */
+    public boolean isCollectingEvidence() {
+        return detector.getFailovers().isCollectingEvidence(topicId);
+    }
+
+    public void recordSequence(AcceptedBatch batch) {
+        detector.getFailovers().recordSequence(topicId, batch);
     }
 
     public void extendIrregularPeriod(long durationMs) {

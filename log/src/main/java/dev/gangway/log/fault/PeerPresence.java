@@ -13,6 +13,8 @@ final class PeerPresence {
     /** After a shorter interruption, TCP and the clients retry within {@code retry_timeout}. */
     static final long RECONNECT_THRESHOLD_MS = 2_000;
 
+    final String id;
+
     /** What all nodes together observe. */
     final PeerReachability silence;
 
@@ -34,7 +36,8 @@ final class PeerPresence {
     private long endTimeMs;
     private boolean endContradicted;
 
-    PeerPresence(PauseDetector clock) {
+    PeerPresence(String id, PauseDetector clock) {
+        this.id = id;
         silence = new PeerReachability(clock);
         lastAnswerMs = clock.getRunningTimeMs();
     }

@@ -1,27 +1,31 @@
 package dev.gangway.log.fault;
 
 import static dev.gangway.log.fault.ProducerRoster.ANONYMOUS;
+import static dev.gangway.protocol.log.FaultReport.SILENCE_START_TOLERANCE_MS;
 
 import dev.gangway.log.fault.ProducerClient.Kind;
 import dev.gangway.log.replication.NodeReport;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 
 /**
- * The evidence that the producers of one topic have left the nodes of one silence. It begins once those nodes lead nothing.
- * Each node collects its own, and merges that of its peers. All waits count from the start of the silence.
+ * The evidence that the producers of one topic have left one silent node. It begins once that node leads no shard of the topic, and
+ * is valid until it does again. Each node collects its own, and merges that of its peers. All waits count from the start of the silence.
  *
  * <ul>
  *   <li>A redirected producer has left once a live node has answered it. Anonymous ones can only be counted, so a
- *       connection counts only if its producer is among those that the silent nodes reported: it wrote steadily to this
- *       node before the silence, and now writes steadily to their shards. If others are not idle, all
- *       connections of the silent nodes are counted, and one also matches if it has long spread its batches over this node.
+ *       connection counts only if its producer is among those that the silent node reported: it wrote steadily to this
+ *       node before the silence, and now writes steadily to that node's shards. If others are not idle, all
+ *       connections of the silent node are counted, and one also matches if it has long spread its batches over this node.
  *   <li>A Java producer has left one request timeout after a refusal, or after the arrival of a batch for a moved shard. It
  *       has refreshed its metadata by then, and later closed any connection with an unanswered request. It has also left once it
- *       has continued its sequence in every moved partition. A batch's timestamp is no evidence, since applications set it.
+ *       has continued its sequence in every moved partition, or with a {@linkplain #recordRetry retry}.
  *   <li>Nothing shows that another client has left, or that no client is bootstrapping from a silent node. So a new
  *       producer that follows no redirect prevents the end, like its unseen successors.
  * </ul>
@@ -32,7 +36,14 @@ final class ProducerFailover {
     /** A node also keeps evidence that it does not need, since its peers' copies of a roster may be older or newer. */
     private static final int MAX_EVIDENCE_COUNT = 2 * ProducerRoster.MAX_PRODUCER_COUNT;
 
-    private final long startMs;
+    /** Four intervals of the peers' reports. */
+    private static final long EVIDENCE_DELAY_MS = 1_000;
+
+    /** The default of {@code socket.timeout.ms}. */
+    private static final long LIBRDKAFKA_TIMEOUT_MS = 60_000;
+
+    private final long firstStartMs;
+    private long startMs;
     /** Those for which a client may take a silent node for the leader. */
     private final BitSet movedPartitions = new BitSet();
     /** Those that moved during the silence, so that a batch for one shows a refresh of its client's metadata. */
@@ -43,6 +54,10 @@ final class ProducerFailover {
     private final Map<Long, Long> expectedWaitsMs = new HashMap<>();
 
     private final Map<Long, Long> observedWaitsMs = new HashMap<>();
+    /** The Java producers that were not idle before the silence. */
+    private final Set<Long> activeProducerIds = new HashSet<>();
+
+    private final Map<Long, Retry> retriesByProducerId = new HashMap<>();
     /** The batches for moved shards, of each connection that was steady before the silence and is not yet counted. */
     private final Map<Long, ActivityHistory> movedBatchesByConnectionId = new HashMap<>();
 
@@ -54,14 +69,52 @@ final class ProducerFailover {
     private long returnedConnectionCount;
     private long expectedAnonymousCount;
     private long returnedAnonymousCount;
+    private boolean hasOtherAnonymousProducers;
+    private boolean isKnownAsLeader = true;
+
+    /** The first request of a Java producer, after a whole request timeout in which it reached no live node. Times are monotonic. */
+    static final class Retry {
+        private final long producerId;
+        private final int partition;
+        private final long arrivalMs;
+        private final long requestTimeoutMs;
+        /** When the producer has left; {@link #NEVER} until the batch is appended. */
+        private long endMs = NEVER;
+
+        private Retry(long producerId, int partition, long arrivalMs, long requestTimeoutMs) {
+            this.producerId = producerId;
+            this.partition = partition;
+            this.arrivalMs = arrivalMs;
+            this.requestTimeoutMs = requestTimeoutMs;
+        }
+    }
 
     /** {@code startMs} is the monotonic time at which the silence began. */
     ProducerFailover(long startMs) {
         this.startMs = startMs;
+        firstStartMs = startMs;
     }
 
-    long getStartMs() {
-        return startMs;
+    /** Keeps the evidence for the node's next silence. The caller adds the current rosters with {@link #addRoster}. */
+    void restartWaits(long newStartMs) {
+        long elapsedMs = newStartMs - startMs;
+        startMs = newStartMs;
+        observedWaitsMs.remove(ANONYMOUS);
+        observedWaitsMs.replaceAll((id, waitMs) -> waitMs - elapsedMs);
+        expectedWaitsMs.clear();
+        activeProducerIds.clear();
+        retriesByProducerId.clear();
+        if (startMs - firstStartMs > LIBRDKAFKA_TIMEOUT_MS) {
+            // The node has answered in between, so each request to it has had a response or has timed out.
+            expectedAnonymousCount = 0;
+            expectedTotalCount = 0;
+            isKnownAsLeader = false;
+        }
+    }
+
+    /** No client that is not idle can take the node for a leader. */
+    void markUnused() {
+        isKnownAsLeader = false;
     }
 
     void addMovedPartition(int partition, boolean isDuringSilence) {
@@ -79,39 +132,92 @@ final class ProducerFailover {
         spreadConnectionIds.add(connectionId);
     }
 
-    void addRoster(NodeReport.Roster roster, boolean isSilent) {
+    void addRoster(NodeReport.Roster roster) {
         roster.waitsByProducerIdMs().forEach((id, waitMs) -> expectedWaitsMs.merge(id, waitMs, Math::max));
-        expectedAnonymousCount += isSilent ? roster.anonymousCount() : 0;
-        expectedTotalCount += isSilent ? roster.totalAnonymousCount() : 0;
+        activeProducerIds.addAll(Objects.requireNonNullElse(roster.activeProducerIds(), List.of()));
+        hasOtherAnonymousProducers |= roster.totalAnonymousCount() > 0;
     }
 
-    /** {@code isRefused} is whether the client must refresh its metadata. */
+    /** {@code roster} is that of the silent node. */
+    void expectAnonymousProducers(NodeReport.Roster roster) {
+        expectedAnonymousCount = roster.anonymousCount();
+        expectedTotalCount = roster.totalAnonymousCount();
+    }
+
+    /** {@code isRefreshed} is whether the response has a redirect, or makes another client refresh its metadata. */
     void recordBatch(
-            long connectionId, ProducerClient client, long producerId, int partition, boolean isRefused, long nowMs) {
+            long connectionId, ProducerClient client, long producerId, int partition, boolean isRefreshed, long nowMs) {
         if (client.kind() == Kind.REDIRECTED) {
-            if (producerId != ANONYMOUS) {
+            if (isRefreshed && producerId != ANONYMOUS) {
                 recordWait(producerId, 0);
-            } else if (movedPartitions.get(partition)) {
+            } else if (isRefreshed && movedPartitions.get(partition)) {
                 recordMovedBatch(connectionId, nowMs);
             }
         } else if (client.kind() != Kind.JAVA || producerId == ANONYMOUS || !expectedWaitsMs.containsKey(producerId)) {
             recordWait(ANONYMOUS, NEVER);
-        } else if (failedOverPartitions.get(partition) || isRefused) {
+        } else if (failedOverPartitions.get(partition) || isRefreshed) {
+            if (failedOverPartitions.get(partition)
+                    && nowMs - startMs >= client.requestTimeoutMs() - SILENCE_START_TOLERANCE_MS
+                    && activeProducerIds.contains(producerId)
+                    && !observedWaitsMs.containsKey(producerId)) {
+                retriesByProducerId.put(producerId, new Retry(producerId, partition, nowMs, client.requestTimeoutMs()));
+            }
             recordWait(producerId, nowMs - startMs + client.requestTimeoutMs());
         }
     }
 
-    /** The batch's sequence proves that no earlier one of its producer is missing in the partition. */
-    void recordNextBatch(ProducerClient client, long producerId, int partition, long nowMs) {
-        if (client.kind() != Kind.JAVA || !movedPartitions.get(partition) || !expectedWaitsMs.containsKey(producerId)) {
+    /** The sequence of a new batch proves that no earlier one of its producer is missing in the partition. */
+    void recordSequence(AcceptedBatch batch, long nowMs) {
+        long producerId = batch.producerId();
+        if (batch.client().kind() != Kind.JAVA
+                || !movedPartitions.get(batch.partition())
+                || !expectedWaitsMs.containsKey(producerId)) {
+            return;
+        }
+        recordRetry(batch, nowMs);
+        if (batch.isDuplicate()) {
             return;
         }
         BitSet pendingPartitions =
                 pendingPartitionsByProducerId.computeIfAbsent(producerId, unused -> (BitSet) movedPartitions.clone());
-        pendingPartitions.clear(partition);
+        pendingPartitions.clear(batch.partition());
         if (pendingPartitions.isEmpty()) {
             // A request that the silent node has stored leaves no gap, and can block a retry until its timeout.
-            recordWait(producerId, Math.max(nowMs - startMs, client.requestTimeoutMs()));
+            recordWait(producerId, Math.max(nowMs - startMs, batch.client().requestTimeoutMs()));
+        }
+    }
+
+    /**
+     * A producer that was active until the failure, reached no live node for a whole request timeout, and then continues in a
+     * moved partition, has timed out. That has closed its only connection to the silent node. A sticky producer that changes its
+     * partition may have left a request in the former one. The batch's timestamp can only prolong the wait.
+     */
+    private void recordRetry(AcceptedBatch batch, long nowMs) {
+        Retry retry = retriesByProducerId.get(batch.producerId());
+        if (retry == null || retry.partition != batch.partition() || retry.endMs != NEVER) {
+            return;
+        }
+        if (batch.changesPartition()) {
+            retriesByProducerId.remove(batch.producerId());
+            return;
+        }
+        retry.endMs = Math.max(nowMs + EVIDENCE_DELAY_MS, nowMs - batch.ageMs() + retry.requestTimeoutMs);
+    }
+
+    /** Removes the retries whose producers have left. */
+    List<Retry> pollRetries(long nowMs) {
+        List<Retry> retries = retriesByProducerId.values().stream()
+                .filter(retry -> retry.endMs <= nowMs)
+                .toList();
+        retries.forEach(retry -> retriesByProducerId.remove(retry.producerId));
+        return retries;
+    }
+
+    /** {@code retry} may be from the failover of another node. */
+    void acceptRetry(Retry retry) {
+        if (retry.arrivalMs >= startMs) {
+            long endMs = Math.max(retry.endMs, startMs + ProducerRoster.NEXT_SEND_WAIT_MS + retry.requestTimeoutMs);
+            recordWait(retry.producerId, endMs - startMs);
         }
     }
 
@@ -152,16 +258,37 @@ final class ProducerFailover {
     /** A producer may return to several nodes, so their counts do not add up. */
     void addEvidence(NodeReport.Roster evidence) {
         evidence.waitsByProducerIdMs().forEach(this::recordWait);
+        // A peer's refusal shortly before the request explains the refresh without a timeout.
+        retriesByProducerId.values().removeIf(retry -> {
+            long waitMs = evidence.waitsByProducerIdMs().getOrDefault(retry.producerId, NEVER);
+            long earlierMs = retry.arrivalMs - startMs + retry.requestTimeoutMs - waitMs;
+            return waitMs != NEVER && earlierMs > 0 && earlierMs < 2 * EVIDENCE_DELAY_MS;
+        });
         returnedAnonymousCount = Math.max(returnedAnonymousCount, evidence.anonymousCount());
         returnedTotalCount = Math.max(returnedTotalCount, evidence.totalAnonymousCount());
     }
 
-    /** A topic without a known producer has no evidence, since its first one may be waiting. */
+    /** Whether every producer has left, or has been awaited for as long as its roster says. */
     boolean isComplete(long nowMs) {
-        return (!expectedWaitsMs.isEmpty() || expectedAnonymousCount > 0)
-                && (returnedAnonymousCount >= expectedAnonymousCount || returnedTotalCount >= expectedTotalCount)
+        return hasLeft(nowMs, Map.Entry::getValue);
+    }
+
+    /** Whether every producer has been observed to leave. */
+    boolean isConfirmed(long nowMs) {
+        return hasLeft(nowMs, unused -> NEVER);
+    }
+
+    /** A topic without a known producer has no evidence, since its first one may be waiting. */
+    private boolean hasLeft(long nowMs, Function<Map.Entry<Long, Long>, Long> defaultWaitMs) {
+        boolean isTotalComplete = returnedTotalCount >= expectedTotalCount;
+        boolean hasKnownProducer = !expectedWaitsMs.isEmpty()
+                || expectedAnonymousCount > 0
+                || (expectedTotalCount > 0 && isTotalComplete)
+                || (hasOtherAnonymousProducers && !isKnownAsLeader);
+        return hasKnownProducer
+                && (returnedAnonymousCount >= expectedAnonymousCount || isTotalComplete)
                 && expectedWaitsMs.entrySet().stream()
-                        .allMatch(entry ->
-                                observedWaitsMs.getOrDefault(entry.getKey(), entry.getValue()) <= nowMs - startMs);
+                        .allMatch(entry -> observedWaitsMs.getOrDefault(entry.getKey(), defaultWaitMs.apply(entry))
+                                <= nowMs - startMs);
     }
 }

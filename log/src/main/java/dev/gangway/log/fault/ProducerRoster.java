@@ -5,6 +5,7 @@ import static dev.gangway.log.fault.ProducerFailover.NEVER;
 import dev.gangway.log.fault.ProducerClient.Kind;
 import dev.gangway.log.replication.NodeReport;
 import dev.gangway.protocol.cluster.TopicInfo;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -23,7 +24,10 @@ final class ProducerRoster {
     private static final long IDLE_MS = 10_000;
 
     /** An idle Java producer that sends to a silent node this early returns within the promised 60 s. */
-    private static final long FIRST_SEND_WAIT_MS = 25_000;
+    static final long FIRST_SEND_WAIT_MS = 25_000;
+
+    /** The same for a Java producer that was not idle. */
+    static final long NEXT_SEND_WAIT_MS = 15_000;
 
     /** For how long a producer that has ended is expected to be replaced. */
     private static final long REPLACEMENT_WAIT_MS = 60_000;
@@ -31,11 +35,17 @@ final class ProducerRoster {
     /** A partitioner that has spread this many batches over this node has missed another node with a probability of 2^-8. */
     private static final int MIN_SPREAD_BATCH_COUNT = 8;
 
+    /** The default of {@code socket.connection.setup.timeout.max.ms}. */
+    private static final long JAVA_CONNECT_TIMEOUT_MS = 30_000;
+
     static final int MAX_PRODUCER_COUNT = 4096;
 
     private final int partitionsPerShard;
     private final Map<Long, Producer> producersByConnectionId = new LinkedHashMap<>();
     private long replacementDeadlineMs = Long.MIN_VALUE;
+
+    /** The longest wait of the producers that have closed since the last {@link #pollRestartWaitMs}. */
+    private long closedRestartWaitMs;
 
     private static final class Producer {
         final BitSet partitions = new BitSet();
@@ -67,9 +77,13 @@ final class ProducerRoster {
     }
 
     /** A client that follows no redirect also tries one bootstrap server at a time, so its successor may wait unseen. */
-    void removeConnection(long connectionId, long nowMs) {
+    void removeConnection(long connectionId, boolean mayHaveEnded, long nowMs) {
         Producer producer = producersByConnectionId.remove(connectionId);
-        if (producer != null && producer.client.kind() != Kind.REDIRECTED && nowMs - producer.lastBatchMs < IDLE_MS) {
+        if (producer == null) {
+            return;
+        }
+        closedRestartWaitMs = Math.max(closedRestartWaitMs, computeRestartWaitMs(producer, nowMs));
+        if (mayHaveEnded && producer.client.kind() != Kind.REDIRECTED && nowMs - producer.lastBatchMs < IDLE_MS) {
             replacementDeadlineMs = nowMs + REPLACEMENT_WAIT_MS;
         }
     }
@@ -97,17 +111,21 @@ final class ProducerRoster {
                 .toList();
     }
 
-    NodeReport.Roster createReport(long nowMs) {
+    NodeReport.Roster createReport(long nowMs, boolean listsActiveProducers) {
         if (nowMs < replacementDeadlineMs || producersByConnectionId.size() > MAX_PRODUCER_COUNT) {
             return new NodeReport.Roster(Map.of(ANONYMOUS, NEVER), 0, 0);
         }
         Map<Long, Long> waitsMs = new HashMap<>();
+        List<Long> activeIds = new ArrayList<>();
         long anonymousCount = 0;
         for (Producer producer : producersByConnectionId.values()) {
             ProducerClient client = producer.client;
             if (client.kind() != Kind.REDIRECTED) {
                 boolean isBounded = client.kind() == Kind.JAVA && producer.id != ANONYMOUS;
                 waitsMs.put(producer.id, isBounded ? FIRST_SEND_WAIT_MS + client.requestTimeoutMs() : NEVER);
+                if (isBounded && nowMs - producer.lastBatchMs < NEXT_SEND_WAIT_MS) {
+                    activeIds.add(producer.id);
+                }
             } else if (nowMs - producer.lastBatchMs < IDLE_MS || isDedicated(producer)) {
                 if (producer.id != ANONYMOUS) {
                     waitsMs.put(producer.id, NEVER);
@@ -119,7 +137,26 @@ final class ProducerRoster {
         long totalAnonymousCount = producersByConnectionId.values().stream()
                 .filter(producer -> producer.client.kind() == Kind.REDIRECTED && producer.id == ANONYMOUS)
                 .count();
-        return new NodeReport.Roster(waitsMs, anonymousCount, totalAnonymousCount);
+        return new NodeReport.Roster(
+                waitsMs, anonymousCount, totalAnonymousCount, listsActiveProducers ? activeIds : null);
+    }
+
+    /** See {@link RestartWaits}. 0 without a producer. */
+    long pollRestartWaitMs(long nowMs) {
+        long waitMs = closedRestartWaitMs;
+        closedRestartWaitMs = 0;
+        for (Producer producer : producersByConnectionId.values()) {
+            waitMs = Math.max(waitMs, computeRestartWaitMs(producer, nowMs));
+        }
+        return waitMs;
+    }
+
+    /** Only Java's requests have its timeout, and it waits up to the default one for a connection too. */
+    private static long computeRestartWaitMs(Producer producer, long nowMs) {
+        return producer.client.kind() != Kind.JAVA
+                ? NEVER
+                : Math.max(producer.client.requestTimeoutMs(), JAVA_CONNECT_TIMEOUT_MS)
+                        + (nowMs - producer.lastBatchMs < IDLE_MS ? NEXT_SEND_WAIT_MS : FIRST_SEND_WAIT_MS);
     }
 
     /** Whether it uses too few partitions for a partitioner that spreads its records, so that it may use no other node. */

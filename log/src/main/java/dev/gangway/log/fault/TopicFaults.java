@@ -5,8 +5,10 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** What this node remembers about one input topic. It outlives the terms of the topic's shards. Times are monotonic. */
@@ -35,8 +37,8 @@ final class TopicFaults {
     /** The running time at which a node last led a shard of the topic, by its id. */
     final Map<String, Long> leadingTimesMs = new HashMap<>();
 
-    /** When a node that vanished fell silent. Clients may still wait on its connections. */
-    long unreachableSinceMs = Long.MIN_VALUE;
+    /** When each process that has vanished fell silent. Clients may still wait on its connections. */
+    final NavigableSet<Long> unreachableStartsMs = new TreeSet<>();
 
     /** The duration of the last unavailability that has ended. */
     long unavailableMs;
@@ -104,7 +106,7 @@ final class TopicFaults {
     }
 
     void recordUnreachability(long silenceStartMs) {
-        unreachableSinceMs = Math.max(unreachableSinceMs, silenceStartMs);
+        unreachableStartsMs.add(silenceStartMs);
     }
 
     /** Returns false if an earlier refusal stands for this one. */

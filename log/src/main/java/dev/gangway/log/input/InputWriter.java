@@ -1,6 +1,7 @@
 package dev.gangway.log.input;
 
 import dev.gangway.log.clock.LogClock;
+import dev.gangway.log.fault.AcceptedBatch;
 import dev.gangway.log.fault.ClientQueueMonitor;
 import dev.gangway.log.fault.FaultReporter;
 import dev.gangway.log.fault.ProducerClient;
@@ -148,6 +149,9 @@ public final class InputWriter {
             // The producer may have sent its earlier batches to a deleted topic of the same name.
             boolean continuesFormerTopic =
                     check.verdict() == ProducerTable.Verdict.UNKNOWN_PRODUCER && followsDeletedTopic();
+            if (faults.isCollectingEvidence()) {
+                recordSequence(client, batch, ordinal, check.verdict(), timeMs);
+            }
             switch (continuesFormerTopic ? ProducerTable.Verdict.NEXT : check.verdict()) {
                 case TABLE_FULL -> {
                     Status status = state.getProducers().isAtCapacity() ? Status.TOO_MANY_PRODUCERS : Status.NO_MEMORY;
@@ -171,10 +175,6 @@ public final class InputWriter {
                     } else {
                         faults.recordAcceptedBatch(connectionId, batch.partition());
                         int index = writeBatch(entry, connectionId, batch, baseOffset, timeMs);
-                        if (check.verdict() == ProducerTable.Verdict.NEXT) {
-                            long producerId = entry.getLong(index + RecordBatches.PRODUCER_ID_OFFSET);
-                            faults.recordNextBatch(client, producerId, batch.partition());
-                        }
                         // After the first batch, which ends its producer's silence.
                         readClockMs = readClockMs < 0 ? readClock.updateTimeMs(timeMs) : readClockMs;
                         sealBatch(entry, index, readClockMs);
@@ -191,6 +191,22 @@ public final class InputWriter {
         // A refusal waits too: a deposed leader lacks the batches that its successor has accepted.
         leader.awaitCommit(committed -> answers.forEach(
                 answer -> answer.callback.accept(committed ? answer.result : createRefusal(Status.NOT_LEADER))));
+    }
+
+    private void recordSequence(
+            ProducerClient client, ProducedBatch batch, int ordinal, ProducerTable.Verdict verdict, long timeMs) {
+        boolean isDuplicate =
+                verdict == ProducerTable.Verdict.DUPLICATE || verdict == ProducerTable.Verdict.OLD_DUPLICATE;
+        if (isDuplicate || verdict == ProducerTable.Verdict.NEXT) {
+            long producerId = batch.data().getLong(batch.data().readerIndex() + RecordBatches.PRODUCER_ID_OFFSET);
+            faults.recordSequence(new AcceptedBatch(
+                    client,
+                    producerId,
+                    batch.partition(),
+                    isDuplicate,
+                    state.getProducers().usesOnlyOtherPartition(producerId, ordinal),
+                    timeMs - Math.max(0, batch.getCreationTimeMs())));
+        }
     }
 
     /** A batch that needs more memory for its producer than there is counts as {@code TABLE_FULL}. */

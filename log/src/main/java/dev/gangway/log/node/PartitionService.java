@@ -9,6 +9,7 @@ import dev.gangway.protocol.log.RecordBatches;
 import dev.gangway.runtime.Permissions;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongFunction;
@@ -90,6 +91,9 @@ public interface PartitionService {
 
     /** Whether another log node neither answers nor has closed its connections. */
     boolean hasSilentPeer();
+
+    /** The nodes from which producers need a redirect, although the topology lists them as alive. Each change yields a new set. */
+    Set<String> getUnusableNodeIds();
 
     /** {@code listener} runs when this node has returned from a network partition. */
     void setRejoinListener(Runnable listener);

@@ -118,6 +118,14 @@ public final class ProducerTable {
                 getNextSequence(buffer, index));
     }
 
+    /** Whether the producer has exactly one window, which is not that of {@code ordinal}. */
+    public boolean usesOnlyOtherPartition(long producerId, int ordinal) {
+        Producer producer = producers.get(producerId);
+        return producer != null
+                && producer.windows.getWindowCount() == 1
+                && producer.windows.findWindow(ordinal) == null;
+    }
+
     /** Whether the batch at {@code index} would add a window. */
     public boolean needsWindow(int ordinal, ByteBuf buffer, int index) {
         return hasSequence(buffer, index)

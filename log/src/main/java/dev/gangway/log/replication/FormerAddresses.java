@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * Pings the addresses that log nodes no longer have, until their hosts answer or refuse a connection. Clients may still
@@ -92,8 +93,9 @@ public final class FormerAddresses {
      *
      * @param isStateKnown tells by node id whether the previous address is already known to be silent, or closed and unused
      * @param knownUntilMs yields by node id the running time until which clients may know the node as a leader
+     * @return whether an address has left the topology
      */
-    public void updateTopology(Predicate<String> isStateKnown, ToLongFunction<String> knownUntilMs) {
+    public boolean updateTopology(Predicate<String> isStateKnown, ToLongFunction<String> knownUntilMs) {
         List<LogNodeInfo> nodes = node.getTopology().nodes();
         Predicate<Address> isCurrent =
                 address -> nodes.stream().anyMatch(info -> info.address().equals(address));
@@ -106,8 +108,11 @@ public final class FormerAddresses {
         storedNodes.stream()
                 .filter(stored -> !isCurrent.test(stored.address()))
                 .forEach(stored -> probes.add(new Probe(stored, true, Long.MIN_VALUE)));
+        boolean hasLostAddress = Stream.concat(previousNodes.stream(), storedNodes.stream())
+                .anyMatch(previous -> !isCurrent.test(previous.address()));
         previousNodes = nodes;
         storedNodes.clear();
+        return hasLostAddress;
     }
 
     /** Forgets the addresses from {@link #addStoredNodes}. */

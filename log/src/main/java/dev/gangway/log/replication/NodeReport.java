@@ -1,5 +1,7 @@
 package dev.gangway.log.replication;
 
+import dev.gangway.protocol.wire.Since;
+import dev.gangway.protocol.wire.VersionRange;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -65,17 +67,37 @@ public record NodeReport(
      * @param waitsByProducerIdMs for how long after the start of a silence each may wait for the silent node
      * @param anonymousCount the connections of redirected producers that have no id, and that are not idle
      * @param totalAnonymousCount the same with the idle ones
+     * @param activeProducerIds the Java producers that are not idle
      */
-    public record Roster(Map<Long, Long> waitsByProducerIdMs, long anonymousCount, long totalAnonymousCount) {}
+    public record Roster(
+            Map<Long, Long> waitsByProducerIdMs,
+            long anonymousCount,
+            long totalAnonymousCount,
+            @Since(VersionRange.VERSION_8) @Nullable List<Long> activeProducerIds) {
+        public Roster(Map<Long, Long> waitsByProducerIdMs, long anonymousCount, long totalAnonymousCount) {
+            this(waitsByProducerIdMs, anonymousCount, totalAnonymousCount, null);
+        }
+    }
 
     /**
      * What a node knows about the producers of one topic.
      *
      * @param roster the producers that are connected to the node
-     * @param evidence those that have left the nodes of a silence, which began {@code silenceMs} ago
+     * @param evidence before cluster version 8, those that have left the nodes of a silence, which began {@code silenceMs} ago
+     * @param evidenceByNode replaces {@code evidence}
+     * @param restartWaitMs for how long they may wait for a process that has lost its TCP state; 0 without a producer
      */
     public record TopicProducers(
-            int topicId, Roster roster, @Nullable Roster evidence, long silenceMs) {}
+            int topicId,
+            Roster roster,
+            @Nullable Roster evidence,
+            long silenceMs,
+            @Since(VersionRange.VERSION_8) @Nullable List<NodeEvidence> evidenceByNode,
+            @Since(VersionRange.VERSION_8) long restartWaitMs) {}
+
+    /** The producers that have left {@code nodeId}, whose silence began {@code silenceMs} ago. */
+    @Since(VersionRange.VERSION_8)
+    public record NodeEvidence(String nodeId, long silenceMs, Roster evidence) {}
 
     /**
      * A node has refused a batch, because it lacks space or else because it is not the serving leader.

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -224,7 +225,7 @@ final class LocalPartitionService implements PartitionService {
 
     @Override
     public void closeProducerConnection(long connectionId, boolean orderly) {
-        services.faults().getFailovers().removeConnection(connectionId);
+        services.faults().getFailovers().removeConnection(connectionId, orderly, isIsolated());
         for (Shard shard : shards.getShards()) {
             InputWriter writer = shard.getInputWriter();
             if (orderly && writer != null) {
@@ -332,6 +333,11 @@ final class LocalPartitionService implements PartitionService {
     @Override
     public boolean hasSilentPeer() {
         return services.faults().hasSilentPeer();
+    }
+
+    @Override
+    public Set<String> getUnusableNodeIds() {
+        return services.faults().getFailovers().getUnusableNodeIds();
     }
 
     @Override

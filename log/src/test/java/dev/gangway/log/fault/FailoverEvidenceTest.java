@@ -12,13 +12,15 @@ class FailoverEvidenceTest {
     @Test
     void evidenceCoversProducersThatOnlyAPeerExpects() {
         ProducerFailover successor = new ProducerFailover(0);
-        successor.addRoster(new NodeReport.Roster(Map.of(), 1, 1), true);
+        successor.expectAnonymousProducers(new NodeReport.Roster(Map.of(), 1, 1));
         successor.addMovedPartition(1, true);
         ProducerFailover peer = new ProducerFailover(0);
-        peer.addRoster(new NodeReport.Roster(Map.of(7L, ProducerFailover.NEVER), 2, 2), true);
+        NodeReport.Roster roster = new NodeReport.Roster(Map.of(7L, ProducerFailover.NEVER), 2, 2);
+        peer.addRoster(roster);
+        peer.expectAnonymousProducers(roster);
 
         recordSteadyProducer(successor, 1, 0);
-        successor.recordBatch(2, CLIENT, 7, 1, false, 1_000);
+        successor.recordBatch(2, CLIENT, 7, 1, true, 1_000);
         peer.addEvidence(successor.createEvidence());
         assertThat(peer.isComplete(2_000)).isFalse();
         recordSteadyProducer(successor, 3, 2_000);
@@ -30,7 +32,7 @@ class FailoverEvidenceTest {
     private static void recordSteadyProducer(ProducerFailover failover, long connectionId, long startMs) {
         failover.addSteadyConnection(connectionId);
         for (long nowMs = startMs; nowMs < startMs + 2_000; nowMs += 100) {
-            failover.recordBatch(connectionId, CLIENT, ProducerRoster.ANONYMOUS, 1, false, nowMs);
+            failover.recordBatch(connectionId, CLIENT, ProducerRoster.ANONYMOUS, 1, true, nowMs);
         }
     }
 }

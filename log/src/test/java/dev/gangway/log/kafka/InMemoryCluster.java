@@ -26,6 +26,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -385,6 +386,11 @@ final class InMemoryCluster {
 
         @Override
         public void setIsolationListener(Runnable listener) {}
+
+        @Override
+        public Set<String> getUnusableNodeIds() {
+            return Set.of();
+        }
 
         @Override
         public boolean hasSilentPeer() {

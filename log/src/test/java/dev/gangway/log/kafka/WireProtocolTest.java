@@ -532,16 +532,23 @@ class WireProtocolTest {
                 .containsExactly("1@log", "0@log");
     }
 
-    /** ClickHouse's Kafka engine replaces both the name and the version of librdkafka. */
-    @Test
-    void librdkafkaWithTheNameOfItsApplicationIsRedirected() throws Exception {
-        RawClient client = connectThroughFailure("ClickHouse", "v25.8.1.1-lts");
-        List<String> endpoints = produceForEndpoints(client);
+    /** ClickHouse's Kafka engine replaces both the name and the version of librdkafka. Each other row differs in one trait. */
+    @ParameterizedTest(name = "correlationId={0} apiVersionsVersion={1} produceVersion={2}")
+    @CsvSource({"1, 3, 10, true", "0, 3, 10, false", "1, 4, 10, false", "1, 3, 11, false"})
+    void librdkafkaWithTheNameOfItsApplicationIsRedirected(
+            int correlationId, int apiVersionsVersion, int produceVersion, boolean isRedirected) {
+        cluster.addNode("other", new Address("other", 9092), clientEnvironment.loop());
+        RawClient client = connectClient();
+        ApiVersionsRequestData request = new ApiVersionsRequestData()
+                .setClientSoftwareName("ClickHouse")
+                .setClientSoftwareVersion("v25.8.1.1-lts");
+        for (int index = 0; index <= correlationId; index++) {
+            sendAndReceive(client, request, apiVersionsVersion, ApiVersionsResponseData.class);
+        }
+        sendAndReceive(client, createProduce(-1, 0, 1), produceVersion, ProduceResponseData.class);
+        cluster.setAlive(1, false);
 
-        KnownIssue.expectFailure(
-                "G70",
-                "redirect of broker 1",
-                () -> assertThat(endpoints).as("redirect of broker 1").contains("1@log"));
+        assertThat(produceForEndpoints(client).contains("1@log")).isEqualTo(isRedirected);
     }
 
     @Test

@@ -85,6 +85,7 @@ public final class ProduceHandler {
         validator.beginRequest();
         boolean carriesHints = request.getVersion() >= LEADER_HINT_VERSION && request.expectsResponse();
         request.getClientView().recordRequest(views.getView(), carriesHints);
+        request.getClientView().recordProduce(request.getVersion(), request.getBody(), service.getUnusableNodeIds());
         ProducerClient client = new ProducerClient(
                 request.getClientView().classifyProducer(),
                 request.getBody().timeoutMs(),

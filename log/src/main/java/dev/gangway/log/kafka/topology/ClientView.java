@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -22,14 +23,24 @@ import org.jspecify.annotations.Nullable;
  * journal/decisions/redirect.md has the clients' rules.
  */
 public final class ClientView {
+    // The versions that librdkafka uses from 2.5 on, although the node offers newer ones.
+    private static final int LIBRDKAFKA_API_VERSIONS_VERSION = 3;
+    private static final int LIBRDKAFKA_PRODUCE_VERSION = 10;
+
     /** The brokers that have failed since this connection's first request. */
     private final Set<Integer> lostBrokerIds = new TreeSet<>();
     /** The brokers that had failed before it, which the client may not know at all. */
     private final Set<Integer> earlierBrokerIds = new TreeSet<>();
+    /** The brokers that are listed as alive, but from which a producer is due a redirect. */
+    private final Set<Integer> unusableBrokerIds = new TreeSet<>();
 
+    private Set<String> unusableNodeIds = Set.of();
     private @Nullable ClusterView view;
     private boolean isLibrdkafka;
     private boolean isJava;
+    /** Whether every request has had the form of librdkafka's, whose name an application may replace. */
+    private boolean matchesLibrdkafka;
+
     /** Whether the response to the last Produce or Fetch request can have a {@link LeaderHint}. */
     private boolean carriesHints = true;
 
@@ -44,6 +55,26 @@ public final class ClientView {
         isJava = name.equals("apache-kafka-java");
     }
 
+    /** Follows {@link #setSoftware}. librdkafka counts its requests to a broker from 1, and most other clients from 0. */
+    public void recordHandshake(int version, int correlationId) {
+        matchesLibrdkafka = !isJava && version == LIBRDKAFKA_API_VERSIONS_VERSION && correlationId > 0;
+    }
+
+    /** Follows {@link #recordRequest}. librdkafka sends one partition in each request. */
+    @SuppressWarnings("ReferenceEquality") // The set is replaced whenever it changes.
+    public void recordProduce(int version, ProduceRequestData request, Set<String> currentUnusableNodeIds) {
+        matchesLibrdkafka = matchesLibrdkafka
+                && version == LIBRDKAFKA_PRODUCE_VERSION
+                && request.topicData().size() == 1
+                && request.topicData().iterator().next().partitionData().size() == 1;
+        if (currentUnusableNodeIds != unusableNodeIds) {
+            unusableNodeIds = currentUnusableNodeIds;
+            Objects.requireNonNull(view).getNodes().stream()
+                    .filter(node -> unusableNodeIds.contains(node.id()))
+                    .forEach(node -> unusableBrokerIds.add(node.brokerId()));
+        }
+    }
+
     /** Call for each Produce or Fetch request. */
     public void recordRequest(ClusterView currentView, boolean responseCarriesHints) {
         updateView(currentView);
@@ -51,7 +82,7 @@ public final class ClientView {
     }
 
     public ProducerClient.Kind classifyProducer() {
-        if (isLibrdkafka && carriesHints) {
+        if ((isLibrdkafka || matchesLibrdkafka) && carriesHints) {
             return ProducerClient.Kind.REDIRECTED;
         }
         return isJava ? ProducerClient.Kind.JAVA : ProducerClient.Kind.OTHER;
@@ -71,7 +102,9 @@ public final class ClientView {
      */
     public Map<Integer, Address> pollRedirects(ClusterView currentView) {
         updateView(currentView);
-        return canRedirect(currentView) && !carriesHints ? removeRedirects(lostBrokerIds, currentView) : Map.of();
+        return isLibrdkafka && canRedirect(currentView) && !carriesHints
+                ? removeRedirects(lostBrokerIds, currentView)
+                : Map.of();
     }
 
     /** Null unless a partition's response with {@code errorCode} can name a new leader, or carry a redirect that is due. */
@@ -81,7 +114,8 @@ public final class ClientView {
         }
         updateView(currentView);
         boolean isRefused = errorCode == Errors.NOT_LEADER_OR_FOLLOWER.code();
-        boolean isRedirectDue = canRedirect(currentView) && !(lostBrokerIds.isEmpty() && earlierBrokerIds.isEmpty());
+        boolean isRedirectDue = canRedirect(currentView)
+                && !(lostBrokerIds.isEmpty() && earlierBrokerIds.isEmpty() && unusableBrokerIds.isEmpty());
         LogNodeInfo leader = isRefused || isRedirectDue ? currentView.findLiveLeader(shardId) : null;
         if (leader == null || (currentView.isLocal(leader) && !isRedirectDue)) {
             return null;
@@ -90,6 +124,7 @@ public final class ClientView {
         if (isRedirectDue) {
             addresses.putAll(removeRedirects(lostBrokerIds, currentView));
             addresses.putAll(removeRedirects(earlierBrokerIds, currentView));
+            addresses.putAll(removeRedirects(unusableBrokerIds, currentView));
             // Before 2.10, an unknown id replaces that of the broker at its address, so this node's own id must follow.
             LogNodeInfo local = getLocalNode(currentView);
             addresses.put(local.brokerId(), local.kafkaAddress());
@@ -104,7 +139,7 @@ public final class ClientView {
 
     /** A node that was removed is not in its own topology. */
     private boolean canRedirect(ClusterView currentView) {
-        return isLibrdkafka && currentView.findNode(currentView.getLocalNodeId()) != null;
+        return (isLibrdkafka || matchesLibrdkafka) && currentView.findNode(currentView.getLocalNodeId()) != null;
     }
 
     private static Map<Integer, Address> removeRedirects(Set<Integer> brokerIds, ClusterView currentView) {

@@ -60,6 +60,7 @@ public final class ApiTable {
     private void handleApiVersions(KafkaRequest<ApiVersionsRequestData> request) {
         ApiVersionsRequestData body = request.getBody();
         request.getClientView().setSoftware(body.clientSoftwareName(), body.clientSoftwareVersion());
+        request.getClientView().recordHandshake(request.getVersion(), request.getCorrelationId());
         request.sendResponse(describeVersions(Errors.NONE));
     }
 }

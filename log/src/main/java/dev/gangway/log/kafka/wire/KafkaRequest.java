@@ -46,6 +46,10 @@ public final class KafkaRequest<T extends ApiMessage> {
         return header.requestApiVersion();
     }
 
+    int getCorrelationId() {
+        return header.correlationId();
+    }
+
     public String getClientId() {
         return Objects.requireNonNullElse(header.clientId(), "");
     }
