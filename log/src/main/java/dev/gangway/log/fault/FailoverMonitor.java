@@ -352,13 +352,15 @@ public final class FailoverMonitor {
         for (Map.Entry<String, PeerPresence> entry : peersById.entrySet()) {
             PeerPresence peer = entry.getValue();
             Silence other = topic.silences.findLatest(entry.getKey());
-            boolean isOtherSilent = other != null && other != silence && other.isOngoing;
-            long neededMs = isOtherSilent ? Math.min(other.startMs, silence.startMs) : silence.startMs;
-            if (peer.silence.hasClosed()
-                    || (isOtherSilent
-                            && (other.haveProducersLeft
-                                    || silence.startMs - other.startMs > FaultDetector.FAILOVER_TIMEOUT_MS))) {
+            if (peer.silence.hasClosed()) {
                 continue;
+            }
+            long neededMs = silence.startMs;
+            if (other != null && peer != silentPeer && other.isOngoing) {
+                if (other.haveProducersLeft || silence.startMs - other.startMs > FaultDetector.FAILOVER_TIMEOUT_MS) {
+                    continue;
+                }
+                neededMs = Math.min(neededMs, other.startMs);
             }
             if (peer.rosterTimeMs < neededMs - MAX_ROSTER_AGE_MS && (inherited == null || peer != silentPeer)) {
                 return;
