@@ -75,6 +75,7 @@ The [manual](../README.md) describes the present.
 - [read-clock](decisions/read-clock.md): The watermark does not pass the time up to which the leader has read its sockets.
 - [tail-latency](decisions/tail-latency.md): What the slowest 1% of rows wait for, and what was taken off that path.
 - [redirect](decisions/redirect.md): Live log nodes redirect clients away from a silent host.
+- [evidence-by-node](decisions/evidence-by-node.md): A hold lasts only while a producer can still be waiting for that node.
 - [monotonic-holds](decisions/monotonic-holds.md): Timestamps and wall clocks cannot shorten a hold, and closed connections hold too.
 - [clock-steps](decisions/clock-steps.md): The log's clock adopts a step only after 10 s, and retention does not count it.
 - [late-record-classes](decisions/late-record-classes.md): A late record is a bug if some node had evidence in time, and otherwise a limit.

@@ -15,7 +15,7 @@
 
 **Fix.** [Monotonic holds](../../decisions/monotonic-holds.md). Both reproductions exit with 0.
 
-**Cost, open as sticky-java-stall.** A model tester measured 63 s instead of 33 for a default Java producer that writes to one of the silent node's two partitions, with no late record. The changed test below had covered that producer.
+**Cost, since reduced as [sticky-java-stall](bug-sticky-java-stall.md).** A model tester measured 63 s instead of 33 for a default Java producer that writes to one of the silent node's two partitions, with no late record. The changed test below had covered that producer.
 
 **Test.** `ProducerFailoverTest.javaProducerIsAwaitedUntilItsRequestTimesOutWhateverTheClocksShow`; 4 of its 12 seeds failed.
 `javaProducerHasLeftWithItsRetryAfterTheTimeout` asserted that a timestamp ends the hold. It now requires a batch in each moved partition, and that one alone does not end it.

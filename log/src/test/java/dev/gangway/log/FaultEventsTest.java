@@ -568,6 +568,31 @@ class FaultEventsTest {
         }
     }
 
+    @ParameterizedTest(name = "powerLoss={0}")
+    @ValueSource(booleans = {false, true})
+    void backwardClockStepDoesNotHideARestartOfAllNodes(boolean powerLoss) {
+        List<SimulatedHost> hosts =
+                cluster.getNodeIds().stream().map(cluster::getHost).toList();
+        cluster.runForMs(80_000);
+        produceRecord(2, 0);
+        produceRecord(3, 2);
+        hosts.forEach(SimulatedHost::killProcess);
+        hosts.forEach(host -> host.setClockOffset(Duration.ofSeconds(6)));
+        hosts.forEach(SimulatedHost::restartProcess);
+        cluster.awaitHealthy();
+        produceRecord(1, 0);
+        pollReports(100);
+        hosts.forEach(powerLoss ? SimulatedHost::cutPower : SimulatedHost::killProcess);
+        cluster.runForMs(4_000);
+        hosts.forEach(host -> host.setClockOffset(Duration.ZERO));
+        hosts.forEach(SimulatedHost::restartProcess);
+
+        Set<Fault> faults = collectFaults(pollReports(5_000));
+
+        assertThat(faults).contains(RECONNECT);
+        assertThat(faults.contains(SILENT_NODE)).isEqualTo(powerLoss);
+    }
+
     /** No process that has observed the power loss survives, and the rebooted host answers. */
     @ParameterizedTest(name = "rolling={0}")
     @ValueSource(booleans = {false, true})

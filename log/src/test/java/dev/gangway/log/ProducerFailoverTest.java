@@ -442,6 +442,47 @@ class ProducerFailoverTest {
         assertThat(isSilentAt(80_000)).isTrue();
     }
 
+    /** No client gets a reset, and librdkafka's timeout is 60 s. {@code bootMs} is that of the last host. */
+    @ParameterizedTest(name = "hasLibrdkafka={0} bootMs={1}")
+    @CsvSource({"false, 4000, 45000", "false, 25000, 55000", "true, 4000, 0"})
+    void silenceOfAllHostsEndsAfterTheRequestTimeoutOfJava(boolean hasLibrdkafka, long bootMs, long expectedEndMs)
+            throws Exception {
+        startProducer(1, JAVA, true, LIVE_PARTITION);
+        startProducer(2, hasLibrdkafka ? REDIRECTED : JAVA, true, MOVED_PARTITION);
+        poller.pollEvents(200);
+        failureMs = getTimeMs();
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).cutPower());
+        cluster.runForMs(bootMs);
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).restartProcess());
+
+        if (hasLibrdkafka) {
+            boolean isSilent = isSilentAt(60_000);
+            KnownIssue.expectFailure(
+                    "F78",
+                    "silence 60 s after the power loss",
+                    () -> assertThat(isSilent)
+                            .as("silence 60 s after the power loss")
+                            .isFalse());
+        } else {
+            assertThat(isSilentAt(expectedEndMs - 500)).isTrue();
+            assertThat(isSilentAt(expectedEndMs + 1_000)).isFalse();
+        }
+    }
+
+    /** The host of log2's former address may never answer its clients. */
+    @Test
+    void silenceOfAReplacedHostOutlastsTheRequestTimeout() {
+        startProducer(1, JAVA, true, LIVE_PARTITION);
+        failureMs = getTimeMs();
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).cutPower());
+        cluster.runForMs(4_000);
+        cluster.getHost("log0").restartProcess();
+        cluster.getHost("log1").restartProcess();
+        cluster.startNode("log2", "replacement");
+
+        assertThat(isSilentAt(70_000)).isTrue();
+    }
+
     @Test
     void topicWithoutAKnownProducerHasNoEvidence() {
         cutPower();

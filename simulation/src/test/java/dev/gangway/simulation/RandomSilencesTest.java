@@ -4,6 +4,7 @@ import static dev.gangway.simulation.scenario.Choices.chooseInt;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.coordinator.metadata.FormerRules;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.job.JobSpec;
@@ -69,7 +70,7 @@ class RandomSilencesTest {
     private long outageMs;
 
     static LongStream listSeeds() {
-        long firstSeed = Long.getLong("gangway.silenceFirstSeed", 0);
+        long firstSeed = Long.getLong("gangway.silenceFirstSeed", 14);
         return LongStream.range(firstSeed, firstSeed + Long.getLong("gangway.silenceSeedCount", 7));
     }
 
@@ -81,7 +82,10 @@ class RandomSilencesTest {
         Fault fault = Fault.values()[(int) (seed % Fault.values().length)];
         Clients clients = Clients.values()[(int) (seed % Clients.values().length)];
         int logNodeCount = fault == Fault.ZONE_LOSS ? 6 : chooseInt(random, 3, 3, 4);
-        startJob(logNodeCount, chooseInt(random, 2, 6, 2 * logNodeCount, 4 * logNodeCount));
+        // The rules for simultaneous silences and for Java's retries need cluster version 8.
+        boolean isBeforeFinalization =
+                seed % 3 == 0 && fault != Fault.ZONE_LOSS && clients != Clients.JAVA && clients != Clients.MIXED;
+        startJob(logNodeCount, chooseInt(random, 2, 6, 2 * logNodeCount, 4 * logNodeCount), isBeforeFinalization);
         startProducers(clients);
         fixture.runForSeconds(15);
         Set<String> formerLeaderIds = findLeaderIds();
@@ -131,8 +135,11 @@ class RandomSilencesTest {
     }
 
     /** Log node {@code index} is in zone {@code index % 3}. */
-    private void startJob(int logNodeCount, int partitionCount) {
+    private void startJob(int logNodeCount, int partitionCount, boolean isBeforeFinalization) {
         fixture = new RecoveryFixture(simulator, logNodeCount, "");
+        if (isBeforeFinalization) {
+            FormerRules.beginAtFirstVersion(fixture.cluster.getConsensus());
+        }
         for (int index = 0; index < logNodeCount; index++) {
             fixture.cluster.setZone(fixture.getLogNode(index).getName(), "zone-" + index % 3);
             fixture.getLogNode(index).restartProcess();

@@ -96,6 +96,8 @@ public final class FaultDetector {
         /** When its leader, if that is another node, last reported that to this node. */
         long reportedMs;
 
+        boolean hasBeenAvailable;
+
         InputShard(int topicId, long nowMs) {
             this.topicId = topicId;
             availableMs = nowMs;
@@ -534,6 +536,20 @@ public final class FaultDetector {
     }
 
     /**
+     * The time since the shard's last entry, which is {@code clockAgeMs} unless the log's clock has stepped back. A shard that has
+     * never been available for this process has no entry since its start. If the clock says otherwise, a recent reboot may be hidden too.
+     */
+    public long correctClockAgeMs(int shardId, long clockAgeMs) {
+        InputShard shard = shardsById.get(shardId);
+        long processAgeMs = getTimeMs() - startTimeMs;
+        if (shard == null || shard.hasBeenAvailable || clockAgeMs >= processAgeMs) {
+            return Math.max(0, clockAgeMs);
+        }
+        long uptimeMs = networkUptime.getUptimeMs();
+        return 1 + Math.max(processAgeMs, uptimeMs < FAILOVER_TIMEOUT_MS ? uptimeMs : 0);
+    }
+
+    /**
      * If this node has lost its TCP state since a shard's last entry, as at a power loss, no peer may have observed that. A
      * client that has reached its limit of unanswered requests sends nothing, so it gets no reset and waits for its timeout.
      */
@@ -603,6 +619,7 @@ public final class FaultDetector {
             getTopic(shard.topicId).refusalAges.recordDelay(nowMs - shard.availableMs, nowMs);
         }
         shard.availableMs = nowMs;
+        shard.hasBeenAvailable = true;
     }
 
     /** Whether the topology still names a failed node as a leader of the topic, and will probably change soon. */

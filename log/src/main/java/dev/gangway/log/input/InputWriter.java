@@ -77,7 +77,9 @@ public final class InputWriter {
         cadence = new InputCadence(node.getNanoTime());
         leader.setFlushListener(() -> cadence.recordFlush(node.getNanoTime()));
         clientQueues = services.faults().getClientQueues();
-        long clockAgeMs = state.getClockMs() == 0 ? -1 : Math.max(0, clock.getTimeMs() - state.getClockMs());
+        long clockAgeMs = state.getClockMs() == 0
+                ? -1
+                : services.faults().correctClockAgeMs(shardId, clock.getTimeMs() - state.getClockMs());
         faults = new FaultReporter(services.faults(), leader, topicId, clockAgeMs);
         if (hasRecords(topic, shardId)) {
             faults.recordAppend();
