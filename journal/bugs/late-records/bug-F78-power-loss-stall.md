@@ -1,4 +1,4 @@
-# F78: a power loss of all log hosts stops results for about 70 s (a limit; fixed for one silent host)
+# F78: a power loss of all log hosts stops results for about 70 s (a limit for librdkafka; fixed for one silent host, and [for Java](bug-S1-restart-of-all-hosts.md))
 
 **Found** in the fault tests (K26), and shown by a model tester. A single silent host has the same stall. Both miss the promised 60 s.
 

@@ -112,8 +112,6 @@ class RandomSilencesTest {
                         fixture.cluster.getTopic(TOPIC).partitionCount(),
                         outageMs,
                         producerSettings);
-        System.out.println("RESULT " + seed + " " + fault + " " + clients + " limit=" + limitMs + " lag=" + maxLagMs
-                + " catchUp=" + catchUpMs);
         assertThat(producers).as(description).allMatch(producer -> producer.findWaitMs() < MAX_PROMPT_LAG_MS);
         assertThat(listLateRecords()).as(description).isEmpty();
         assertThat(maxLagMs).as("maxLagMs with " + description).isLessThan(limitMs);

@@ -262,11 +262,14 @@ public final class FaultDetector {
         });
     }
 
-    /** Once every host answers, it resets a connection of a former process at its next request. Earlier requests time out. */
+    /**
+     * A request that a former process has acknowledged times out. Any other is reset at its first retransmission after the host's
+     * return. TCP doubles their interval, so that or the timeout follows within half a timeout.
+     */
     private boolean haveRequestsTimedOut(int topicId, long silenceStartMs, long nowMs) {
         long waitMs = restartWaits.findWaitMs(topicId, silenceStartMs);
         return nowMs - silenceStartMs >= waitMs
-                && nowMs - reachableSinceMs >= waitMs - ProducerRoster.NEXT_SEND_WAIT_MS;
+                && nowMs - reachableSinceMs >= (waitMs - ProducerRoster.NEXT_SEND_WAIT_MS) / 2;
     }
 
     private void recordPause() {

@@ -8,7 +8,6 @@ import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Environment;
 import dev.gangway.simulatedruntime.Simulator;
-import dev.gangway.testsupport.KnownIssue;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;

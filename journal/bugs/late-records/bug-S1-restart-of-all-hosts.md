@@ -1,0 +1,11 @@
+# S1: after a restart of all hosts, the watermark stood for 90 s
+
+**Found by** a model tester at full size, after an outage of 14 s with staggered kills. `history/known-bugs 26` ([F78](bug-F78-power-loss-stall.md)) has the same cause.
+
+**Cause.** A silence that a restarted leader continues, or infers from its host's uptime, has no rosters. So it lasted for `failover_timeout`, plus the outage, although Java's requests time out after 30 s.
+
+**Fix.** Each node [stores how long the topic's producers can wait](../../decisions/evidence-by-node.md#a-power-loss-of-all-hosts). The run at full size was not repeated.
+
+**Open for librdkafka**, which retries after 60 s.
+
+**Tests.** `ProducerFailoverTest.silenceOfAllHostsEndsAfterTheRequestTimeoutOfJava`, whose librdkafka case is the expected failure; `silenceOfAReplacedHostOutlastsTheRequestTimeout`; `RandomSilencesTest`.
