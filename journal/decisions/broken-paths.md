@@ -23,6 +23,8 @@ A member's own check succeeds at the first of ten handshakes, so that packet los
 
 With 50% loss between one host and one log node, the members' `stalledMs` stayed low, and the last rule of `StallDetector` restarted the job for the log node that it had already excluded. That rule now waits for a diagnosis too.
 
+A stalled member lists every log node with a pending request, so a timeout also accused the one that it could reach. Such a path is now dropped if it passes its check and another of that worker fails.
+
 ## Costs and limits
 
 - Two message types. A decision among workers waits for the diagnosis: 250 ms for a cut, and up to 650 ms for loss.

@@ -7,4 +7,4 @@ If the other sent its first frame before the new one had arrived, it used the ol
 
 **Fix.** Both ends discard a silent connection.
 
-**Test.** `RecoveryStallTest.workersThatReturnAfterALongPartitionCauseOnlyThePlannedMove`.
+**Test.** `ShuffleTest.neitherEndUsesASilentConnectionForANewAttempt`. A simulated partition of a whole cluster did not hit the race, even with 3% packet loss.

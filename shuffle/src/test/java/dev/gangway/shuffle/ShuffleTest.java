@@ -151,6 +151,23 @@ final class ShuffleTest {
         assertThat(members).allSatisfy(member -> assertThat(member.watermarks).containsExactly(5L));
     }
 
+    /** A long partition leaves the old connection in TCP's backoff. Member 1 sends before the new one of member 0 has arrived. */
+    @Test
+    void neitherEndUsesASilentConnectionForANewAttempt() {
+        startMembers(2, 1);
+        members.forEach(member -> member.shuffle.close());
+        simulator
+                .getNetwork()
+                .stallConnections(simulator.getHost("worker-0"), simulator.getHost("worker-1"), Duration.ofSeconds(60));
+        simulator.runFor(Duration.ofSeconds(10));
+
+        members.replaceAll(Member::startNextAttempt);
+        members.forEach(member -> member.shuffle.sendBarrier(0, CanonicalPosition.atTime(5)));
+        simulator.runFor(SETTLE_TIME);
+
+        assertThat(members).allSatisfy(member -> assertThat(member.watermarks).containsExactly(5L));
+    }
+
     private void startMembers(int memberCount, int maxCellSize) {
         List<Address> addresses = IntStream.range(0, memberCount)
                 .mapToObj(index -> new Address("worker-" + index, PORT))
@@ -171,6 +188,8 @@ final class ShuffleTest {
 
     /** Counts records by their last byte, which the tests set to the epoch. */
     private static final class Member implements Shuffle.Receiver {
+        final ShuffleTransport transport;
+        final ShuffleConfig config;
         final int index;
         final Shuffle shuffle;
         final int[] countsByEpoch = new int[4];
@@ -179,8 +198,17 @@ final class ShuffleTest {
         final List<Integer> failedPeers = new ArrayList<>();
 
         Member(ShuffleTransport transport, ShuffleConfig config) {
+            this.transport = transport;
+            this.config = config;
             index = config.memberIndex();
             shuffle = new Shuffle(transport, config, this);
+        }
+
+        Member startNextAttempt() {
+            return new Member(
+                    transport,
+                    new ShuffleConfig(
+                            config.attempt() + 1, index, config.addresses(), config.cells(), 1, 0, MEMORY_BYTES));
         }
 
         @Override

@@ -84,13 +84,53 @@ class CutOffWorkerTest {
         assertThat(listExcludedIds()).containsExactly("worker-4");
     }
 
+    /** The job needs every slot, so only the log's leaders can avoid the paths. */
+    @Test
+    void leadersLeaveTwoLogNodesThatARequiredWorkerCannotReach() {
+        startCluster(2, 1, 2);
+        startJob(2, 2, List.of());
+
+        cutLinks(List.of(simulator.getHost("worker-1")), cluster.getLogNodes().subList(0, 2));
+        simulator.runFor(EXCLUSION_TIMEOUT);
+
+        assertThat(listExcludedIds()).containsExactly("log-0", "log-1");
+        assertThat(getJob().restartCount()).isLessThanOrEqualTo(2);
+        assertThat(getJob().timeliness().state()).isEqualTo(Timeliness.State.ON_TIME);
+    }
+
+    @Test
+    void requiredWorkerThatReachesNoOtherIsTheOnlyExcludedNode() {
+        startCluster(3, 1, 2);
+        startJob(3, 3, List.of());
+
+        cutLinks(List.of(simulator.getHost("worker-2")), cluster.getWorkers());
+        simulator.runFor(Duration.ofSeconds(25));
+        assertThat(listExcludedIds()).containsExactly("worker-2");
+
+        simulator.getNetwork().healAllLinks();
+        simulator.runFor(EXCLUSION_TIMEOUT);
+        assertThat(getJob().timeliness().state()).isEqualTo(Timeliness.State.ON_TIME);
+    }
+
+    @Test
+    void activeCoordinatorThatReachesNoWorkerRestartsNoJob() {
+        startCluster(5, 1, 2);
+        startJob(4, List.of());
+
+        cutLinks(cluster.getConsensus().listLeadingHosts(), cluster.getWorkers());
+        simulator.runFor(Duration.ofSeconds(30));
+
+        assertThat(getJob().recentRestarts()).isEmpty();
+        assertRecoveryWithout(List.of());
+    }
+
     private void assertRecoveryWithout(List<SimulatedHost> cutOff) {
         List<String> cutOffIds = cutOff.stream().map(SimulatedHost::getName).toList();
         List<String> healthyIds =
                 listExcludedIds().stream().filter(id -> !cutOffIds.contains(id)).toList();
         JobStatus job = getJob();
         assertThat(healthyIds).as("excluded healthy nodes %s", healthyIds).isEmpty();
-        assertThat(job.workers()).doesNotContainAnyElementsOf(cutOffIds);
+        assertThat(job.workers()).noneMatch(cutOffIds::contains);
         assertThat(job.timeliness().state()).isEqualTo(Timeliness.State.ON_TIME);
     }
 
@@ -124,9 +164,20 @@ class CutOffWorkerTest {
     }
 
     private void startJob(int parallelism, List<JobSpec.Window> windows) {
+        startJob(parallelism, 1, windows);
+    }
+
+    private void startJob(int parallelism, int minParallelism, List<JobSpec.Window> windows) {
         JobSpec base = RecoveryFixture.createSpec(JOB, windows);
-        JobSpec spec =
-                new JobSpec(JOB, parallelism, 1, 4, base.source(), base.deduplicate(), windows, base.exceptionsTopic());
+        JobSpec spec = new JobSpec(
+                JOB,
+                parallelism,
+                minParallelism,
+                4,
+                base.source(),
+                base.deduplicate(),
+                windows,
+                base.exceptionsTopic());
         callAdmin((service, requestId) -> service.submitJob(new AdminRequest.SubmitJob(requestId, spec)));
         simulator.runFor(Duration.ofSeconds(21));
     }

@@ -200,26 +200,6 @@ class RecoveryStallTest {
         assertOneRestart("a planned move", 200);
     }
 
-    /** The connections that a long partition has left in TCP's backoff stay silent after it, while new ones work. */
-    @Test
-    void workersThatReturnAfterALongPartitionCauseOnlyThePlannedMove() {
-        List<SimulatedHost> side = new ArrayList<>(listWorkers(0));
-        side.addAll(listWorkers(3));
-        for (SimulatedHost first : side) {
-            cluster.getWorkers().stream()
-                    .filter(second -> !side.contains(second))
-                    .forEach(second -> simulator.getNetwork().stallConnections(first, second, Duration.ofSeconds(60)));
-        }
-        simulator.getNetwork().partitionHosts(side);
-        assertOneRestart("two partitioned hosts", 1_000);
-
-        simulator.getNetwork().healAllLinks();
-        simulator.getNetwork().setLatency(Duration.ofMillis(1), Duration.ofMillis(10));
-        simulator.getNetwork().setLossProbability(0.002);
-        simulator.runFor(Duration.ofSeconds(5));
-        assertThat(assertOneRestart("their return", 1_000).parallelism()).isEqualTo(PARALLELISM);
-    }
-
     /** A third of each role. */
     private List<SimulatedHost> listZone() {
         List<SimulatedHost> zone = new ArrayList<>(listWorkers(0));

@@ -61,7 +61,7 @@ final class JobOperations {
     private static final long CAPACITY_TIMEOUT_MS = 1_400;
 
     /** A worker has this long to answer before an admission, or the lower bound if the submission has already waited. */
-    private static final long MAX_PROBE_TIMEOUT_MS = 1_000;
+    private static final long MAX_PROBE_TIMEOUT_MS = 750;
 
     private static final long MIN_PROBE_TIMEOUT_MS = 200;
 

@@ -108,11 +108,14 @@ final class StallDetector {
         reportTimesMs.values().removeIf(timeMs -> timeMs <= nowMs - stallMs);
         List<NetworkPath> unreachablePaths = List.copyOf(reportTimesMs.keySet());
         reportTimesMs.clear();
-        brokenPaths.recordUnreachable(unreachablePaths, driver.getAttempt());
+        brokenPaths.recordUnreachable(unreachablePaths);
         BrokenPaths.Blame blame = driver.isFenced() ? brokenPaths.findBlame(driver.getWorkerIds()) : null;
         if (blame != null) {
             // A later attempt has the excluded worker for lack of others, so its restart would get it again.
             boolean isRequired = driver.getAttempt() > blame.lastAttempt();
+            if (isRequired) {
+                brokenPaths.recordRequiredWorker(blame);
+            }
             if (isRequired ? stallMs >= START_TIMEOUT_MS : nowMs - findLastProgressMs() >= CHECK_INTERVAL_MS) {
                 return describeBlame(blame);
             } else if (brokenPaths.isStillUnreachable(blame.nodeId())) {
@@ -223,7 +226,7 @@ final class StallDetector {
                         && 2 * waitingCount > membership.getWorkers().size();
         if (!isOverloaded || stallMs >= START_TIMEOUT_MS) {
             timerStartMs = clock.getTimeMs();
-            brokenPaths.recordLogTimeouts(waits, driver.getAttempt());
+            brokenPaths.recordLogTimeouts(waits);
         } else {
             diagnoseWaits(waits);
         }

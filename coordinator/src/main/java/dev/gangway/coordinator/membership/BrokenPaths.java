@@ -107,11 +107,10 @@ public final class BrokenPaths {
         clock.schedulePeriodicTask(RECHECK_INTERVAL_MS, this::recheckPaths);
     }
 
-    /** Stalled members of {@code attempt} cannot open a connection on {@code paths}. */
-    public void recordUnreachable(Collection<NetworkPath> paths, long attempt) {
+    /** Stalled members cannot open a connection on {@code paths}. */
+    public void recordUnreachable(Collection<NetworkPath> paths) {
         List<NetworkPath> unexplained = paths.stream()
-                .filter(path ->
-                        markRequiredEnd(path, attempt) || !(hasBlamedEnd(path) || undecidedPaths.contains(path)))
+                .filter(path -> markRequiredLogNode(path) || !(hasBlamedEnd(path) || undecidedPaths.contains(path)))
                 .toList();
         paths.forEach(path -> addEvidence(path, true).failedHandshakeMs = clock.getTimeMs());
         if (!unexplained.isEmpty()) {
@@ -126,10 +125,10 @@ public final class BrokenPaths {
         }
     }
 
-    /** Members of {@code attempt} have had no answer on {@code paths} to the log, although its shards work. */
-    public void recordLogTimeouts(Collection<NetworkPath> paths, long attempt) {
+    /** Members have had no answer on {@code paths} to the log, although its shards work. */
+    public void recordLogTimeouts(Collection<NetworkPath> paths) {
         for (NetworkPath path : paths) {
-            markRequiredEnd(path, attempt);
+            markRequiredLogNode(path);
             addEvidence(path, true);
         }
         undecidedPaths.addAll(paths);
@@ -152,6 +151,19 @@ public final class BrokenPaths {
         }
         undecidedPaths.addAll(paths);
         checkSuspectPaths(paths, onDecision);
+    }
+
+    /** A job needs the slots of the worker of {@code blame}, so the log nodes that it cannot reach are excluded instead, if others remain. */
+    public void recordRequiredWorker(Blame blame) {
+        for (NetworkPath path : blame.paths()) {
+            Evidence evidence = evidenceByPath.get(path);
+            if (evidence != null
+                    && sessions.get(path.targetId()) instanceof LogSession
+                    && evidence.requiredIds.add(path.workerId())) {
+                undecidedPaths.add(path);
+                clock.scheduleNs(0, beginWait());
+            }
+        }
     }
 
     /** Diagnoses {@code paths} without counting them as evidence. */
@@ -217,19 +229,23 @@ public final class BrokenPaths {
         return evidence;
     }
 
-    /**
-     * Returns whether it has newly found that an exclusion does not avoid {@code path} to a log node: the job needs the
-     * worker's slots, or the leaders of a log node that only one host cannot reach have not moved.
-     */
-    private boolean markRequiredEnd(NetworkPath path, long attempt) {
-        Blame blame = findBlame(List.of(path.workerId(), path.targetId()));
-        if (blame == null || !(sessions.get(path.targetId()) instanceof LogSession)) {
-            return false;
-        }
-        boolean isRequired = blame.nodeId().equals(path.workerId())
-                ? attempt > blame.lastAttempt()
-                : clock.getTimeMs() - blame.timeMs() >= LEADER_MOVE_MS && selector.countWorkerHosts(blame.paths()) == 1;
-        return isRequired && addEvidence(path, true).requiredIds.add(blame.nodeId());
+    /** Returns whether it has newly found that the leaders of an excluded log node, which only one host cannot reach, have not moved. */
+    private boolean markRequiredLogNode(NetworkPath path) {
+        Blame blame = findBlame(List.of(path.targetId()));
+        return blame != null
+                && sessions.get(path.targetId()) instanceof LogSession
+                && clock.getTimeMs() - blame.timeMs() >= LEADER_MOVE_MS
+                && selector.countWorkerHosts(blame.paths()) == 1
+                && addEvidence(path, true).requiredIds.add(path.targetId());
+    }
+
+    /** A stalled member also lists the nodes whose answers are merely due. */
+    private boolean isExplainedByAnotherPath(NetworkPath path, Evidence evidence) {
+        return !evidence.failsHandshakes()
+                && workingPaths.contains(path)
+                && evidenceByPath.entrySet().stream()
+                        .anyMatch(
+                                other -> other.getKey().hasEnd(path.workerId()) && hasRecentFailure(other.getValue()));
     }
 
     private void diagnosePaths(Collection<NetworkPath> paths, Runnable onCompletion) {
@@ -283,6 +299,7 @@ public final class BrokenPaths {
     }
 
     private void decideExclusions() {
+        evidenceByPath.entrySet().removeIf(entry -> isExplainedByAnotherPath(entry.getKey(), entry.getValue()));
         List<PathCover.Edge> edges = evidenceByPath.entrySet().stream()
                 .filter(entry -> entry.getValue().confirmed)
                 .map(entry -> findEdge(entry.getKey(), entry.getValue()))

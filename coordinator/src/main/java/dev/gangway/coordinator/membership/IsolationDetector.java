@@ -81,8 +81,10 @@ final class IsolationDetector {
         return clock.getTimeMs() < Math.max(transferDeadlineMs, reportDeadlineMs);
     }
 
-    /** {@code idle} is whether nodes are known, but none has sent a message for the grace period. */
-    void checkIsolation(NodeCounts allNodes, NodeCounts logNodes, boolean idle) {
+    /** {@code idle} is whether nodes are known, but none has sent a message for the grace period.
+     * {@code lostBusyWorkers} is whether all workers with tasks have gone silent, on several hosts.
+     */
+    void checkIsolation(NodeCounts allNodes, NodeCounts logNodes, boolean idle, boolean lostBusyWorkers) {
         long nowMs = clock.getTimeMs();
         if (allNodes.missingCount() == 0) {
             reportDeadlineMs = NOT_WAITING;
@@ -90,7 +92,9 @@ final class IsolationDetector {
         boolean lacksNodes =
                 countUnreachableNodes(reportsByWorkerId) > allNodes.responsiveCount() - logNodes.responsiveCount()
                         || countUnreachableNodes(reportsByLogNodeId) > logNodes.responsiveCount();
-        boolean inMinority = allNodes.missingCount() == 0 ? idle : allNodes.responsiveCount() < allNodes.missingCount();
+        boolean inMinority = allNodes.missingCount() == 0
+                ? idle
+                : lostBusyWorkers || allNodes.responsiveCount() < allNodes.missingCount();
         if (!(inMinority || lacksNodes) || nowMs < transferDeadlineMs) {
             return;
         }

@@ -422,12 +422,25 @@ public final class Membership {
                 countNodes(silent, overdue, nodeId -> true),
                 countNodes(silent, overdue, this::isLogNode),
                 clock.getTimeMs() - lastMessageMs > AwaitedNodes.GRACE_MS
-                        && !store.getProposed().getLogNodes().isEmpty());
+                        && !store.getProposed().getLogNodes().isEmpty(),
+                areAllBusyWorkers(silent));
         if (!isolation.isUndecided()) {
             declareFailures(silent, overdue);
         }
         hostVerifier.checkTimeouts();
         workerProbes.checkTimeouts();
+    }
+
+    /** Idle workers have a longer timeout, and so seem responsive for seconds after this leader is cut off from them. */
+    private boolean areAllBusyWorkers(List<Session> silent) {
+        if (silent.isEmpty()) {
+            return false;
+        }
+        List<WorkerSession> busy = workers.values().stream()
+                .filter(worker -> worker.isAlive() && worker.isBusy())
+                .toList();
+        return silent.containsAll(busy)
+                && busy.stream().map(Session::getHost).distinct().count() > 1;
     }
 
     private void reportSuspects(FailureDetector.Suspects suspects) {
