@@ -5,6 +5,10 @@ import static dev.gangway.simulation.MemoryLimitFixture.createJob;
 import static dev.gangway.simulation.MemoryLimitFixture.createWindow;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.IntStream;
+import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.ExpressionParser;
 import dev.gangway.protocol.job.WindowRules;
 import dev.gangway.protocol.job.WindowRules.Function;
@@ -146,6 +150,37 @@ class WindowMemoryLimitTest {
             fixture.importEvents(10_000, 360, index -> formatFields(index % 100, index));
             fixture.assertJobCatchesUp("with five sizes");
         }
+    }
+
+    /** One response for each key group would exceed the memory. */
+    @ParameterizedTest
+    @ValueSource(longs = {240, DAY_SECONDS})
+    void unspilledEntriesAreRestoredOnASmallerWorker(long sizeSeconds) throws Exception {
+        MemoryLimitFixture fixture = new MemoryLimitFixture(1, 64 << 20);
+        fixture.counting.submitJob(createJob(16, null, createWindow(1, createAggregates(Function.SUM, 10), sizeSeconds)));
+        fixture.importEvents(80_000, 2, index -> formatFields(index % 500, index));
+        fixture.assertJobCatchesUp("on the larger worker");
+
+        fixture.base.cluster.setMemoryLimit(2 << 20);
+
+        fixture.assertJobCatchesUp("on the smaller worker");
+    }
+
+    /** An open bug. The keys' totals take 3 MB, and their rows of one window end, which are collected, 13 MB. */
+    @Test
+    void rowsOfOneWindowEndMayExceedTheMemory() throws Exception {
+        MemoryLimitFixture fixture = new MemoryLimitFixture(1, 8 << 20);
+        List<WindowRules.Aggregate> aggregates = IntStream.range(0, 10)
+                .mapToObj(index -> new WindowRules.Aggregate("x".repeat(50) + index, Function.SUM, "value", null, null))
+                .toList();
+        JobSpec.Window window = createWindow(60, aggregates, 60, 120, 180, 240, 300, 360);
+        fixture.counting.submitJob(createJob(1, null, window.replaceRules(window.rules().replaceHaving(null))));
+        fixture.advanceEventTime(60_000 - fixture.getEventTimeMs() % 60_000);
+        fixture.importEvents(3_000, 1, index -> formatFields(index, index));
+        fixture.advanceEventTime(60_000);
+
+        KnownIssue.expectFailure(
+                "A36", "the rows of keyGroup=0 for one time exceed", () -> fixture.assertJobCatchesUp("with wide rows"));
     }
 
     private static String formatFields(int key, int index) {
