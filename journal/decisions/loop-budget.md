@@ -28,6 +28,8 @@ The tests of the known bugs all passed with it, but 5 of 13 seeds failed:
 - Restores kept eight small requests in flight. But a response has at least one batch, and a larger worker has written larger batches. Two large requests overshoot less.
 - Each job held its own sixth of the limit in waiting input ([hold-fails-many-jobs](../bugs/workers/bug-hold-fails-many-jobs.md)).
 
+Seed 47 then showed that tiny runs, of five long ids, had twice the least memory in fixed sizes. A key group's hot set may now be as large as those, so they grow with the root of the ids. Merging runs would end that, and was not built.
+
 ## Measurements
 
 One run each, on four cores of a busy host.

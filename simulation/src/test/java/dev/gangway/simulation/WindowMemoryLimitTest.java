@@ -5,19 +5,19 @@ import static dev.gangway.simulation.MemoryLimitFixture.createJob;
 import static dev.gangway.simulation.MemoryLimitFixture.createWindow;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.IntStream;
-import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.ExpressionParser;
+import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.WindowRules;
 import dev.gangway.protocol.job.WindowRules.Function;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job runs while its spilled window state is far below the memory limit. */
 class WindowMemoryLimitTest {
@@ -157,7 +157,8 @@ class WindowMemoryLimitTest {
     @ValueSource(longs = {240, DAY_SECONDS})
     void unspilledEntriesAreRestoredOnASmallerWorker(long sizeSeconds) throws Exception {
         MemoryLimitFixture fixture = new MemoryLimitFixture(1, 64 << 20);
-        fixture.counting.submitJob(createJob(16, null, createWindow(1, createAggregates(Function.SUM, 10), sizeSeconds)));
+        fixture.counting.submitJob(
+                createJob(16, null, createWindow(1, createAggregates(Function.SUM, 10), sizeSeconds)));
         fixture.importEvents(80_000, 2, index -> formatFields(index % 500, index));
         fixture.assertJobCatchesUp("on the larger worker");
 
@@ -174,13 +175,16 @@ class WindowMemoryLimitTest {
                 .mapToObj(index -> new WindowRules.Aggregate("x".repeat(50) + index, Function.SUM, "value", null, null))
                 .toList();
         JobSpec.Window window = createWindow(60, aggregates, 60, 120, 180, 240, 300, 360);
-        fixture.counting.submitJob(createJob(1, null, window.replaceRules(window.rules().replaceHaving(null))));
+        fixture.counting.submitJob(
+                createJob(1, null, window.replaceRules(window.rules().replaceHaving(null))));
         fixture.advanceEventTime(60_000 - fixture.getEventTimeMs() % 60_000);
         fixture.importEvents(3_000, 1, index -> formatFields(index, index));
         fixture.advanceEventTime(60_000);
 
         KnownIssue.expectFailure(
-                "A36", "the rows of keyGroup=0 for one time exceed", () -> fixture.assertJobCatchesUp("with wide rows"));
+                "A36",
+                "the rows of keyGroup=0 for one time exceed",
+                () -> fixture.assertJobCatchesUp("with wide rows"));
     }
 
     private static String formatFields(int key, int index) {

@@ -129,7 +129,8 @@ public final class ColdIds implements ColdTier {
 
     @Override
     public void maintainTier(long newMaxHotBytes) {
-        maxHotBytes = newMaxHotBytes;
+        // Runs are never merged. With a tiny budget, their fixed sizes would otherwise grow in proportion to the ids.
+        maxHotBytes = Math.max(newMaxHotBytes, (long) runs.size() * IdRun.MIN_MEMORY_BYTES);
         if (isBusy || inspectedThrough >= committedThrough) {
             return;
         }

@@ -16,6 +16,9 @@ final class IdRun {
 
     private static final int OVERHEAD_BYTES = 128;
 
+    /** With one line of the filter, and the addresses of two chunks. */
+    static final int MIN_MEMORY_BYTES = OVERHEAD_BYTES + 10 * Long.BYTES;
+
     final long fromTime;
     final long toTime;
     final int idCount;
