@@ -25,13 +25,14 @@ import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Metric;
+import org.apache.kafka.common.MetricName;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
@@ -39,7 +40,6 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
 
 /** One side of a bridge: a topic, and the clients of its cluster. */
@@ -103,7 +103,7 @@ public final class Endpoint implements AutoCloseable {
     }
 
     /** The consumer belongs to no group, reads committed records, and never resets its offsets. */
-    KafkaConsumer<byte[], byte[]> createConsumer() {
+    BoundedConsumer createConsumer() {
         return createConsumer(Map.of());
     }
 
@@ -116,7 +116,7 @@ public final class Endpoint implements AutoCloseable {
                 SEARCH_FETCH_WAIT_MS));
     }
 
-    private KafkaConsumer<byte[], byte[]> createConsumer(Map<String, Object> overrides) {
+    private BoundedConsumer createConsumer(Map<String, Object> overrides) {
         Map<String, Object> consumerConfig = copyConfig();
         consumerConfig.remove(ConsumerConfig.GROUP_ID_CONFIG);
         consumerConfig.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, MAX_POLL_RECORDS);
@@ -126,13 +126,7 @@ public final class Endpoint implements AutoCloseable {
         consumerConfig.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
         consumerConfig.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
         consumerConfig.putAll(overrides);
-        return new KafkaConsumer<>(consumerConfig, new ByteArrayDeserializer(), new ByteArrayDeserializer()) {
-            /** It has no offsets to commit, so it need not wait for its brokers. */
-            @Override
-            public void close() {
-                close(CloseOptions.timeout(Duration.ZERO));
-            }
-        };
+        return new BoundedConsumer(consumerConfig);
     }
 
     TopicDescription describeTopic() {
@@ -180,24 +174,31 @@ public final class Endpoint implements AutoCloseable {
 
     /** The end offsets include open transactions. */
     Map<TopicPartition, ListOffsetsResultInfo> fetchEndOffsets(TopicDescription description) {
-        return fetchOffsets(description, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
+        return fetchOffsets(description, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED, callTimeoutMs);
     }
 
     /** Where a consumer of committed records starts, with the leader epochs. */
     Map<TopicPartition, OffsetAndMetadata> fetchPositions(TopicDescription description, OffsetSpec spec) {
         Map<TopicPartition, OffsetAndMetadata> positions = new HashMap<>();
-        fetchOffsets(description, spec, IsolationLevel.READ_COMMITTED)
+        fetchOffsets(description, spec, IsolationLevel.READ_COMMITTED, callTimeoutMs)
                 .forEach((partition, found) ->
                         positions.put(partition, new OffsetAndMetadata(found.offset(), found.leaderEpoch(), "")));
         return positions;
     }
 
+    Map<Integer, Long> fetchOffsetsByIndex(TopicDescription description, OffsetSpec spec, int timeoutMs) {
+        Map<Integer, Long> offsets = new HashMap<>();
+        fetchOffsets(description, spec, IsolationLevel.READ_COMMITTED, timeoutMs)
+                .forEach((partition, found) -> offsets.put(partition.partition(), found.offset()));
+        return offsets;
+    }
+
     private Map<TopicPartition, ListOffsetsResultInfo> fetchOffsets(
-            TopicDescription description, OffsetSpec spec, IsolationLevel isolationLevel) {
+            TopicDescription description, OffsetSpec spec, IsolationLevel isolationLevel, @Nullable Integer timeoutMs) {
         Map<TopicPartition, OffsetSpec> specs = new HashMap<>();
         listPartitions(description).forEach(partition -> specs.put(partition, spec));
         var offsets =
-                waitForResult(admin.listOffsets(specs, new ListOffsetsOptions(isolationLevel).timeoutMs(callTimeoutMs))
+                waitForResult(admin.listOffsets(specs, new ListOffsetsOptions(isolationLevel).timeoutMs(timeoutMs))
                         .all());
         if (offsets.values().stream().anyMatch(found -> found.offset() < 0)) {
             throw new KafkaException("ListOffsets has returned no offset for a partition of " + this);
@@ -267,6 +268,13 @@ public final class Endpoint implements AutoCloseable {
             }
         }
         return entries;
+    }
+
+    static Metric findMetric(Map<MetricName, ? extends Metric> metrics, String name) {
+        return metrics.values().stream()
+                .filter(metric -> metric.metricName().name().equals(name))
+                .findFirst()
+                .orElseThrow();
     }
 
     static List<TopicPartition> listPartitions(TopicDescription description) {

@@ -1,6 +1,7 @@
 package dev.gangway.bridge;
 
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -26,6 +27,7 @@ final class ExportTransactions {
     private final Producer<byte[], byte[]> producer;
     private final PositionTopic positionTopic;
     private final ExportSequences sequences;
+    private final ExportHeartbeat heartbeat;
     private final ReadWriteLock lock = new ReentrantReadWriteLock(true);
     private final Semaphore changes = new Semaphore(0);
     private final SourcePosition position;
@@ -40,7 +42,9 @@ final class ExportTransactions {
             PositionTopic positionTopic,
             List<SourceReader> readers,
             ExportSequences sequences,
+            ExportHeartbeat heartbeat,
             Header targetEnds) {
+        this.heartbeat = heartbeat;
         this.targetEnds = targetEnds;
         this.producer = producer;
         this.positionTopic = positionTopic;
@@ -88,6 +92,13 @@ final class ExportTransactions {
         position.fingerprints().putAll(reader.getPosition().fingerprints());
     }
 
+    /** By source partition, the offset after the records that were sent. */
+    synchronized Map<Integer, Long> copyNextOffsets() {
+        Map<Integer, Long> offsets = new TreeMap<>();
+        position.nextOffsets().forEach((partition, next) -> offsets.put(partition, next.offset()));
+        return offsets;
+    }
+
     /** Commits after each change, and otherwise a marker as a heartbeat. Ends only with an error or an interrupt. */
     void commitContinuously() throws InterruptedException {
         while (true) {
@@ -118,6 +129,7 @@ final class ExportTransactions {
     private void commitRecord(ProducerRecord<byte[], byte[]> record) {
         producer.send(record);
         producer.commitTransaction();
+        heartbeat.recordCommit();
         producer.beginTransaction();
     }
 }

@@ -92,31 +92,51 @@ public final class Exporter {
         KafkaProducer<byte[], byte[]> producer =
                 new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
         List<SourceReader> readers = new ArrayList<>();
-        try {
+        var sourceMonitor = new ExportSourceMonitor(source, sourceTopic, task, positionTopic);
+        try (var heartbeat = new ExportHeartbeat(target, producer, positionTopic, task);
+                var uncommitted = target.createSearchConsumer(IsolationLevel.READ_UNCOMMITTED);
+                var committed = target.createSearchConsumer(IsolationLevel.READ_COMMITTED)) {
             for (List<Integer> range : task.splitPartitions(partitionCount, settings.threadCount())) {
                 readers.add(
                         new SourceReader(source, sourceTopic, range::contains, settings, /* usesFingerprints= */ true));
             }
-            Start start = takeOverPositions(producer, readers, positionTopic, sequences, targetTopic, partitionCount);
-            readers.forEach(reader ->
-                    reader.seekPositions(partition -> start.positions().get(partition)));
-            ExportTransactions transactions = new ExportTransactions(
-                    producer,
-                    positionTopic,
-                    readers,
-                    sequences,
-                    TargetEnds.formatHeader(targetTopic, start.targetEnds()));
-            transactions.commitInitialPosition();
-            hasCommittedPosition = true;
-            Sessions.printStatus(task.prefixMessage("copying " + source + " to " + target));
-            RecordSender sender = new RecordSender(producer, batchBytes, targetTopic, sequences, retention);
-            List<Sessions.Session> threads = new ArrayList<>(List.of(transactions::commitContinuously));
-            readers.forEach(reader -> threads.add(() -> sender.copyRecords(reader, transactions)));
-            threads.add(Sessions.createPeriodicThread(
-                    TargetEnds.REFRESH_INTERVAL_MS,
-                    () -> transactions.updateTargetEnds(TargetEnds.fetchHeader(target, targetTopic))));
-            threads.add(Sessions.createPeriodicThread(SuccessorMonitor.INTERVAL_MS, successorMonitor::reportSuccessor));
-            Sessions.runThreads(threads);
+            positionTopic.waitUntilVacant(takeover, uncommitted, () -> {
+                producer.partitionsFor(exportId);
+                producer.partitionsFor(targetTopic.name());
+                readers.forEach(SourceReader::openConnections);
+                LastRecords.warmUpSearch(committed, committed.endOffsets(Endpoint.listPartitions(targetTopic)));
+            });
+            // A process that cannot start must not fence one that still copies some partitions.
+            sourceMonitor.fetchEndOffsets();
+            Sessions.runThreads(List.of(heartbeat::sendContinuously, () -> {
+                Start start = takeOverPositions(
+                        producer,
+                        uncommitted,
+                        committed,
+                        heartbeat,
+                        positionTopic,
+                        sequences,
+                        targetTopic,
+                        partitionCount);
+                uncommitted.close();
+                committed.close();
+                for (SourceReader reader : readers) {
+                    reader.seekPositions(partition -> start.positions().get(partition));
+                    heartbeat.recordProgress();
+                }
+                ExportTransactions transactions = new ExportTransactions(
+                        producer,
+                        positionTopic,
+                        readers,
+                        sequences,
+                        heartbeat,
+                        TargetEnds.formatHeader(targetTopic, start.targetEnds()));
+                transactions.commitInitialPosition();
+                hasCommittedPosition = true;
+                Sessions.printStatus(task.prefixMessage("copying " + source + " to " + target));
+                var sender = new RecordSender(producer, batchBytes, targetTopic, sequences, retention, heartbeat);
+                copyRecords(readers, sender, transactions, sourceMonitor, targetTopic);
+            }));
         } catch (KafkaException error) {
             if (Sessions.hasCause(error, InvalidTimestampException.class)) {
                 throw CommandException.createFailure(Sessions.describeError(error) + "; raise " + MAX_AHEAD_CONFIG
@@ -129,59 +149,72 @@ public final class Exporter {
         }
     }
 
+    /** Ends only with an error or an interrupt. */
+    private void copyRecords(
+            List<SourceReader> readers,
+            RecordSender sender,
+            ExportTransactions transactions,
+            ExportSourceMonitor sourceMonitor,
+            TopicDescription targetTopic)
+            throws InterruptedException {
+        List<Sessions.Session> threads = new ArrayList<>(List.of(transactions::commitContinuously));
+        readers.forEach(reader -> threads.add(() -> sender.copyRecords(reader, transactions)));
+        threads.add(Sessions.createPeriodicThread(
+                TargetEnds.REFRESH_INTERVAL_MS,
+                () -> transactions.updateTargetEnds(TargetEnds.fetchHeader(target, targetTopic))));
+        threads.add(Sessions.createPeriodicThread(SuccessorMonitor.INTERVAL_MS, successorMonitor::reportSuccessor));
+        threads.add(Sessions.createPeriodicThread(
+                ExportSourceMonitor.INTERVAL_MS, () -> sourceMonitor.checkSource(transactions.copyNextOffsets())));
+        Sessions.runThreads(threads);
+    }
+
     /** Also raises {@code sequences} to those of all copied records. */
     private Start takeOverPositions(
             Producer<byte[], byte[]> producer,
-            List<SourceReader> readers,
+            Consumer<byte[], byte[]> uncommitted,
+            Consumer<byte[], byte[]> committed,
+            ExportHeartbeat heartbeat,
             PositionTopic positionTopic,
             ExportSequences sequences,
             TopicDescription targetTopic,
             int partitionCount)
             throws InterruptedException {
-        try (var uncommitted = target.createSearchConsumer(IsolationLevel.READ_UNCOMMITTED);
-                var committed = target.createSearchConsumer(IsolationLevel.READ_COMMITTED)) {
-            positionTopic.waitUntilVacant(takeover, uncommitted, () -> {
-                producer.partitionsFor(exportId);
-                producer.partitionsFor(targetTopic.name());
-                readers.forEach(SourceReader::openConnections);
-                LastRecords.warmUpSearch(committed, committed.endOffsets(Endpoint.listPartitions(targetTopic)));
-            });
-            producer.initTransactions();
-            // The positions of these records precede the marker.
-            var targetEnds = committed.endOffsets(Endpoint.listPartitions(targetTopic));
-            long markerOffset = positionTopic.fenceOtherTasks(producer, uncommitted, target::fenceProducers);
-            var records = positionTopic.readPositions(committed, markerOffset, settings);
-            Map<Integer, SourcePosition> positions = new HashMap<>();
-            Map<Long, SourcePosition> positionsByOffset = new HashMap<>();
-            records.forEach((partition, record) ->
-                    positions.put(partition, positionsByOffset.computeIfAbsent(record.offset(), offset -> {
-                        sequences.mergeHeader(record);
-                        return SourcePosition.parseHeader(record);
-                    })));
-            boolean lacksPosition = !records.keySet().containsAll(task.listPartitions(partitionCount));
-            boolean isLost = lacksPosition && hasCommittedPosition;
-            var searchStarts = TargetEnds.findSearchStarts(
-                    targetTopic,
-                    targetEnds,
-                    task.listPartitions(partitionCount).stream()
-                            .map(records::get)
-                            .toList());
-            for (var last : findLastRecords(committed, searchStarts, targetEnds, record -> {
-                positionTopic.commitMarkerIfDue(producer);
-                return sequences.isNumberedBy(task, partitionCount, record);
-            })) {
-                isLost |= sequences.mergeHeader(last);
-            }
-            if (isLost) {
-                Sessions.reportLoss(
-                        settings,
-                        "Kafka has lost the export's position in topic=" + exportId
-                                + (lacksPosition
-                                        ? ", so starting again at --from could repeat or skip records"
-                                        : ", so continuing at an earlier one would repeat records"));
-            }
-            return new Start(positions, targetEnds);
+        producer.initTransactions();
+        heartbeat.recordProgress();
+        // The positions of these records precede the marker.
+        var targetEnds = committed.endOffsets(Endpoint.listPartitions(targetTopic));
+        long markerOffset = positionTopic.fenceOtherTasks(producer, uncommitted, target::fenceProducers);
+        heartbeat.recordProgress();
+        var records = positionTopic.readPositions(committed, markerOffset, settings);
+        heartbeat.recordProgress();
+        Map<Integer, SourcePosition> positions = new HashMap<>();
+        Map<Long, SourcePosition> positionsByOffset = new HashMap<>();
+        records.forEach((partition, record) ->
+                positions.put(partition, positionsByOffset.computeIfAbsent(record.offset(), offset -> {
+                    sequences.mergeHeader(record);
+                    return SourcePosition.parseHeader(record);
+                })));
+        boolean lacksPosition = !records.keySet().containsAll(task.listPartitions(partitionCount));
+        boolean isLost = lacksPosition && hasCommittedPosition;
+        var searchStarts = TargetEnds.findSearchStarts(
+                targetTopic,
+                targetEnds,
+                task.listPartitions(partitionCount).stream().map(records::get).toList());
+        for (var last : findLastRecords(committed, searchStarts, targetEnds, record -> {
+            heartbeat.recordProgress();
+            return sequences.isNumberedBy(task, partitionCount, record);
+        })) {
+            isLost |= sequences.mergeHeader(last);
         }
+        if (isLost) {
+            Sessions.reportLoss(
+                    settings,
+                    "Kafka has lost the export's position in topic=" + exportId
+                            + (lacksPosition
+                                    ? ", so starting again at --from could repeat or skip records"
+                                    : ", so continuing at an earlier one would repeat records"));
+        }
+        return new Start(positions, targetEnds);
     }
 
     private Collection<ConsumerRecord<byte[], byte[]>> findLastRecords(

@@ -46,6 +46,7 @@ public final class ImportSessions {
                 takeover.waitUntilVacant(
                         target.getTopic(),
                         writers::pollWriters,
+                        () -> 0,
                         () -> warmUp(consumer, writers.endOffsets, sourceTopic));
             }
             // Appends name this topic id, so they fail if the topic is created again after this line.

@@ -22,13 +22,14 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
 
 /**
  * One task's view of the compacted topic in which all tasks of an export store their positions. A consumer group's offsets
- * would expire. Each record names its task, and is a position or a <b>marker</b>, which only shows that the task runs.
+ * would expire. Each record names its task, and is a position, a <b>marker</b>, or a <b>heartbeat</b>. The last two
+ * only show that the task runs. A heartbeat is outside transactions, so a fenced task can write one.
  *
  * <p>A deposed Kafka leader still answers consumers, from a prefix of the log. So each read ends at a marker that the task has
  * just committed.
@@ -36,12 +37,23 @@ import org.apache.kafka.common.header.Header;
 final class PositionTopic {
     private static final long MARKER_POLL_INTERVAL_MS = 10;
     private static final int MAX_STEP_COUNT = 4_096;
+    private static final String HEARTBEAT_HEADER = "gangway.heartbeat";
+
+    /** The writer cannot copy some partition, so its records keep no standby waiting. */
+    private static final String IMPAIRED_HEADER = "gangway.impaired";
+
+    /** The time in ms for which Kafka's throttling may delay the writer's next record. */
+    private static final String SILENCE_HEADER = "gangway.max-silence";
+
+    /** The offsets before the end in which a new standby looks for a {@link #SILENCE_HEADER}. */
+    private static final int RECENT_OFFSET_COUNT = 64;
 
     private final TopicPartition partition;
     private final BridgeTask task;
     private final int sourcePartitionCount;
     private final Duration markerTimeout;
-    private long lastMarkerMs;
+    private volatile boolean impaired;
+    private volatile long maxSilenceMs;
 
     PositionTopic(String name, BridgeTask task, int sourcePartitionCount, Duration markerTimeout) {
         partition = new TopicPartition(name, 0);
@@ -50,18 +62,43 @@ final class PositionTopic {
         this.markerTimeout = markerTimeout;
     }
 
+    boolean isImpaired() {
+        return impaired;
+    }
+
+    void setImpaired(boolean newImpaired) {
+        impaired = newImpaired;
+    }
+
+    void setMaxSilenceMs(long newMaxSilenceMs) {
+        maxSilenceMs = newMaxSilenceMs;
+    }
+
+    ProducerRecord<byte[], byte[]> createHeartbeat(long silenceMs) {
+        return createRecord(
+                "heartbeat",
+                List.of(new RecordHeader(HEARTBEAT_HEADER, new byte[0])),
+                Math.max(silenceMs, maxSilenceMs));
+    }
+
     ProducerRecord<byte[], byte[]> createMarker() {
-        return createRecord("session", List.of());
+        return createRecord("session", List.of(), maxSilenceMs);
     }
 
     ProducerRecord<byte[], byte[]> createPosition(List<Header> headers) {
-        return createRecord("position", headers);
+        return createRecord("position", headers, maxSilenceMs);
     }
 
-    private ProducerRecord<byte[], byte[]> createRecord(String kind, List<Header> headers) {
+    private ProducerRecord<byte[], byte[]> createRecord(String kind, List<Header> headers, long silenceMs) {
         ProducerRecord<byte[], byte[]> record = new ProducerRecord<>(
                 partition.topic(), 0, task.appendName(kind).getBytes(US_ASCII), new byte[0], headers);
         task.formatHeaders().forEach(record.headers()::add);
+        if (impaired) {
+            record.headers().add(IMPAIRED_HEADER, new byte[0]);
+        }
+        if (silenceMs > 0) {
+            record.headers().add(SILENCE_HEADER, Long.toString(silenceMs).getBytes(US_ASCII));
+        }
         return record;
     }
 
@@ -73,21 +110,37 @@ final class PositionTopic {
             return;
         }
         uncommitted.assign(List.of(partition));
-        uncommitted.seek(partition, endOffset);
+        uncommitted.seek(partition, Math.max(fetchStartOffset(uncommitted), endOffset - RECENT_OFFSET_COUNT));
+        Map<BridgeTask, Long> silencesMs = new HashMap<>();
         takeover.waitUntilVacant(
                 partition.topic(),
                 () -> {
                     // A broker that does not answer fails the session, instead of seeming to have no writer.
                     long lastOffset = fetchEndOffset(uncommitted);
                     Set<BridgeTask> writers = new HashSet<>();
-                    LastRecords.readUntil(
-                            uncommitted,
-                            Map.of(partition, lastOffset),
-                            record -> writers.add(BridgeTask.parseHeader(record)));
+                    LastRecords.readUntil(uncommitted, Map.of(partition, lastOffset), record -> {
+                        BridgeTask writer = BridgeTask.parseHeader(record);
+                        boolean isImpaired = record.headers().lastHeader(IMPAIRED_HEADER) != null;
+                        silencesMs.put(writer, isImpaired ? 0 : readSilenceMs(record));
+                        if (record.offset() >= endOffset && !isImpaired) {
+                            writers.add(writer);
+                        }
+                    });
                     writers.removeIf(writer -> !sharesPartition(writer));
+                    silencesMs.keySet().removeIf(writer -> task.hasPriorityOver(writer) || !sharesPartition(writer));
                     return writers;
                 },
+                () -> silencesMs.values().stream().reduce(0L, Math::max),
                 warmUp);
+    }
+
+    private static long readSilenceMs(ConsumerRecord<?, ?> record) {
+        Header header = record.headers().lastHeader(SILENCE_HEADER);
+        String text = header == null ? "0" : SourcePosition.readText(header);
+        if (!text.matches("\\d{1,18}")) {
+            throw SourcePosition.createHeaderError(record, SILENCE_HEADER);
+        }
+        return Long.parseLong(text);
     }
 
     private boolean sharesPartition(BridgeTask other) {
@@ -166,7 +219,7 @@ final class PositionTopic {
             ArrayDeque<ConsumerRecord<byte[], byte[]>> step = new ArrayDeque<>();
             long stepEnd = endOffset;
             LastRecords.readUntil(consumer, Map.of(partition, stepEnd), record -> {
-                if (record.offset() < stepEnd) {
+                if (record.offset() < stepEnd && record.headers().lastHeader(HEARTBEAT_HEADER) == null) {
                     step.addFirst(record);
                 }
             });
@@ -203,23 +256,11 @@ final class PositionTopic {
         return consumer.endOffsets(List.of(partition)).getOrDefault(partition, 0L);
     }
 
-    /** Keeps a standby from taking over during a long start. Follows {@link #fenceOtherTasks}. */
-    void commitMarkerIfDue(Producer<byte[], byte[]> producer) {
-        if (SourceMonitor.getMonotonicTimeMs() - lastMarkerMs >= Takeover.HEARTBEAT_INTERVAL_MS) {
-            try {
-                commitMarker(producer);
-            } catch (InterruptedException error) {
-                throw new InterruptException(error);
-            }
-        }
-    }
-
     /** Returns the marker's offset. Fails if another session has fenced this one. */
     private long commitMarker(Producer<byte[], byte[]> producer) throws InterruptedException {
         producer.beginTransaction();
         Future<RecordMetadata> marker = producer.send(createMarker());
         producer.commitTransaction();
-        lastMarkerMs = SourceMonitor.getMonotonicTimeMs();
         try {
             if (!marker.get().hasOffset()) {
                 throw new KafkaException(

@@ -7,6 +7,7 @@ import java.util.List;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
@@ -23,13 +24,16 @@ final class RecordSender {
     private final TopicDescription target;
     private final ExportSequences sequences;
     private final TargetRetention retention;
+    private final Callback callback;
 
     RecordSender(
             Producer<byte[], byte[]> producer,
             int batchBytes,
             TopicDescription target,
             ExportSequences sequences,
-            TargetRetention retention) {
+            TargetRetention retention,
+            Callback callback) {
+        this.callback = callback;
         this.producer = producer;
         this.batchBytes = batchBytes;
         this.target = target;
@@ -76,7 +80,7 @@ final class RecordSender {
             }
         }
         for (Copy copy : copies) {
-            producer.send(copy.record);
+            producer.send(copy.record, callback);
             if (copy.original.serializedKeySize() + copy.original.serializedValueSize() >= batchBytes) {
                 // If a small record joined this batch and Kafka refused it, the producer would split it without end.
                 producer.flush();

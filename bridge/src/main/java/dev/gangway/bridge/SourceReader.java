@@ -20,7 +20,6 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
@@ -53,7 +52,7 @@ final class SourceReader implements AutoCloseable {
     private final TopicDescription topic;
     private final List<TopicPartition> partitions;
     private final BridgeSettings settings;
-    private final KafkaConsumer<byte[], byte[]> consumer;
+    private final BoundedConsumer consumer;
     private final BrokerClient leaderClient;
     private final Metric connectionCountMetric;
     private final Map<Integer, OffsetAndMetadata> nextOffsets = new TreeMap<>();
@@ -85,10 +84,7 @@ final class SourceReader implements AutoCloseable {
         this.settings = settings;
         consumer = source.createConsumer();
         leaderClient = new BrokerClient(source, LEADER_TIMEOUT_MS);
-        connectionCountMetric = consumer.metrics().values().stream()
-                .filter(metric -> metric.metricName().name().equals("connection-creation-total"))
-                .findFirst()
-                .orElseThrow();
+        connectionCountMetric = Endpoint.findMetric(consumer.metrics(), "connection-creation-total");
     }
 
     /** Opens the connections that {@link #seekPositions} and the first poll need. */
@@ -216,15 +212,19 @@ final class SourceReader implements AutoCloseable {
 
     /**
      * Passes {@code polled} to {@code visitor}, and then further polls while records are available, for up to {@link
-     * #MAX_DRAIN_MS}. The records may be committed only after this call has returned.
+     * #MAX_DRAIN_MS} and the bytes of one full poll. The records may be committed only after this call has returned.
      */
     void drainRecords(ConsumerRecords<byte[], byte[]> polled, Consumer<ConsumerRecords<byte[], byte[]>> visitor) {
         long endMs = SourceMonitor.getMonotonicTimeMs() + MAX_DRAIN_MS;
         Set<TopicPartition> readPartitions = new HashSet<>();
+        long byteCount = 0;
         for (ConsumerRecords<byte[], byte[]> records = polled; ; records = pollRecords(Duration.ZERO)) {
             readPartitions.addAll(records.nextOffsets().keySet());
             visitor.accept(records);
-            if (records.count() < Endpoint.MAX_POLL_RECORDS || SourceMonitor.getMonotonicTimeMs() >= endMs) {
+            byteCount += consumer.getLastPollBytes();
+            if (records.count() < Endpoint.MAX_POLL_RECORDS
+                    || byteCount >= BoundedConsumer.MAX_POLL_BYTES
+                    || SourceMonitor.getMonotonicTimeMs() >= endMs) {
                 break;
             }
         }

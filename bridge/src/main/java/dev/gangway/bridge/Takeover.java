@@ -3,6 +3,7 @@ package dev.gangway.bridge;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -16,7 +17,7 @@ final class Takeover {
     private static final long POLL_INTERVAL_MS = 50;
     private static final long MIN_TIMEOUT_MS = 700;
 
-    /** A session that starts slowly has no heartbeats, so the timeout doubles with each recent start. */
+    /** An import that starts slowly has no heartbeats, so the timeout doubles with each recent start. */
     private static final int MAX_DOUBLING_COUNT = 3;
 
     private static final long RECENT_START_MS = 20_000;
@@ -33,10 +34,12 @@ final class Takeover {
      * processes do not start together.
      *
      * @param pollWriters returns those that have written to the task's partitions since its last call
+     * @param maxSilenceMs returns the time for which those have announced that they may be silent
      * @param warmUp runs when the task becomes a standby. It does the reads of a start, so that a takeover finds their
      *     connections open and their code compiled
      */
-    void waitUntilVacant(String topic, Supplier<Collection<BridgeTask>> pollWriters, Runnable warmUp)
+    void waitUntilVacant(
+            String topic, Supplier<Collection<BridgeTask>> pollWriters, LongSupplier maxSilenceMs, Runnable warmUp)
             throws InterruptedException {
         long lastWriteMs = SourceMonitor.getMonotonicTimeMs();
         startTimesMs.removeIf(startMs -> SourceMonitor.getMonotonicTimeMs() - startMs > RECENT_START_MS);
@@ -53,7 +56,7 @@ final class Takeover {
                     Sessions.printStatus(task.prefixMessage("on standby: another process writes to topic=" + topic));
                     warmUp.run();
                 }
-            } else if (pollMs - lastWriteMs >= timeoutMs) {
+            } else if (pollMs - lastWriteMs >= Math.max(timeoutMs, maxSilenceMs.getAsLong())) {
                 startTimesMs.add(pollMs);
                 return;
             }
