@@ -30,7 +30,9 @@ final class TransactionCoordinators implements AutoCloseable {
     private static final long PRODUCER_CHECK_INTERVAL_MS = 1_000;
 
     private final Endpoint source;
+    private final String logTopic;
     private final BrokerClient client;
+    private final LogEndReader logEnds;
     private final Map<Node, Long> firstListedMs = new HashMap<>();
     private final Set<Node> reachedBrokers = new HashSet<>();
 
@@ -42,7 +44,19 @@ final class TransactionCoordinators implements AutoCloseable {
     private long producerCheckMs = Long.MIN_VALUE;
     private boolean mayHaveTransactionalProducer;
 
+    /** Whether a broker is outside the source's ISRs, which show its faults otherwise. */
+    private boolean hasOtherBrokers;
+
+    /** False after a refusal to describe the log, until the next fault. */
+    private boolean mayDescribeLog = true;
+
     TransactionCoordinators(Endpoint source) {
+        this(source, Topic.TRANSACTION_STATE_TOPIC_NAME);
+    }
+
+    TransactionCoordinators(Endpoint source, String logTopic) {
+        this.logTopic = logTopic;
+        logEnds = new LogEndReader(source);
         this.source = source;
         client = new BrokerClient(source, LogEndReader.MAX_REQUEST_TIMEOUT_MS);
     }
@@ -61,11 +75,15 @@ final class TransactionCoordinators implements AutoCloseable {
             reachedBrokers.addAll(info.isr());
             info.isr().forEach(brokers::remove);
         });
-        if (!brokers.isEmpty() && nowMs >= producerCheckMs) {
+        if ((!brokers.isEmpty() && nowMs >= producerCheckMs) || !removedBrokers.isEmpty()) {
             mayHaveTransactionalProducer = source.mayHaveTransactionalProducer(topic);
             producerCheckMs = nowMs + PRODUCER_CHECK_INTERVAL_MS;
         }
+        hasOtherBrokers = !brokers.isEmpty();
         if (!mayHaveTransactionalProducer) {
+            removedBrokers.clear();
+            // A broker's time for its first response begins with its first request.
+            firstListedMs.replaceAll((broker, listedMs) -> nowMs);
             return;
         }
         for (Node broker : brokers) {
@@ -95,7 +113,7 @@ final class TransactionCoordinators implements AutoCloseable {
         reachedBrokers.addAll(brokers);
     }
 
-    /** The brokers that have left the metadata since {@link #clearRemovedBrokers}. */
+    /** The possible coordinators that have left the metadata since {@link #clearRemovedBrokers}. */
     Set<Node> getRemovedBrokers() {
         return Set.copyOf(removedBrokers);
     }
@@ -106,30 +124,41 @@ final class TransactionCoordinators implements AutoCloseable {
 
     /** Throws a {@link KafkaException} if {@code topic} has a transactional producer, and a coordinator cannot write its log. */
     void checkTransactionLog(TopicDescription topic, boolean afterFault, long nowMs) {
-        if (!afterFault && nowMs < logRecheckMs) {
-            return;
+        boolean checksReplicas = afterFault || nowMs >= logRecheckMs;
+        if (checksReplicas) {
+            logRecheckMs = afterFault ? nowMs + LOG_RECHECK_DELAY_MS : Long.MAX_VALUE;
+            mayDescribeLog = true;
+            checksReplicas = source.mayHaveTransactionalProducer(topic);
         }
-        logRecheckMs = afterFault ? nowMs + LOG_RECHECK_DELAY_MS : Long.MAX_VALUE;
-        if (!source.mayHaveTransactionalProducer(topic)) {
+        // A coordinator that is cut off from its followers still answers a ping.
+        boolean checksEnds = mayHaveTransactionalProducer && hasOtherBrokers && unroutableBrokers.isEmpty();
+        if (!mayDescribeLog || !(checksReplicas || checksEnds)) {
             return;
         }
         TopicDescription log;
         try {
-            log = source.describeTopic(Topic.TRANSACTION_STATE_TOPIC_NAME);
+            log = source.describeTopic(logTopic);
         } catch (KafkaException error) {
             if (error instanceof UnknownTopicOrPartitionException
                     || Sessions.hasCause(error, AuthorizationException.class)) {
+                mayDescribeLog = false;
                 return;
             }
             throw error;
         }
         log.partitions().forEach(info -> BrokerClient.findLeader(log, info.partition()));
-        InSyncReplicas.requireMinimum(
-                log, InSyncReplicas.fetchMinimum(source, log.name()).orElse(DEFAULT_LOG_MIN_ISR), "");
+        if (checksReplicas) {
+            InSyncReplicas.requireMinimum(
+                    log, InSyncReplicas.fetchMinimum(source, log.name()).orElse(DEFAULT_LOG_MIN_ISR), "");
+        }
+        if (checksEnds) {
+            logEnds.readReplicatedEnds(log);
+        }
     }
 
     @Override
     public void close() {
         client.close();
+        logEnds.close();
     }
 }

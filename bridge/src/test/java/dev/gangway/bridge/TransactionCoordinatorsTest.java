@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.gangway.testsupport.FakeKafkaBroker;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,11 +30,57 @@ class TransactionCoordinatorsTest {
                 coordinators.checkBrokers(topic, 0);
             }
 
-            assertThat(catchThrowable(() -> coordinators.checkBrokers(topic, 1)))
+            assertThat(catchThrowable(() -> coordinators.checkBrokers(topic, FIRST_RESPONSE_TIMEOUT_MS)))
                     .isNull();
             leader.enableTransactionalProducer();
-            assertThat(catchThrowable(() -> coordinators.checkBrokers(topic, 2_000)))
+            assertThat(catchThrowable(() -> coordinators.checkBrokers(topic, FIRST_RESPONSE_TIMEOUT_MS + 2_000)))
                     .isInstanceOf(KafkaException.class);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void removalOfABrokerIsAFaultOnlyWithATransactionalProducer(boolean hasTransactions) throws IOException {
+        try (FakeKafkaBroker leader = new FakeKafkaBroker();
+                FakeKafkaBroker other = new FakeKafkaBroker();
+                Endpoint source =
+                        new Endpoint("Kafka", FakeKafkaBroker.TOPIC, Map.of("bootstrap.servers", leader.getAddress()));
+                TransactionCoordinators coordinators = new TransactionCoordinators(source)) {
+            TopicDescription topic = source.describeTopic();
+            leader.setOtherBrokers(other);
+            coordinators.checkBrokers(topic, 0);
+            if (hasTransactions) {
+                leader.enableTransactionalProducer();
+            }
+            leader.setOtherBrokers();
+            coordinators.checkBrokers(topic, 1);
+
+            assertThat(coordinators.getRemovedBrokers()).hasSize(hasTransactions ? 1 : 0);
+        }
+    }
+
+    /** The broker's only topic stands for the transaction log. */
+    @Test
+    void coordinatorThatCannotReplicateItsLogIsAwaited() throws IOException {
+        try (FakeKafkaBroker leader = new FakeKafkaBroker();
+                FakeKafkaBroker other = new FakeKafkaBroker();
+                Endpoint source =
+                        new Endpoint("Kafka", FakeKafkaBroker.TOPIC, Map.of("bootstrap.servers", leader.getAddress()));
+                var coordinators = new TransactionCoordinators(source, FakeKafkaBroker.TOPIC)) {
+            leader.setView(List.of(leader), 5L);
+            leader.enableTransactionalProducer();
+            TopicDescription topic = source.describeTopic();
+            leader.setOtherBrokers(other);
+            coordinators.checkBrokers(topic, 0);
+            coordinators.checkTransactionLog(topic, false, 0);
+            leader.setResponseEditor(response -> {
+                if (response instanceof ListOffsetsResponseData offsets) {
+                    offsets.topics().get(0).partitions().get(0).setOffset(4);
+                }
+            });
+
+            assertThat(catchThrowable(() -> coordinators.checkTransactionLog(topic, false, 1)))
+                    .hasMessageContaining("have not replicated");
         }
     }
 
