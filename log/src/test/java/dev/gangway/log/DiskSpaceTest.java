@@ -23,6 +23,8 @@ import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A disk that runs short refuses the topic that fills it, and deletes nothing. */
 class DiskSpaceTest {
@@ -123,6 +125,28 @@ class DiskSpaceTest {
         assertThat(cluster.readValues(INPUT_TOPIC, 0)).hasSize(batchCount);
         assertThat(cluster.getCoordinator().getHeartbeat("log0").disk())
                 .isEqualTo(new DiskForecast(0L, List.of(INPUT_TOPIC), List.of(), 0));
+    }
+
+    /** A running job processes its input only once no producer has been refused for {@code retry_timeout}. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void topicThatIsRefusedForItsUnprocessedInputGetsBoundedRetries(boolean running) {
+        cluster.getCoordinator()
+                .setPins(
+                        new RetentionPin("job", INPUT_TOPIC, new long[2], 0, Long.MAX_VALUE, null, running),
+                        FakeCoordinator.createChangelogPin(0));
+        int initialCount = produceUntilRefused();
+        int addedCount = 0;
+
+        for (int step = 0; step < 3; step++) {
+            cluster.runForMs(31_000);
+            int acceptedCount = produceUntilRefused();
+            assertThat(acceptedCount > 0).isEqualTo(running);
+            addedCount += acceptedCount;
+        }
+
+        assertThat(addedCount).isLessThan(initialCount / 8);
+        assertOtherTopicIsAccepted();
     }
 
     /** After a restart, the pins reach a node later than its replicas' sizes. */

@@ -44,8 +44,11 @@ public final class RetentionPins {
                     .checkpoints()
                     .forEach(checkpoint -> offsets[checkpoint.partition()] = checkpoint.offset());
         }
+        boolean running =
+                metadata.getClusterVersion() >= VersionRange.VERSION_8 && metadata.findActiveCopy(job) != null;
         List<RetentionPin> pins = new ArrayList<>();
-        pins.add(new RetentionPin(name, job.definition().inputTopicId(), offsets, Watermarks.MIN));
+        pins.add(new RetentionPin(
+                name, job.definition().inputTopicId(), offsets, Watermarks.MIN, Long.MAX_VALUE, null, running));
         for (JobDefinition.Stage stage : job.listAllStages()) {
             long afterTimestampMs = findPinnedTimestampMs(job, job.spec(), stage, restoreWatermark);
             long obsoleteThroughMs = findObsoleteThroughMs(metadata, job, stage, restoreWatermark);
@@ -55,7 +58,8 @@ public final class RetentionPins {
                     new long[0],
                     afterTimestampMs,
                     restoreWatermark,
-                    obsoleteThroughMs > afterTimestampMs ? obsoleteThroughMs : null));
+                    obsoleteThroughMs > afterTimestampMs ? obsoleteThroughMs : null,
+                    running));
         }
         return pins;
     }

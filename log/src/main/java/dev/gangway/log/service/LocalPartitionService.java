@@ -179,7 +179,7 @@ final class LocalPartitionService implements PartitionService {
                 || !shard.admitTimestamp(leader, batches.get(0).data())
                 || requestsRefresh) {
             refuseBatches(connectionId, topicId, batches, Status.NOT_LEADER);
-        } else if (!shard.hasSpace()) {
+        } else if (!shard.hasSpace() || !shard.admitInput(topicId, batches)) {
             refuseBatches(connectionId, topicId, batches, Status.NO_SPACE);
         } else if (leader.getMemoryLimits().isIndexFull()) {
             refuseBatches(connectionId, topicId, batches, Status.NO_MEMORY);

@@ -2,6 +2,7 @@ package dev.gangway.log.service;
 
 import dev.gangway.log.input.InputWriter;
 import dev.gangway.log.node.NodeServices;
+import dev.gangway.log.node.PartitionService.ProducedBatch;
 import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.replication.Leader;
 import dev.gangway.log.replication.ReadOffset;
@@ -255,6 +256,16 @@ final class Shard implements BudgetedShard {
             updateSpace();
         }
         return hasSpace;
+    }
+
+    /** Whether {@code batches} fit into the topic's retry allowance, if it has one. If so, they count as appended. */
+    boolean admitInput(int topicId, List<ProducedBatch> batches) {
+        return services.budget()
+                .admitInput(
+                        topicId,
+                        () -> batches.stream()
+                                .mapToLong(batch -> batch.data().readableBytes())
+                                .sum());
     }
 
     /** Whether the job may append {@code byteCount} bytes now. If so, they count as appended. */

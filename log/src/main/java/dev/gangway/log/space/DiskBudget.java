@@ -12,11 +12,14 @@ import dev.gangway.runtime.Disk;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 
 /**
  * Decides which input topics and jobs the node's disk has space for. It deletes nothing.
@@ -54,6 +57,10 @@ public final class DiskBudget {
     private final AppendLimiter appendLimiter = new AppendLimiter();
     private List<TopicInfo> inputTopics = List.of();
     private Map<Long, Integer> inputTopicIdByJobId = Map.of();
+    /** The topics that jobs read, all of which run. */
+    private Set<Integer> processedTopicIds = Set.of();
+
+    private final Map<Integer, RetryAllowance> allowancesByTopicId = new HashMap<>();
     private SpaceReport report = new SpaceReport(List.of(), List.of(), List.of(), Long.MAX_VALUE, List.of());
     private DiskForecast forecast = DiskForecast.NONE;
     private int remainingTickCount;
@@ -71,6 +78,9 @@ public final class DiskBudget {
                 .filter(topic -> topic.kind() == TopicKind.INPUT)
                 .toList();
         inputTopicIdByJobId = JobInputs.findInputTopicIds(topology, pins);
+        processedTopicIds = pins.stream().map(RetentionPin::topicId).collect(Collectors.toCollection(HashSet::new));
+        pins.stream().filter(pin -> !pin.running()).forEach(pin -> processedTopicIds.remove(pin.topicId()));
+        allowancesByTopicId.keySet().retainAll(processedTopicIds);
     }
 
     /** Returns whether {@link #updateUsage} is due. {@code mayGrow} is whether any shard has had activity lately. */
@@ -134,10 +144,17 @@ public final class DiskBudget {
         List<Integer> refusedTopicIds = new ArrayList<>();
         double minRemainingBytes = Math.max(0, availableBytes);
         for (TopicInfo topic : inputTopics) {
+            long storedBytes = storedBytesByTopicId.getOrDefault(topic.id(), 0L);
             double remainingBytes = computeRemainingBytes(
-                    storedBytesByTopicId.getOrDefault(topic.id(), 0L),
-                    Math.max(0, promisedBytesByTopicId.getOrDefault(topic.id(), 0L)),
-                    availableBytes);
+                    storedBytes, Math.max(0, promisedBytesByTopicId.getOrDefault(topic.id(), 0L)), availableBytes);
+            if (remainingBytes <= 0 && processedTopicIds.contains(topic.id())) {
+                remainingBytes =
+                        Math.min(computeRemainingBytes(storedBytes, 0, availableBytes), (double) allowancesByTopicId
+                                .computeIfAbsent(topic.id(), topicId -> new RetryAllowance(nowNs))
+                                .computeRemainingBytes(availableBytes, nowNs));
+            } else {
+                allowancesByTopicId.remove(topic.id());
+            }
             minRemainingBytes = Math.min(minRemainingBytes, remainingBytes);
             if (remainingBytes <= 0) {
                 refusedTopicIds.add(topic.id());
@@ -182,6 +199,12 @@ public final class DiskBudget {
         return (CLAIM_PER_FREE_BYTE * (double) (availableBytes - promisedBytes)
                         - (double) (storedBytes + promisedBytes))
                 / (CLAIM_PER_FREE_BYTE + 1);
+    }
+
+    /** See {@link RetryAllowance#admitBytes}. A topic without an allowance is limited only by the reports. */
+    public boolean admitInput(int topicId, LongSupplier byteCount) {
+        RetryAllowance allowance = allowancesByTopicId.isEmpty() ? null : allowancesByTopicId.get(topicId);
+        return allowance == null || allowance.admitBytes(byteCount.getAsLong());
     }
 
     public AppendLimiter getAppendLimiter() {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param processedThroughMs for a changelog, the rows of batches with a larger timestamp are still to be written
  * @param obsoleteThroughMs for a changelog, the larger {@code afterTimestampMs} that the job's progress will bring about because of
  *     an update; otherwise null. The batches up to it must not keep the job from that progress
+ * @param running whether the job has tasks
  */
 public record RetentionPin(
         String jobName,
@@ -20,8 +21,9 @@ public record RetentionPin(
         long[] offsets,
         long afterTimestampMs,
         long processedThroughMs,
-        @Since(VersionRange.VERSION_8) @Nullable Long obsoleteThroughMs) {
+        @Since(VersionRange.VERSION_8) @Nullable Long obsoleteThroughMs,
+        @Since(VersionRange.VERSION_8) boolean running) {
     public RetentionPin(String jobName, int topicId, long[] offsets, long afterTimestampMs) {
-        this(jobName, topicId, offsets, afterTimestampMs, Long.MAX_VALUE, null);
+        this(jobName, topicId, offsets, afterTimestampMs, Long.MAX_VALUE, null, false);
     }
 }
