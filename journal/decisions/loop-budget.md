@@ -44,6 +44,8 @@ One run each, on four cores of a busy host.
 ## Costs, and what remains
 
 - No work was added for an event. A commit does a few more field reads for each key group. The main job was not timed at full size.
+  At 50,000 events/s on one worker, alternately, its CPU was 7.3, 6.5 and 6.5 µs per event before, and 7.7, 6.7 and 8.1 with the first version. The host was overloaded, most in the last run, so a cost of a few percent is neither shown nor excluded.
+- A job takes about 140 KB for its input and each key group of ids about 8 KB, however small the limit is, and the least memory has neither. So seed 61 of `RandomSpillTest` fails, with three jobs in 1.5 MiB; the other 39 of seeds 55 to 94 pass.
 - A restore has a sixteenth of the limit in flight instead of 2 MiB for each key group. With 1 GiB that is 64 requests.
 - A neighbour can now make a job spill, which then continues for as long as it has cold state.
 - Unacknowledged appends, shuffle frames and corrections still have a sixteenth of the limit for each job.
