@@ -18,3 +18,19 @@ Adoption is irreversible, so it waits 10 s. Producers that share the step are re
 to steps over 30 s: after a smaller one, a retried batch soon has the timestamp of the old clock, and would count as evidence against the step.
 
 A paused VM and a wrong step look the same, so retention counts neither. The skipped periods travel with the clock votes and are stored per node, because a new leader of a shard cannot tell a step from downtime.
+
+## Downtime is a step
+
+A restart of all log nodes with stepped clocks [deleted every record](../bugs/clocks/bug-restart-after-clock-step-deletes-records.md).
+
+| option | result, by reasoning |
+|---|---|
+| store the ignored step, or compare with the host's uptime | misses a step during a reboot |
+| ask the coordinator or the producers | one time server can mislead them all |
+| count only the time since the start | a log that restarts daily deletes nothing |
+| **store the time up to which all steps are known, every 5 s** | chosen. At a start, the rest is a step, unless a peer has accounted for it |
+
+**Cost.** A restart of the whole log keeps records longer by its downtime and up to 5 s. One without any stored time, as from 0.6.0, keeps them for up to one more retention period.
+Each log node replaces one small file every 5 s.
+
+**Wrong guesses.** Dropping the shortest steps from a full list let 300 steps of 400 ms add up. And running nodes must not rely on each other for small differences, since neither would record them.

@@ -346,12 +346,17 @@ class ClockStepTest {
     }
 
     @Test
-    void retentionCountsTheDowntimeOnceAMajorityAgrees() {
+    void retentionCountsTheTimeBeforeTheStartButNoStepOnceAMajorityAgrees() {
         LogCluster cluster = restartNodesWithData(7, 3);
+        cluster.getCoordinator().setRetention(Duration.ofMinutes(1), TopicInfo.UNLIMITED);
         retryUntilAppended(cluster, STEP);
 
         restartNode(cluster, "log3", STEP);
         cluster.runForMs(10_000);
+        assertThat(cluster.readValues(INPUT_TOPIC, 0)).hasSize(100);
+
+        // The nodes have run for under a minute since their start.
+        cluster.runForMs(30_000);
 
         assertThat(cluster.readValues(INPUT_TOPIC, 0)).isEmpty();
     }

@@ -116,7 +116,7 @@ class ProducerTest {
         assertThat(produceBatch(0, 1, 1).status()).isEqualTo(Status.STALE_PRODUCER_EPOCH);
     }
 
-    private void expireProducerAndRestart() {
+    private void restartEightDaysLater() {
         cluster.getCoordinator().setRetention(Duration.ofDays(30), TopicInfo.UNLIMITED);
         produceBatch(0, 0, 3);
         // The cluster is down for eight days.
@@ -125,6 +125,21 @@ class ProducerTest {
         cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).restartProcess());
         cluster.awaitHealthy();
         cluster.produceBatch(2, 0, TestBatches.createBatch(6, 0, 0, 1, 0, 0, 0));
+    }
+
+    @Test
+    void retryAfterAStepOfTheClocksIsADuplicate() {
+        restartEightDaysLater();
+
+        assertThat(produceBatch(0, 0, 3).baseOffset()).isZero();
+    }
+
+    private void expireProducerAndRestart() {
+        restartEightDaysLater();
+        for (int sequence = 0; sequence < 60; sequence++) {
+            cluster.runForMs(10_000);
+            cluster.produceBatch(2, 1, TestBatches.createBatch(6, 0, sequence, 1, 0, 0, 0));
+        }
         cluster.produceBatches(0, 40);
         cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).restartProcess());
         cluster.awaitHealthy();

@@ -42,9 +42,6 @@ public final class LogClock {
     private final AdoptedSteps adoptedSteps;
     private final Map<String, PeerClock> peerClocks = new TreeMap<>();
 
-    /** The latest time that the earliest clock gave, while it stands in. */
-    private @Nullable Long unconfirmedTimeMs;
-
     private long coordinatorTimeMs;
     private long coordinatorReceivedNs;
     private @Nullable Long readySinceNs;
@@ -64,7 +61,7 @@ public final class LogClock {
         this.node = node;
         steadyClock = new SteadyClock(node.getLoop());
         medianClock = new MedianClock(node.getLoop(), steadyClock);
-        adoptedSteps = new AdoptedSteps(disk);
+        adoptedSteps = new AdoptedSteps(node.getLoop(), disk);
     }
 
     /** Blocks: for startup only. */
@@ -92,10 +89,10 @@ public final class LogClock {
         return medianClock.isConfirmed() || majorityAgreed || producerAgreed;
     }
 
-    /** The log's time as it was {@code durationMs} ago, not counting adopted steps; 0 if no majority vouches for it. */
+    /** The log's time as it was {@code durationMs} ago, not counting steps and downtime; 0 if no majority vouches for it. */
     public long subtractElapsedMs(long durationMs) {
         return majorityAgreed || hasBeenReadyFor(durationMs)
-                ? adoptedSteps.subtractElapsedMs(getTimeMs(), durationMs)
+                ? adoptedSteps.subtractElapsedMs(accountForTime(0), durationMs)
                 : 0;
     }
 
@@ -110,16 +107,17 @@ public final class LogClock {
     }
 
     public ClockReport createReport() {
+        long timeMs = accountForTime(0);
         long voteMs = steadyClock.getTimeMs(node.getNanoTime());
         return new ClockReport(
                 voteMs,
                 voteMs + steadyClock.getIgnoredMs(),
-                medianClock.isFinal() ? Long.valueOf(getTimeMs()) : null,
+                medianClock.isFinal() ? Long.valueOf(timeMs) : null,
                 isRecent(sharedNs),
                 isRecent(contradictedNs),
                 producerAgreed,
                 majorityAgreed,
-                adoptedSteps.getSteps());
+                adoptedSteps.listReportedSteps());
     }
 
     public void addReport(String peerId, long pingSentNs, ClockReport report) {
@@ -142,8 +140,7 @@ public final class LogClock {
             peerClocks.put(peerId, new PeerClock(report, node.getNanoTime()));
         }
         medianClock.addSample(peerId, pingSentNs, report.voteMs());
-        recordUnconfirmedStep();
-        adoptedSteps.addSteps(report.adoptedSteps(), getTimeMs());
+        accountForTime(adoptedSteps.addReport(report));
     }
 
     /** The coordinator may share a wrong clock's host, so its time counts like a producer's and is no vote. */
@@ -175,19 +172,19 @@ public final class LogClock {
         alignmentRoundTripMs = roundTripMs;
     }
 
-    /** If the earliest clock was wrong, its correction must not age what was appended under it. */
-    private void recordUnconfirmedStep() {
+    /** Returns the log's time, after recording a jump that led to it. Before the first shard, no stored time depends on it. */
+    private long accountForTime(long peerAccountedMs) {
         long timeMs = getTimeMs();
-        if (unconfirmedTimeMs != null && timeMs - unconfirmedTimeMs > TOLERANCE_MS) {
-            adoptedSteps.addSteps(List.of(new ClockReport.Step(unconfirmedTimeMs, timeMs)), timeMs);
+        if (isReady() && !node.getTopology().shards().isEmpty()) {
+            adoptedSteps.accountForTime(timeMs, peerAccountedMs);
         }
-        unconfirmedTimeMs = isReady() && !medianClock.isConfirmed() ? Long.valueOf(timeMs) : null;
+        return timeMs;
     }
 
     /** Runs on every tick. */
     public void updateOffset() {
         medianClock.updateOffset();
-        recordUnconfirmedStep();
+        accountForTime(0);
         if (!isReady()) {
             return;
         }
@@ -204,8 +201,7 @@ public final class LogClock {
         if (isStepAdoptable() && steadyClock.getIgnoredMs() != 0 && !SteadyClock.isStep(errorMs - pendingStepMs)) {
             LOGGER.warn("Adopting a step of the wall clock by stepMs={}, which the producers share", errorMs);
             long timeMs = getTimeMs();
-            adoptedSteps.addSteps(
-                    errorMs > 0 ? List.of(new ClockReport.Step(timeMs, timeMs + errorMs)) : List.of(), timeMs);
+            adoptedSteps.announceStep(timeMs, timeMs + errorMs);
             steadyClock.setIgnoredMs(0);
         }
     }
@@ -269,7 +265,6 @@ public final class LogClock {
                         || earliestMs < storedClockMs - TOLERANCE_MS
                         || isStepAdoptable())) {
             medianClock.confirmAgreedTime();
-            recordUnconfirmedStep();
         }
     }
 

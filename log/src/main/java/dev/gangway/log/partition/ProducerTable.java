@@ -186,8 +186,9 @@ public final class ProducerTable {
         for (Iterator<Producer> oldestFirst = producers.values().iterator(); producers.size() > 1; ) {
             Producer oldest = oldestFirst.next();
             boolean idle = activeTimeMs - oldest.lastActiveTimeMs > IDLE_TIMEOUT_MS;
-            if (oldest.lastAppendTimeMs >= timeMs - EXPIRY_MS
-                    && !(idle && windowCount > MAX_IDLE_WINDOW_COUNT)
+            // The append times alone do not tell an expiry from a step of the clock.
+            boolean expired = oldest.lastAppendTimeMs < timeMs - EXPIRY_MS;
+            if (!(idle && (expired || windowCount > MAX_IDLE_WINDOW_COUNT))
                     && !(isAtCapacity() && hasTimedOut(oldest, timeMs))) {
                 return;
             }
