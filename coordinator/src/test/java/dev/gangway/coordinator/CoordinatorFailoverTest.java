@@ -106,6 +106,27 @@ class CoordinatorFailoverTest {
     }
 
     @Test
+    void secondDrainedCoordinatorIsNotSafeToStopUntilTheFirstIsUndrained() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 1, 4, 3);
+        String firstId = cluster.consensus.getLeaderId();
+        cluster.changeNode(firstId, AdminService::drainNode);
+        cluster.waitUntil(() -> cluster.getNode(firstId).safeToStop(), 2);
+        cluster.getHost(firstId).restartProcess();
+        String secondId = SimulatedCluster.COORDINATOR_IDS.stream()
+                .filter(id -> !id.equals(firstId) && !id.equals(cluster.consensus.getLeaderId()))
+                .findFirst()
+                .orElseThrow();
+
+        cluster.changeNode(secondId, AdminService::drainNode);
+        cluster.runForMs(5_000);
+        assertThat(cluster.getNode(secondId).safeToStop()).isFalse();
+        assertThat(cluster.getNode(secondId).detail()).endsWith("without the drained " + firstId);
+
+        cluster.changeNode(firstId, AdminService::undrainNode);
+        assertThat(cluster.getNode(secondId).safeToStop()).isTrue();
+    }
+
+    @Test
     void statusWithOneCoordinatorDownSaysThatTheOthersAreNotSafeToStop() {
         SimulatedCluster cluster = new SimulatedCluster(1, 1, 4, 3);
         cluster.getLeaderHost().killProcess();

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardSupervisionTest {
     private static SimulatedCluster startJob(int logNodeCount) {
@@ -246,6 +248,27 @@ class ShardSupervisionTest {
                         shard.healthyReplicas().size() == 3 && !shard.replicas().contains("log-0"));
         cluster.getHost("log-0").killProcess();
         cluster.waitUntil(() -> cluster.getNode("log-0") == null, 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"log-0", "worker-0"})
+    void removedProcessStaysRemovedAfterAPauseButANewOneIsActive(String nodeId) {
+        SimulatedCluster cluster = startJob(4);
+        cluster.changeNode(nodeId, AdminService::removeNode);
+        cluster.waitUntil(() -> cluster.getNode(nodeId).safeToStop(), 5);
+        cluster.getHost(nodeId).pauseProcess();
+        cluster.waitUntil(() -> cluster.getNode(nodeId) == null, 60);
+        cluster.getLeaderHost().restartProcess();
+
+        cluster.getHost(nodeId).resumeProcess();
+        cluster.runForMs(5_000);
+        assertThat(cluster.getNode(nodeId).state()).isEqualTo(NodeStatus.State.REMOVED);
+
+        cluster.getHost(nodeId).killProcess();
+        cluster.waitUntil(() -> cluster.getNode(nodeId) == null, 60);
+        cluster.getHost(nodeId).restartProcess();
+        cluster.runForMs(5_000);
+        assertThat(cluster.getNode(nodeId).state()).isEqualTo(NodeStatus.State.UP);
     }
 
     @Test

@@ -14,7 +14,6 @@ import dev.gangway.log.node.PartitionService.Status;
 import dev.gangway.protocol.cluster.RetentionPin;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
-import dev.gangway.testsupport.KnownIssue;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -308,7 +307,7 @@ class IndexMemoryTest {
 
     /** After a restart of the cluster, every replica recovers, and the coordinator decodes all of its heartbeats. */
     @Test
-    void heartbeatOfARecoveringNodeDoesNotRepeatEveryPartition() throws Exception {
+    void heartbeatOfARecoveringNodeDoesNotRepeatEveryPartition() {
         int partitionCount = 1_000;
         startCluster(1, "none", LogNodeConfig.DEFAULT_SEGMENT_BYTES);
         widenTopic(partitionCount);
@@ -322,10 +321,7 @@ class IndexMemoryTest {
                 .flatMap(end -> end.endOffsets().values().stream())
                 .mapToInt(Map::size)
                 .sum();
-        KnownIssue.expectFailure(
-                "restart-with-many-partitions",
-                "offsets in a heartbeat",
-                () -> assertThat(offsetCount).as("offsets in a heartbeat").isLessThan(partitionCount));
+        assertThat(offsetCount).as("offsets in a heartbeat").isLessThan(partitionCount);
     }
 
     @Test

@@ -70,7 +70,11 @@ class RandomClockStepsTest {
                 }
                 case 2 ->
                     cluster.getCoordinator()
-                            .appointLeader(1, "log" + random.nextInt(Math.min(3, cluster.getNodeIds().size())));
+                            .appointLeader(
+                                    1,
+                                    "log"
+                                            + random.nextInt(Math.min(
+                                                    3, cluster.getNodeIds().size())));
                 default -> {}
             }
             cluster.runForMs(2_000);

@@ -11,6 +11,7 @@ import dev.gangway.log.node.PartitionService.Status;
 import dev.gangway.log.storage.Entries;
 import dev.gangway.log.storage.EntryType;
 import dev.gangway.log.storage.Envelope;
+import dev.gangway.log.storage.NodeMetadata;
 import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.simulatedruntime.SimulatedDisk;
 import dev.gangway.simulatedruntime.SimulatedHost;
@@ -203,7 +204,7 @@ class RecoveryTest {
         host.restartProcess();
         cluster.getSimulator()
                 .runUntil(() -> !cluster.readSegmentFiles("log0", 1).equals(files), LogCluster.TIMEOUT);
-        assertThat(host.getDisk().readFile("node.meta")[8]).isEqualTo((byte) Envelope.FORMAT_VERSION);
+        assertThat(host.getDisk().readFile("node.meta")[8]).isEqualTo((byte) NodeMetadata.FINALIZED_FORMAT_VERSION);
         cluster.awaitHealthy();
     }
 

@@ -102,6 +102,41 @@ class ShardLossTest {
         assertEveryRecordIsProcessed(refill);
     }
 
+    /** Heartbeats omit the offsets of so many partitions. */
+    @Test
+    void approvalFetchesTheEndOffsetsOfAShardWithManyPartitions() {
+        fixture.callAdmin((service, id) ->
+                service.createTopic(new AdminRequest.CreateTopic(id, "wide", 1_800, null, null, null)));
+        fixture.awaitReplication();
+        History history = new History();
+        var settings = new ProducerSettings(999, "wide", ProducerSettings.Traffic.IRREGULAR, 1_000);
+        for (int partition = 0; partition < 1_800; partition++) {
+            new PartitionWriter(cluster, history, settings, partition)
+                    .addBatch(List.of(new EventSource.Value(new byte[1], false)));
+        }
+        fixture.runForSeconds(3);
+        assertThat(history.listRecords("wide")).hasSize(1_800);
+        cluster.getLogNodes().forEach(SimulatedHost::killProcess);
+        for (int index = 0; index < 2; index++) {
+            for (int wideShardId : cluster.getTopic("wide").shardIds()) {
+                fixture.getLogNode(index).getDisk().deletePath("shards/" + wideShardId);
+            }
+        }
+        cluster.getLogNodes().forEach(SimulatedHost::restartProcess);
+        fixture.waitUntil(status ->
+                status.shards().stream().anyMatch(shard -> shard.waitsFor().needsApproval()));
+        fixture.runForSeconds(2);
+
+        assertThat(fixture.readRefusal((service, id) -> service.acceptDataLoss(new AdminRequest.AcceptDataLoss(id))))
+                .contains("have not reported the end offsets");
+        fixture.runForSeconds(1);
+        assertThat(fixture.acceptDataLoss().losses())
+                .isNotEmpty()
+                .allMatch(loss ->
+                        loss.matches("possibly the last second .*, or everything after 2.* without the coordinators"));
+        fixture.awaitReplication();
+    }
+
     /** The job writes rows without coordinators. Afterwards the restart holds the watermark where the input now ends. */
     @Test
     void recordsBelowRowsThatWereNeverCommittedAreReported() {

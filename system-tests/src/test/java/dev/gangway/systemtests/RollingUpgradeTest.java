@@ -9,6 +9,7 @@ import dev.gangway.systemtests.support.TestCluster;
 import dev.gangway.systemtests.support.TestJob;
 import dev.gangway.systemtests.support.Waiting;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -31,7 +32,10 @@ class RollingUpgradeTest {
                 .submitJob();
         try (EventProducer producer =
                 new EventProducer(CLUSTER.getClients(), job.getTopic(TestJob.INPUT)).startTraffic(200)) {
+            interruptRestartAtLogNode();
             next.runCommand(CLUSTER, "cluster restart").requireExitCode(0);
+            assertThat(CLUSTER.queryJson("cluster status").path("nodes").toString())
+                    .doesNotContain("DRAINED");
             CLUSTER.startCluster("");
             job.waitForCommit();
             assertThat(CLUSTER.queryJson("cluster status").path("warnings").toString())
@@ -69,6 +73,13 @@ class RollingUpgradeTest {
         }
         job.waitForCommit();
         job.verifyCommittedOutput();
+    }
+
+    /** Leaves what a {@code cluster restart} does that ends between the stop and the start of a node. */
+    private static void interruptRestartAtLogNode() throws IOException {
+        Files.createFile(CLUSTER.getDirectory().resolve("log-0.restarting"));
+        CLUSTER.runSuccessfully("node drain log-0");
+        CLUSTER.killNode("log-0");
     }
 
     private void assertFormerBuildIsRefused() throws IOException {

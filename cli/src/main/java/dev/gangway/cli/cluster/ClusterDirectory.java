@@ -115,6 +115,11 @@ final class ClusterDirectory {
         }
     }
 
+    /** Exists while {@code cluster restart} has drained the node. */
+    Path getRestartMarkerFile(String nodeId) {
+        return getRoot().resolve(nodeId + ".restarting");
+    }
+
     Path getConfigFile(String nodeId) {
         return root.resolve("config").resolve(nodeId + ".yaml");
     }

@@ -140,6 +140,10 @@ public final class LocalCluster {
         return directory.getDataDirectory(nodeId);
     }
 
+    Path getRestartMarkerFile(String nodeId) {
+        return directory.getRestartMarkerFile(nodeId);
+    }
+
     List<Path> listDataDirectories(NodeStatus.NodeRole role) {
         return nodes.stream()
                 .filter(node -> node.role() == role)

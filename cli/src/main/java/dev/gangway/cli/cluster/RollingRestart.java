@@ -9,6 +9,8 @@ import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.protocol.admin.NodeStatus.NodeRole;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -29,6 +31,12 @@ final class RollingRestart {
 
     /** Returns the ids of the nodes, in the order of their restarts. One that the operator has drained stays so. */
     List<String> restartNodes(Duration drainTimeout) throws IOException {
+        for (NodeStatus node : client.getClusterStatus().nodes()) {
+            if (node.state() != NodeStatus.State.REMOVED && Files.exists(cluster.getRestartMarkerFile(node.id()))) {
+                output.printProgress("Returning " + node.id() + " to service after an interrupted restart.");
+                startNode(node.id());
+            }
+        }
         List<NodeStatus> nodes = client.getClusterStatus().nodes().stream()
                 .filter(node -> cluster.findProcess(node.id()).isPresent() && node.state() != NodeStatus.State.REMOVED)
                 // The active coordinator is the last one, so that it hands over only once.
@@ -44,14 +52,24 @@ final class RollingRestart {
         }
         for (NodeStatus node : nodes) {
             output.printProgress("Restarting " + node.id() + ".");
+            if (node.state() != NodeStatus.State.DRAINED) {
+                Files.write(cluster.getRestartMarkerFile(node.id()), new byte[0]);
+            }
             NodeStatus drained = client.drainNode(new AdminRequest.ChangeNode(createRequestId(), node.id()));
             new DrainMonitor(client, drained, output).waitUntilSafeToStop(drainTimeout);
             cluster.findProcess(node.id()).ifPresent(ProcessHandle::destroyForcibly);
-            cluster.startNode(node.id());
-            if (node.state() != NodeStatus.State.DRAINED) {
-                client.undrainNode(new AdminRequest.ChangeNode(createRequestId(), node.id()));
-            }
+            startNode(node.id());
         }
         return nodes.stream().map(NodeStatus::id).toList();
+    }
+
+    /** Also ends the node's drain, if a restart has begun it. */
+    private void startNode(String nodeId) throws IOException {
+        cluster.startNode(nodeId);
+        Path markerFile = cluster.getRestartMarkerFile(nodeId);
+        if (Files.exists(markerFile)) {
+            client.undrainNode(new AdminRequest.ChangeNode(createRequestId(), nodeId));
+            Files.delete(markerFile);
+        }
     }
 }

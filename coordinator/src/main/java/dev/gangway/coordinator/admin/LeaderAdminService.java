@@ -311,16 +311,17 @@ public final class LeaderAdminService implements AdminService {
 
     @Override
     public CompletableFuture<NodeStatus> drainNode(AdminRequest.ChangeNode request) {
-        if (coordinators.localId().equals(request.nodeId())) {
-            NodeStatus status = clusterReader.describeNode(request.nodeId());
-            coordinators.draining().set(true);
-            transferIfDraining();
-            return CompletableFuture.completedFuture(status);
-        }
         return changeNode(
-                AdminEndpoint.DRAIN_NODE,
-                request,
-                transaction -> nodeOperations.changeMode(transaction, request.nodeId(), NodeMode.DRAINED));
+                        AdminEndpoint.DRAIN_NODE,
+                        request,
+                        transaction -> nodeOperations.changeMode(transaction, request.nodeId(), NodeMode.DRAINED))
+                .thenApply(status -> {
+                    if (coordinators.localId().equals(request.nodeId())) {
+                        coordinators.draining().set(true);
+                        transferIfDraining();
+                    }
+                    return status;
+                });
     }
 
     @Override

@@ -13,6 +13,7 @@ import dev.gangway.coordinator.status.CoordinatorGroup;
 import dev.gangway.protocol.admin.AdminError.Kind;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.cluster.ShardInfo;
+import dev.gangway.protocol.wire.VersionRange;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -44,6 +45,8 @@ final class NodeOperations {
         } else if (mode == NodeMode.REMOVED) {
             throw new AdminException(
                     Kind.INVALID, "coordinator " + nodeId + " cannot be removed; replace it under the same id");
+        } else if (metadata.getClusterVersion() >= VersionRange.VERSION_8) {
+            transaction.addChange(new Change.SetCoordinatorDrained(nodeId, mode == NodeMode.DRAINED));
         }
         if (mode == NodeMode.ACTIVE) {
             membership.getExclusions().clearFaults(transaction, nodeId);

@@ -89,7 +89,8 @@ record LogSelection(
         }
         if (!hasCommitCoverageMajority() && !approvals.contains(DataLossApproval.DATA_LOSS)) {
             return "the data directory is empty, damaged or another cluster's on "
-                    + String.join(", ", listNodesWithoutCommitCoverage()) + ", so the others may lack commits; "
+                    + String.join(", ", listNodesWithoutCommitCoverage(listStoredNodeIds()))
+                    + ", so the others may lack commits; "
                     + RecoveryPolicy.DATA_LOSS_ADVICE;
         }
         if (!hasConfiguredAddresses()
@@ -147,12 +148,18 @@ record LogSelection(
         return stored != null && getStoredAddresses().equals(config.replicas());
     }
 
+    /** A restored cold copy may start with more coordinators than wrote it, or under other ids. */
     private boolean hasCommitCoverageMajority() {
-        return 2 * listNodesWithoutCommitCoverage().size() < listStoredNodeIds().size();
+        return isCoveredByMajority(listStoredNodeIds())
+                || (stored != null && isCoveredByMajority(stored.coordinators().keySet()));
     }
 
-    private Set<String> listNodesWithoutCommitCoverage() {
-        Set<String> nodeIds = new TreeSet<>(listStoredNodeIds());
+    private boolean isCoveredByMajority(Set<String> voterIds) {
+        return 2 * listNodesWithoutCommitCoverage(voterIds).size() < voterIds.size();
+    }
+
+    private Set<String> listNodesWithoutCommitCoverage(Set<String> voterIds) {
+        Set<String> nodeIds = new TreeSet<>(voterIds);
         nodeIds.removeIf(nodeId ->
                 logsByNodeId.getOrDefault(nodeId, List.of()).stream().anyMatch(StoredLog.Summary::coversCommits));
         return nodeIds;
@@ -163,6 +170,6 @@ record LogSelection(
     }
 
     private Map<String, Address> getStoredAddresses() {
-        return stored == null || stored.coordinators().isEmpty() ? config.replicas() : stored.coordinators();
+        return stored == null || !stored.hasAddresses() ? config.replicas() : stored.coordinators();
     }
 }

@@ -162,7 +162,7 @@ final class ReplicaDirectory implements AutoCloseable {
             ClusterIdentity owner = entry.getValue().cluster();
             ClusterIdentity newest = entries.get(entries.size() - 1).getValue().cluster();
             if (owner == null || newest == null || owner.id().equals(newest.id())) {
-                writeCluster(entry.getKey(), new ClusterIdentity(clusterId, Map.of()));
+                writeCluster(entry.getKey(), ClusterIdentity.createRestoredIdentity(clusterId, owner));
             }
         }
         return !entries.isEmpty();

@@ -1,6 +1,7 @@
 package dev.gangway.coordinator.membership;
 
 import dev.gangway.protocol.cluster.DiskForecast;
+import dev.gangway.protocol.cluster.InputEnd;
 import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.protocol.control.CoordinatorSession;
 import dev.gangway.protocol.control.NodeMessage;
@@ -17,6 +18,7 @@ public final class LogSession extends Session {
 
     private final NodeMessage.RegisterLogNode registration;
     private final Map<Integer, ShardReport> reports = new HashMap<>();
+    private Map<Integer, InputEnd> endsByShardId = Map.of();
     private NodeMessage.LogHeartbeat heartbeat = new NodeMessage.LogHeartbeat(
             0, 0, 0, List.of(), List.of(), List.of(), DiskForecast.NONE, 0, Traffic.NONE, false);
     private long lastHeartbeatMs;
@@ -48,6 +50,21 @@ public final class LogSession extends Session {
         return reports.get(shardId);
     }
 
+    /** The end in the last heartbeat, with the offsets of an earlier one if it has not moved since. */
+    public @Nullable InputEnd findInputEnd(int shardId) {
+        return endsByShardId.get(shardId);
+    }
+
+    private void recordInputEnds(List<InputEnd> ends) {
+        Map<Integer, InputEnd> previousEnds = endsByShardId;
+        endsByShardId = new HashMap<>();
+        for (InputEnd end : ends) {
+            InputEnd previous = previousEnds.get(end.shardId());
+            endsByShardId.put(
+                    end.shardId(), end.omitsOffsets() && previous != null && previous.matchesEnd(end) ? previous : end);
+        }
+    }
+
     public boolean hasHealthyReplica(int shardId) {
         ShardReport report = findReport(shardId);
         return report != null
@@ -66,6 +83,7 @@ public final class LogSession extends Session {
         }
         lastHeartbeatMs = nowMs;
         heartbeat = newHeartbeat.addUnchangedShards(heartbeat.shards());
+        recordInputEnds(newHeartbeat.inputEnds());
         storedBytes.addSample(nowMs, newHeartbeat.traffic().stored());
         readBytes.addSample(nowMs, newHeartbeat.traffic().read());
         if (!newHeartbeat.omitsUnchangedShards()) {

@@ -6,10 +6,12 @@ import dev.gangway.coordinator.metadata.LogNodeRecord;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.NodeMode;
+import dev.gangway.coordinator.metadata.RemovedProcess;
 import dev.gangway.coordinator.metadata.WorkerRecord;
 import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.protocol.wire.VersionRange;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,6 +32,7 @@ public final class NodeRegistry {
     private final MetadataStore store;
     private final Membership membership;
     private final Map<String, Long> deadSinceMs = new HashMap<>();
+    private final Map<String, Long> incarnationsByWorkerId = new HashMap<>();
     private final List<Relocation> relocations = new ArrayList<>();
 
     private record Relocation(LogNodeInfo previous, long timeMs) {}
@@ -45,12 +48,14 @@ public final class NodeRegistry {
         Metadata metadata = store.getProposed();
         String nodeId = session.getNodeId();
         if (session instanceof WorkerSession worker) {
+            long incarnation = worker.getRegistration().incarnation();
+            incarnationsByWorkerId.put(nodeId, incarnation);
             WorkerRecord previous = metadata.findWorker(nodeId);
             WorkerRecord current = new WorkerRecord(
                     nodeId,
                     worker.getHost(),
                     worker.getRegistration().slotCount(),
-                    previous == null ? NodeMode.ACTIVE : previous.mode());
+                    previous == null ? findInitialMode(metadata, nodeId, incarnation) : previous.mode());
             if (!current.equals(previous)) {
                 store.proposeChanges(List.of(new Change.PutWorker(current)));
             }
@@ -68,10 +73,21 @@ public final class NodeRegistry {
                     node.host(),
                     node.zone(),
                     node.incarnation(),
-                    previous == null ? NodeMode.ACTIVE : previous.mode());
+                    previous == null ? findInitialMode(metadata, nodeId, node.incarnation()) : previous.mode());
             if (!current.equals(previous)) {
                 store.proposeChanges(List.of(new Change.PutLogNode(current)));
             }
+        }
+    }
+
+    private static NodeMode findInitialMode(Metadata metadata, String nodeId, long incarnation) {
+        return metadata.isRemoved(new RemovedProcess(nodeId, incarnation)) ? NodeMode.REMOVED : NodeMode.ACTIVE;
+    }
+
+    /** A node without a session may only be paused or cut off. */
+    private static void addRemovedProcess(Metadata metadata, RemovedProcess process, List<Change> changes) {
+        if (metadata.getClusterVersion() >= VersionRange.VERSION_8 && !metadata.isRemoved(process)) {
+            changes.add(new Change.PutRemovedProcess(process));
         }
     }
 
@@ -110,7 +126,13 @@ public final class NodeRegistry {
         membership.getWorkers().forEach(session -> connectedIds.add(session.getNodeId()));
         membership.getLogNodes().forEach(session -> connectedIds.add(session.getNodeId()));
         deadSinceMs.keySet().removeIf(id -> connectedIds.contains(id) || metadata.findWorker(id) == null);
+        incarnationsByWorkerId.keySet().removeIf(id -> metadata.findWorker(id) == null);
         for (WorkerRecord worker : metadata.getWorkers()) {
+            Long incarnation = incarnationsByWorkerId.get(worker.id());
+            // A later leader may never have a session with this process, so this does not wait for the deletion.
+            if (worker.mode() == NodeMode.REMOVED && incarnation != null) {
+                addRemovedProcess(metadata, new RemovedProcess(worker.id(), incarnation), changes);
+            }
             if (!connectedIds.contains(worker.id())) {
                 long deadMs = nowMs - deadSinceMs.computeIfAbsent(worker.id(), id -> nowMs);
                 if (worker.mode() == NodeMode.REMOVED || deadMs > DEAD_WORKER_RETENTION_MS) {
@@ -122,6 +144,7 @@ public final class NodeRegistry {
             if (node.mode() == NodeMode.REMOVED
                     && !connectedIds.contains(node.id())
                     && metadata.getShards().stream().noneMatch(shard -> shard.hasCopy(node.id()))) {
+                addRemovedProcess(metadata, new RemovedProcess(node.id(), node.incarnation()), changes);
                 changes.add(new Change.DeleteNode(node.id()));
             }
         }

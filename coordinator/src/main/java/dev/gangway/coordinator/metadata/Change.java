@@ -22,6 +22,8 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.registry.SchemaRegistry;
 import dev.gangway.protocol.registry.WriterSchema;
+import dev.gangway.protocol.wire.Since;
+import dev.gangway.protocol.wire.VersionRange;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -225,6 +227,22 @@ public sealed interface Change {
         @Override
         public void applyTo(Metadata metadata) {
             metadata.deleteNode(nodeId);
+        }
+    }
+
+    @Since(VersionRange.VERSION_8)
+    record PutRemovedProcess(RemovedProcess process) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.putRemovedProcess(process);
+        }
+    }
+
+    @Since(VersionRange.VERSION_8)
+    record SetCoordinatorDrained(String nodeId, boolean drained) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.setCoordinatorDrained(nodeId, drained);
         }
     }
 

@@ -14,8 +14,10 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * immutable, and every collection iterates in key order.
  */
 public final class Metadata implements JobView {
+    private static final int MAX_REMOVED_PROCESS_COUNT = 1_000;
+
     private final Map<String, WorkerRecord> workers = new TreeMap<>();
     private final Map<String, LogNodeRecord> logNodes = new TreeMap<>();
     private final Map<Integer, ShardInfo> shards = new TreeMap<>();
@@ -32,6 +36,11 @@ public final class Metadata implements JobView {
     private final Map<Long, Job> jobs = new TreeMap<>();
     private final ConsumerGroups consumerGroups = new ConsumerGroups();
     private final Map<String, ExclusionRecord> exclusions = new TreeMap<>();
+    private final Set<String> drainedCoordinatorIds = new TreeSet<>();
+
+    /** Oldest first. */
+    private final List<RemovedProcess> removedProcesses = new ArrayList<>();
+
     private final RequestRecords requests = new RequestRecords();
     private final LossRecords lossRecords = new LossRecords();
     private final CommandFragments commandFragments = new CommandFragments();
@@ -73,6 +82,8 @@ public final class Metadata implements JobView {
         lastBrokerId = snapshot.lastBrokerId();
         servesLookups = snapshot.servesLookups();
         raiseClusterVersion(snapshot.clusterVersion());
+        drainedCoordinatorIds.addAll(Objects.requireNonNullElse(snapshot.drainedCoordinatorIds(), List.of()));
+        removedProcesses.addAll(Objects.requireNonNullElse(snapshot.removedProcesses(), List.of()));
     }
 
     Snapshot toSnapshot() {
@@ -98,7 +109,9 @@ public final class Metadata implements JobView {
                 incidents,
                 commandFragments.toStored(),
                 servesLookups,
-                clusterVersion);
+                clusterVersion,
+                drainedCoordinatorIds.isEmpty() ? null : List.copyOf(drainedCoordinatorIds),
+                removedProcesses.isEmpty() ? null : List.copyOf(removedProcesses));
     }
 
     /** Returns false, and changes nothing, if {@code command} was decided on another state. */
@@ -309,6 +322,30 @@ public final class Metadata implements JobView {
         workers.remove(nodeId);
         if (logNodes.remove(nodeId) != null) {
             topologyVersion++;
+        }
+    }
+
+    public boolean isCoordinatorDrained(String nodeId) {
+        return drainedCoordinatorIds.contains(nodeId);
+    }
+
+    void setCoordinatorDrained(String nodeId, boolean drained) {
+        if (drained) {
+            drainedCoordinatorIds.add(nodeId);
+        } else {
+            drainedCoordinatorIds.remove(nodeId);
+        }
+    }
+
+    public boolean isRemoved(RemovedProcess process) {
+        return removedProcesses.contains(process);
+    }
+
+    void putRemovedProcess(RemovedProcess process) {
+        removedProcesses.removeIf(other -> other.nodeId().equals(process.nodeId()));
+        removedProcesses.add(process);
+        if (removedProcesses.size() > MAX_REMOVED_PROCESS_COUNT) {
+            removedProcesses.remove(0);
         }
     }
 

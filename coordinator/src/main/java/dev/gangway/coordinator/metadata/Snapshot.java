@@ -2,6 +2,8 @@ package dev.gangway.coordinator.metadata;
 
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.control.GroupMembership;
+import dev.gangway.protocol.wire.Since;
+import dev.gangway.protocol.wire.VersionRange;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -29,4 +31,6 @@ record Snapshot(
         IncidentHistory incidents,
         List<byte[]> commandFragments,
         boolean servesLookups,
-        int clusterVersion) {}
+        int clusterVersion,
+        @Since(VersionRange.VERSION_8) @Nullable List<String> drainedCoordinatorIds,
+        @Since(VersionRange.VERSION_8) @Nullable List<RemovedProcess> removedProcesses) {}

@@ -28,11 +28,13 @@ import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.control.ConsumerOffset;
+import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.LogPosition;
 import dev.gangway.protocol.log.LostOffsets;
 import dev.gangway.protocol.wire.VersionRange;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -149,6 +151,7 @@ final class ShardLossRecovery {
     }
 
     private void acceptLoss(ShardInfo shard) {
+        requireOffsets(shard);
         RecoveryReport report = health.getRecoveryReport(shard);
         List<TopicInfo> topics = metadata.getTopics().stream()
                 .map(Topic::info)
@@ -167,7 +170,8 @@ final class ShardLossRecovery {
                 ? lostBytes + (sealed ? " bytes and all older records" : " bytes at the end")
                 : known ? "the end" : "possibly the last second";
         losses.add(amount + " of shard " + shard.id() + " ("
-                + topics.stream().map(TopicInfo::name).collect(Collectors.joining(", ")) + ")");
+                + topics.stream().map(TopicInfo::name).collect(Collectors.joining(", ")) + ")"
+                + (known ? "" : describeUnrecordedLoss(shard)));
         long leaderEpoch = shard.leaderEpoch() + 1;
         // A writer that knows of no lost row sends the unconfirmed ones again, at the same offsets.
         boolean hasGap = !sealed && (shard.kind() == TopicKind.INPUT || (known && shard.kind() == TopicKind.OUTPUT));
@@ -188,6 +192,13 @@ final class ShardLossRecovery {
         } else if (writer != null && known) {
             recoverWriter(writer, shard, sealed);
         }
+    }
+
+    /** A shard also commits without the coordinators, whose recorded position then stays behind. */
+    private String describeUnrecordedLoss(ShardInfo shard) {
+        long clockMs = findReportedEnd(shard).clockMs();
+        return ", or everything" + (clockMs == 0 ? "" : " after " + Instant.ofEpochMilli(clockMs))
+                + " if its lost replicas ran without the coordinators";
     }
 
     /** The extent from which the report, the successors and the rewinds are derived; null before cluster version 8. */
@@ -362,7 +373,7 @@ final class ShardLossRecovery {
         return listRemainingReplicas(shard).stream()
                 .flatMap(nodeId -> findReplicaEnd(shard, nodeId).stream())
                 .max(Comparator.comparing(InputEnd::position))
-                .orElse(new InputEnd(shard.id(), LogPosition.NONE, 0, Map.of(), Map.of(), 0));
+                .orElse(new InputEnd(shard.id(), LogPosition.NONE, 0, Map.of(), Map.of(), 0, false));
     }
 
     private InputEnd readEnd(ShardInfo shard, String nodeId) {
@@ -373,8 +384,18 @@ final class ShardLossRecovery {
 
     private Optional<InputEnd> findReplicaEnd(ShardInfo shard, String nodeId) {
         LogSession session = membership.findLiveLogNode(nodeId);
-        return (session == null ? List.<InputEnd>of() : session.getHeartbeat().inputEnds())
-                .stream().filter(end -> end.shardId() == shard.id()).findFirst();
+        return Optional.ofNullable(session == null ? null : session.findInputEnd(shard.id()));
+    }
+
+    /** Heartbeats omit the offsets of many partitions. They arrive for all shards before the command is repeated. */
+    private void requireOffsets(ShardInfo shard) {
+        if (listRemainingReplicas(shard).stream()
+                .flatMap(nodeId -> findReplicaEnd(shard, nodeId).stream())
+                .anyMatch(InputEnd::omitsOffsets)) {
+            membership.getLogNodes().forEach(node -> node.sendMessage(new CoordinatorMessage.RequestEndOffsets()));
+            throw new AdminException(
+                    Kind.UNAVAILABLE, "the log nodes have not reported the end offsets of shard " + shard.id());
+        }
     }
 
     /** How far each remaining replica that answers is behind the recorded position. */

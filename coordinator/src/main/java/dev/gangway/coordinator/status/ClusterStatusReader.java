@@ -204,17 +204,24 @@ public final class ClusterStatusReader {
     private NodeStatus describeCoordinator(String id, Address address, List<String> healthyIds) {
         boolean alive = healthyIds.contains(id);
         boolean leader = id.equals(coordinators.localId());
-        boolean hasMajority = 2 * (healthyIds.size() - (alive ? 1 : 0))
+        Metadata metadata = store.getCommitted();
+        List<String> otherIds =
+                healthyIds.stream().filter(otherId -> !otherId.equals(id)).toList();
+        List<String> drainedIds =
+                otherIds.stream().filter(metadata::isCoordinatorDrained).toList();
+        boolean hasMajority = 2 * (otherIds.size() - drainedIds.size())
                 > coordinators.addresses().size();
+        String unsafeReason = "not safe to stop: the other coordinators would be no healthy majority"
+                + (drainedIds.isEmpty() ? "" : " without the drained " + String.join(", ", drainedIds));
         return new NodeStatus(
                 id,
                 NodeRole.COORDINATOR,
                 address.host(),
-                alive ? State.UP : State.DOWN,
+                metadata.isCoordinatorDrained(id) ? State.DRAINED : alive ? State.UP : State.DOWN,
                 alive,
                 leader,
                 hasMajority && !leader,
-                hasMajority ? null : "not safe to stop: the other coordinators would be no healthy majority",
+                hasMajority ? null : unsafeReason,
                 0,
                 0,
                 0,

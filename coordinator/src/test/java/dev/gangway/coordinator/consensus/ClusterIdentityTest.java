@@ -88,6 +88,20 @@ class ClusterIdentityTest {
         assertThat(cluster.getDataDirectory("coordinator-0").resolve("foreign")).isNotEmptyDirectory();
     }
 
+    @Test
+    void restoredDirectoryOfOneCoordinatorStartsWithThree() throws IOException {
+        writeCluster(1);
+        identity = "restored";
+        MetadataBackup.assignClusterId(cluster.getDataDirectory("coordinator-0"), identity);
+        cluster.close();
+        cluster = new TestCluster(directory.resolve("cluster"), 3);
+        cluster.setCommittedCount(VALUE_COUNT);
+
+        cluster.startAll();
+
+        assertSameCluster();
+    }
+
     /** The coordinators cannot tell this from one foreign directory among three. */
     @Test
     void directoryThatTwoOfAnotherClusterOnTheSameAddressesOutvoteCanBeMovedBack() throws IOException {

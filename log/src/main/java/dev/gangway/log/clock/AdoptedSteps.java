@@ -100,7 +100,8 @@ final class AdoptedSteps {
     }
 
     private List<ClockReport.Step> appendEmptySteps(long... timesMs) {
-        return Stream.concat(steps.stream(), LongStream.of(timesMs).mapToObj(timeMs -> new ClockReport.Step(timeMs, timeMs)))
+        return Stream.concat(
+                        steps.stream(), LongStream.of(timesMs).mapToObj(timeMs -> new ClockReport.Step(timeMs, timeMs)))
                 .toList();
     }
 

@@ -31,6 +31,9 @@ public final class LogService implements CoordinatorSession.Listener {
     /** Many shards change at once, so a heartbeat for a change of state waits 1 ms for this many shards. */
     private static final int REPORTED_SHARDS_PER_MS = 32;
 
+    /** The offsets that a heartbeat has without a request. After a restart, the coordinator gets the end of every replica. */
+    private static final int MAX_UNREQUESTED_OFFSET_COUNT = 500;
+
     private final LogNodeConfig config;
     private final Disk disk;
     private final LocalNode node;
@@ -149,6 +152,8 @@ public final class LogService implements CoordinatorSession.Listener {
             applyAssignment(assignment);
         } else if (message instanceof CoordinatorMessage.Heartbeat heartbeat) {
             services.clock().recordCoordinatorTime(heartbeat.wallClockMs());
+        } else if (message instanceof CoordinatorMessage.RequestEndOffsets) {
+            sendHeartbeat(Long.MAX_VALUE);
         } else if (message instanceof CoordinatorMessage.Relocated relocation) {
             services.faults().recordRelocation(relocation.previous());
         } else if (message instanceof CoordinatorMessage.Reply reply) {
@@ -222,6 +227,13 @@ public final class LogService implements CoordinatorSession.Listener {
     }
 
     private void sendHeartbeat() {
+        sendHeartbeat(
+                node.getTopology().supportsVersion(VersionRange.VERSION_8)
+                        ? MAX_UNREQUESTED_OFFSET_COUNT
+                        : Long.MAX_VALUE);
+    }
+
+    private void sendHeartbeat(long maxOffsetCount) {
         heartbeatScheduled = false;
         ShardReports.Update update = sentReports.createUpdate(shards, coordinator.isRegistered());
         boolean hasDeadNode = node.getTopology().nodes().stream().anyMatch(peer -> !peer.alive());
@@ -231,12 +243,13 @@ public final class LogService implements CoordinatorSession.Listener {
                 services.budget().getCapacityBytes(),
                 update.reports(),
                 services.peers().findUnreachablePeers(),
-                (hasDeadNode ? sentReports.getReports() : sentReports.getWaitingReports())
-                        .stream()
-                                .filter(this::mayNeedApproval)
-                                .map(report -> shards.findInputEnd(report.shardId()))
-                                .filter(Objects::nonNull)
-                                .toList(),
+                shards.listInputEnds(
+                        (hasDeadNode ? sentReports.getReports() : sentReports.getWaitingReports())
+                                .stream()
+                                        .filter(this::mayNeedApproval)
+                                        .map(ShardReport::shardId)
+                                        .toList(),
+                        maxOffsetCount),
                 services.budget().getForecast(),
                 services.clock().isReady()
                         ? services.clock().getWallClockErrorMs()

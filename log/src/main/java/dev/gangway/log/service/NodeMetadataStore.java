@@ -7,6 +7,7 @@ import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.MetadataExcerpt;
 import dev.gangway.protocol.cluster.MetadataPosition;
 import dev.gangway.protocol.control.CoordinatorMessage;
+import dev.gangway.protocol.wire.VersionRange;
 import dev.gangway.runtime.Disk;
 import java.io.IOException;
 import java.util.List;
@@ -69,8 +70,13 @@ final class NodeMetadataStore {
     void recordAssignment(CoordinatorMessage.LogAssignment assignment, long diskBytes, boolean hasServingShard) {
         LogTopology topology = assignment.topology();
         MetadataPosition position = assignment.metadataPosition();
-        if (metadata == null || topology.version() != metadata.topologyVersion() || isUpgrading()) {
-            metadata = new NodeMetadata(Envelope.FORMAT_VERSION, topology.clusterId(), topology.version(), diskBytes);
+        int formatVersion = topology.supportsVersion(VersionRange.VERSION_8)
+                ? NodeMetadata.FINALIZED_FORMAT_VERSION
+                : Envelope.FORMAT_VERSION;
+        if (metadata == null
+                || topology.version() != metadata.topologyVersion()
+                || metadata.formatVersion() < formatVersion) {
+            metadata = new NodeMetadata(formatVersion, topology.clusterId(), topology.version(), diskBytes);
         }
         if (copy == null || !position.precedes(copy.position())) {
             MetadataPosition servedPosition = copy == null ? MetadataPosition.INITIAL : copy.servedPosition();

@@ -243,9 +243,22 @@ final class ShardRegistry implements PeerHandler.Node {
         return topicsById.get(topicId);
     }
 
-    /** Null unless the shard is loaded. */
-    @Nullable
-    InputEnd findInputEnd(int shardId) {
+    /** The ends of the loaded ones among {@code shardIds}. Those that would exceed {@code maxOffsetCount} omit their offsets. */
+    List<InputEnd> listInputEnds(List<Integer> shardIds, long maxOffsetCount) {
+        List<InputEnd> ends = new ArrayList<>();
+        long remainingCount = maxOffsetCount;
+        for (int shardId : shardIds) {
+            InputEnd end = findInputEnd(shardId, remainingCount);
+            if (end != null) {
+                ends.add(end);
+                remainingCount -=
+                        end.endOffsets().values().stream().mapToInt(Map::size).sum();
+            }
+        }
+        return ends;
+    }
+
+    private @Nullable InputEnd findInputEnd(int shardId, long maxOffsetCount) {
         Shard shard = shards.get(shardId);
         ShardStore store = shard == null ? null : shard.getReplica().getStore();
         if (shard == null || store == null) {
@@ -253,17 +266,21 @@ final class ShardRegistry implements PeerHandler.Node {
         }
         PartitionTable partitions = store.getState().getPartitions();
         PartitionBounds lostBounds = shard.getReplica().findLostBounds();
+        boolean omitsOffsets = partitions.getOrdinalCount() > maxOffsetCount;
         return new InputEnd(
                 shardId,
                 new LogPosition(
                         store.getState().getTerms().findLastTerm(),
                         store.getLog().getEndPosition()),
                 store.getState().getClockMs(),
-                collectOffsets(shard, partitions, ordinal -> lostBounds == null ? 0 : lostBounds.getEndOffset(ordinal)),
-                collectOffsets(shard, partitions, partitions::getNextOffset),
+                omitsOffsets || lostBounds == null
+                        ? Map.of()
+                        : collectOffsets(shard, partitions, lostBounds::getEndOffset),
+                omitsOffsets ? Map.of() : collectOffsets(shard, partitions, partitions::getNextOffset),
                 node.getTopology().supportsVersion(VersionRange.VERSION_8)
                         ? shard.getReplica().findLostSegmentsEndPosition()
-                        : 0);
+                        : 0,
+                omitsOffsets);
     }
 
     private static Map<Integer, Map<Integer, Long>> collectOffsets(

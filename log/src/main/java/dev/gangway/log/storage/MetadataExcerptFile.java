@@ -61,8 +61,7 @@ public final class MetadataExcerptFile {
             NodeMetadata old = NodeMetadata.readFrom(disk);
             MetadataExcerpt copy = readCopy(disk);
             if (old != null) {
-                var metadata =
-                        new NodeMetadata(Envelope.FORMAT_VERSION, clusterId, old.topologyVersion(), old.diskBytes());
+                var metadata = new NodeMetadata(old.formatVersion(), clusterId, old.topologyVersion(), old.diskBytes());
                 result = startWrite(callback -> metadata.writeTo(disk, callback));
             }
             return copy == null

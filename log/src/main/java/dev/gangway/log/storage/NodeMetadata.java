@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param diskBytes the most disk space that was ever available to the node
  */
 public record NodeMetadata(int formatVersion, String clusterId, long topologyVersion, long diskBytes) {
+    /** Replaces {@link Envelope#FORMAT_VERSION} from cluster version 8 on, whose files release 0.6.0 cannot parse. */
+    public static final int FINALIZED_FORMAT_VERSION = 8;
+
     private static final String PATH = "node.meta";
     private static final int MAX_BYTES = 4096;
 
@@ -29,9 +32,9 @@ public record NodeMetadata(int formatVersion, String clusterId, long topologyVer
             if (version < 0) {
                 return null;
             }
-            if (!Envelope.isSupported(version)) {
+            if (!Envelope.isSupported(version) && version != FINALIZED_FORMAT_VERSION) {
                 throw new IOException(PATH + " has formatVersion=" + version + ", but this release supports at most "
-                        + Envelope.FORMAT_VERSION);
+                        + FINALIZED_FORMAT_VERSION);
             }
             long topologyVersion = data.writerIndex(data.getInt(0))
                     .skipBytes(Envelope.HEADER_BYTES)
@@ -43,7 +46,7 @@ public record NodeMetadata(int formatVersion, String clusterId, long topologyVer
         }
     }
 
-    /** Writes the current format version, whatever {@link #formatVersion} is. */
+    /** Writes at least the current format version. */
     public void writeTo(Disk disk, Disk.Callback callback) {
         ByteBuf data = Unpooled.buffer()
                 .writeZero(Envelope.HEADER_BYTES)
@@ -51,6 +54,7 @@ public record NodeMetadata(int formatVersion, String clusterId, long topologyVer
                 .writeLong(diskBytes);
         data.writeCharSequence(clusterId, StandardCharsets.UTF_8);
         Envelope.sealBuffer(data);
+        Envelope.updateCrc(data.setByte(Envelope.VERSION_OFFSET, Math.max(formatVersion, Envelope.FORMAT_VERSION)));
         disk.replaceFile(PATH, data, callback);
     }
 }

@@ -41,7 +41,8 @@ public sealed interface CoordinatorMessage {
                     LookupRoutes.class,
                     Versions.class,
                     PrepareTakeover.class,
-                    CheckPath.class));
+                    CheckPath.class,
+                    RequestEndOffsets.class));
 
     /** Answers {@link NodeMessage.FetchVersions}. */
     record Versions(VersionRange range) implements CoordinatorMessage {}
@@ -75,6 +76,10 @@ public sealed interface CoordinatorMessage {
     /** Asks a worker whether it can open connections to the node {@code nodeId}. It answers with {@link NodeMessage.PathChecked}. */
     @Since(VersionRange.VERSION_8)
     record CheckPath(long checkId, String nodeId, Address address) implements CoordinatorMessage {}
+
+    /** Asks a log node for one heartbeat whose {@link NodeMessage.LogHeartbeat#inputEnds} omit no offsets. */
+    @Since(VersionRange.VERSION_8)
+    record RequestEndOffsets() implements CoordinatorMessage {}
 
     /** To workers, at registration and on each change. */
     record Topology(LogTopology topology, MetadataPosition position, Map<String, Long> incarnationsByLogNodeId)
