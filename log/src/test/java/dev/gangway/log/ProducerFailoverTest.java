@@ -469,6 +469,26 @@ class ProducerFailoverTest {
         }
     }
 
+    /** The others find log2 silent from their start at 20 s. A later pause of it delays no retransmission. */
+    @Test
+    void staggeredReturnOfAllHostsAddsOneRequestTimeout() {
+        startProducer(1, JAVA, true, LIVE_PARTITION);
+        failureMs = getTimeMs();
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).cutPower());
+        cluster.runForMs(20_000);
+        cluster.getHost("log0").restartProcess();
+        cluster.getHost("log1").restartProcess();
+        cluster.runForMs(4_000);
+        cluster.getHost("log2").restartProcess();
+        assertThat(isSilentAt(44_000)).isTrue();
+        cluster.getHost("log2").pauseProcess();
+        cluster.runForMs(500);
+        cluster.getHost("log2").resumeProcess();
+
+        assertThat(isSilentAt(49_500)).isTrue();
+        assertThat(isSilentAt(51_000)).isFalse();
+    }
+
     /** The host of log2's former address may never answer its clients. */
     @Test
     void silenceOfAReplacedHostOutlastsTheRequestTimeout() {

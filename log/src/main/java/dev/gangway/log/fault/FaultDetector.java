@@ -85,9 +85,6 @@ public final class FaultDetector {
     private long recordedPauseMs;
     private long producerStartMs = Long.MIN_VALUE;
 
-    /** Since when no node or former address has been silent. */
-    private long reachableSinceMs;
-
     private static final class InputShard {
         final int topicId;
         String leader = "";
@@ -114,7 +111,6 @@ public final class FaultDetector {
         formerAddresses =
                 new FormerAddresses(node, pauses::getRunningTimeMs, SILENCE_THRESHOLD_MS, UNREACHABLE_HISTORY_MS);
         startTimeMs = getTimeMs();
-        reachableSinceMs = startTimeMs;
         restartWaits = new RestartWaits(disk, startTimeMs);
         failovers = new FailoverMonitor(node, pauses::getTimeMs, peersById, restartWaits);
     }
@@ -249,13 +245,14 @@ public final class FaultDetector {
 
     private void updateSilences() {
         long nowMs = getTimeMs();
-        boolean isReachable = !hasSilentPeer() && formerAddresses.findSilenceMs() == NO_SILENCE;
-        reachableSinceMs = isReachable ? reachableSinceMs : nowMs;
         failovers.handleTick(isAnyPeerAnswering());
         topicsById.forEach((topicId, topic) -> {
-            topic.unreachableStartsMs.removeIf(startMs -> nowMs - startMs > UNREACHABLE_HISTORY_MS
-                    || failovers.hasEnded(topicId, startMs)
-                    || haveRequestsTimedOut(topicId, startMs, nowMs));
+            topic.waitOriginsByStartMs
+                    .entrySet()
+                    .removeIf(entry -> nowMs - entry.getKey() > UNREACHABLE_HISTORY_MS
+                            || failovers.hasEnded(topicId, entry.getKey())
+                            || haveRequestsTimedOut(
+                                    restartWaits.findWaitMs(topicId, entry.getKey()), entry.getValue()));
             // The producers that wait for an unknown process are in no roster.
             long unknownMs = findAnyFormerSilenceMs(topic, startMs -> !failovers.isTracked(topicId, startMs));
             failovers.updateTopic(topicId, !blockedTopicIds.contains(topicId) && unknownMs > FAILOVER_TIMEOUT_MS);
@@ -266,10 +263,14 @@ public final class FaultDetector {
      * A request that a former process has acknowledged times out. Any other is reset at its first retransmission after the host's
      * return. TCP doubles their interval, so that or the timeout follows within half a timeout.
      */
-    private boolean haveRequestsTimedOut(int topicId, long silenceStartMs, long nowMs) {
-        long waitMs = restartWaits.findWaitMs(topicId, silenceStartMs);
-        return nowMs - silenceStartMs >= waitMs
-                && nowMs - reachableSinceMs >= (waitMs - ProducerRoster.NEXT_SEND_WAIT_MS) / 2;
+    private boolean haveRequestsTimedOut(long waitMs, long waitOriginMs) {
+        long nowMs = getTimeMs();
+        if (nowMs - waitOriginMs < waitMs || hasSilentPeer() || formerAddresses.findSilenceMs() != NO_SILENCE) {
+            return false;
+        }
+        long latestReturnMs = nowMs - (waitMs - ProducerRoster.NEXT_SEND_WAIT_MS) / 2;
+        return startTimeMs <= latestReturnMs
+                && peersById.values().stream().allMatch(peer -> peer.hostUpSinceMs <= latestReturnMs);
     }
 
     private void recordPause() {
@@ -382,6 +383,7 @@ public final class FaultDetector {
         }
         resolveUnobservedEnd(peer, false);
         peer.network = network;
+        peer.hostUpSinceMs = getTimeMs() - report.ageMs();
         peer.recordAnswer(report, pauses.getRunningTimeMs());
         if (report.producers() != null) {
             failovers.addReports(peer, report.producers());
@@ -481,6 +483,9 @@ public final class FaultDetector {
         if (peer == null) {
             return;
         }
+        if (peer.silence.isSilent() || peer.hostUpSinceMs == Long.MAX_VALUE) {
+            peer.hostUpSinceMs = getTimeMs();
+        }
         if (!peer.isEndContradicted()) {
             if (refused) {
                 recordUnreachability(peer);
@@ -527,7 +532,7 @@ public final class FaultDetector {
         }
         for (TopicFaults topic : topicsById.values()) {
             if (!end.reachesClients()) {
-                topic.recordUnreachability(end.getSilenceStartMs());
+                topic.recordUnreachability(end.getSilenceStartMs(), end.computeWaitOriginMs());
             } else if (!failovers.isUnused(topic.id, peer.id)) {
                 topic.recordReconnect(getTimeMs() - end.getSilenceStartMs(), getTimeMs());
             }
@@ -686,7 +691,7 @@ public final class FaultDetector {
     /** The shortest silence of a former process or address whose start passes {@code startFilter}. */
     private long findFormerSilenceMs(TopicFaults topic, LongPredicate startFilter) {
         long shortestMs = formerAddresses.findSilenceMs();
-        for (long startMs : topic.unreachableStartsMs) {
+        for (long startMs : topic.waitOriginsByStartMs.keySet()) {
             shortestMs = Math.min(shortestMs, computeSilenceMs(startMs, startFilter));
         }
         for (PeerPresence peer : peersById.values()) {

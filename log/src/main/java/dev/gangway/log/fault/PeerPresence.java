@@ -23,6 +23,9 @@ final class PeerPresence {
 
     long rosterTimeMs = Long.MIN_VALUE;
 
+    /** The monotonic time since which its host is known to be up: the start of its process, or else its first refusal. */
+    long hostUpSinceMs = Long.MAX_VALUE;
+
     @Nullable
     UnobservedEnd unobservedEnd;
 

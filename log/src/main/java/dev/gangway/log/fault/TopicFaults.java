@@ -5,10 +5,9 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What this node remembers about one input topic. It outlives the terms of the topic's shards. Times are monotonic. */
@@ -37,8 +36,11 @@ final class TopicFaults {
     /** The running time at which a node last led a shard of the topic, by its id. */
     final Map<String, Long> leadingTimesMs = new HashMap<>();
 
-    /** When each process that has vanished fell silent. Clients may still wait on its connections. */
-    final NavigableSet<Long> unreachableStartsMs = new TreeSet<>();
+    /**
+     * From when each {@linkplain RestartWaits restart wait} counts, by the time at which a process that has vanished fell silent.
+     * Clients may still wait on its connections.
+     */
+    final Map<Long, Long> waitOriginsByStartMs = new TreeMap<>();
 
     /** The duration of the last unavailability that has ended. */
     long unavailableMs;
@@ -106,7 +108,11 @@ final class TopicFaults {
     }
 
     void recordUnreachability(long silenceStartMs) {
-        unreachableStartsMs.add(silenceStartMs);
+        recordUnreachability(silenceStartMs, silenceStartMs);
+    }
+
+    void recordUnreachability(long silenceStartMs, long waitOriginMs) {
+        waitOriginsByStartMs.merge(silenceStartMs, waitOriginMs, Math::max);
     }
 
     /** Returns false if an earlier refusal stands for this one. */

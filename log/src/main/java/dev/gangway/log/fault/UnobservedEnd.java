@@ -19,6 +19,7 @@ final class UnobservedEnd {
     private final @Nullable NetworkIdentity formerNetwork;
     private long silenceStartMs = Long.MIN_VALUE;
     private long deadlineMs = Long.MAX_VALUE;
+    private long recentBootMs = Long.MAX_VALUE;
     private boolean isSameProcess;
     private boolean isSameNetwork;
     private boolean hasNoLostReset;
@@ -37,6 +38,16 @@ final class UnobservedEnd {
         return silenceStartMs;
     }
 
+    /**
+     * If this node never saw the process, the silence began at this node's start. The failure preceded that and the host's
+     * boot, so only the request timeout counts from them. The nodes that know the failure's time await later requests.
+     */
+    long computeWaitOriginMs() {
+        return incarnation != 0
+                ? silenceStartMs
+                : Math.min(silenceStartMs, recentBootMs) - ProducerRoster.NEXT_SEND_WAIT_MS;
+    }
+
     void recordClose(long closedIncarnation) {
         hasNoLostReset |= closedIncarnation != 0 && closedIncarnation == incarnation;
     }
@@ -44,6 +55,9 @@ final class UnobservedEnd {
     /** Only the first answer counts. No process has ended if a firewall has sent the refusals, or if the peer was slow to start. */
     void recordAnswer(NodeReport report, @Nullable NetworkIdentity network, long nowMs) {
         if (deadlineMs == Long.MAX_VALUE) {
+            if (report.hostUptimeMs() < FaultDetector.FAILOVER_TIMEOUT_MS) {
+                recentBootMs = nowMs - report.hostUptimeMs();
+            }
             isSameNetwork = network != null && network.isSameNetwork(formerNetwork);
             isSameProcess = incarnation == 0
                     ? nowMs - report.ageMs() - silenceStartMs <= PeerPresence.RECONNECT_THRESHOLD_MS
