@@ -1,5 +1,6 @@
 package dev.gangway.simulation;
 
+import org.jspecify.annotations.Nullable;
 import static dev.gangway.simulation.RecoveryFixture.TOPIC;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -75,6 +76,7 @@ class RandomRangesTest {
         private static final String WRITER = "writer";
         private static final String READER = "reader";
         private static final List<String> JOBS = List.of(WRITER, READER);
+        private static final String EXTRA_TOPIC = "writer-extra";
         private static final int RECURRING_ID = -1;
         private static final long AMPLE_RETENTION_MS = 86_400_000;
 
@@ -111,6 +113,9 @@ class RandomRangesTest {
         /** The last time at which a job has begun to read its input. */
         private long lastStartMs;
 
+        /** The writer's second stage, which updates remove, add again and replace without regard to retention. */
+        private final @Nullable RangeModel extraModel;
+
         private boolean hasRestartedWorker;
         private boolean isPaused;
         private boolean losesInput;
@@ -132,6 +137,9 @@ class RandomRangesTest {
                     ? AMPLE_RETENTION_MS
                     : random.nextLong(MIN_RETENTION_MS, computeNeededMs(READER) + 30_000);
             hasRecurringId = random.nextInt(4) == 0;
+            extraModel = isFinalized && seed % 3 == 0
+                    ? new RangeModel(EXTRA_TOPIC, getModel(WRITER).getSizeMs(), events)
+                    : null;
         }
 
         /** How much input before its start the job's rows and corrections need at most, through its writer too. */
@@ -148,9 +156,22 @@ class RandomRangesTest {
             return requireNonNull(modelsByJob.get(job));
         }
 
+        private List<RangeModel> listModels(String job) {
+            return job.equals(WRITER) && extraModel != null
+                    ? List.of(getModel(job), extraModel)
+                    : List.of(getModel(job));
+        }
+
         private JobSpec createSpec(String job, Mode mode) {
             JobSpec spec = CountingFixture.createJob(
-                    job, null, mode, JobSpec.Source.EARLIEST, getModel(job).createWindow());
+                    job,
+                    null,
+                    mode,
+                    JobSpec.Source.EARLIEST,
+                    listModels(job).stream()
+                            .filter(model -> !model.isRemoved())
+                            .map(RangeModel::createWindow)
+                            .toArray(JobSpec.Window[]::new));
             JobSpec.Deduplicate ids = job.equals(WRITER) || deduplicatesInReader
                     ? requireNonNull(spec.deduplicate()).replaceRetention(maxLatenessMs)
                     : null;
@@ -229,6 +250,7 @@ class RandomRangesTest {
             for (long remainingMs = durationMs; remainingMs > 0; remainingMs -= 500) {
                 if (requestsLookups) {
                     modelsByJob.values().forEach(this::requestLookup);
+                    Stream.ofNullable(extraModel).forEach(this::requestLookup);
                 }
                 base.simulator.runFor(Duration.ofMillis(Math.min(500, remainingMs)));
             }
@@ -260,6 +282,10 @@ class RandomRangesTest {
         }
 
         private void changeJobs() {
+            while (extraModel != null && random.nextInt(3) > 0) {
+                updateExtraStage(extraModel);
+                runForMs(random.nextInt(8_000));
+            }
             for (int remainingCount = random.nextInt(4); remainingCount > 0; remainingCount--) {
                 String job = JOBS.get(random.nextInt(2));
                 switch (random.nextInt(6)) {
@@ -303,6 +329,25 @@ class RandomRangesTest {
             recordAction("update " + job + " changesWhere=" + changesWhere);
             getModel(job).addDefinition(changesWhere, minSwitchMs, fixture.getTimeMs() + MAX_SWITCH_DELAY_MS);
             fixture.updateJob(createSpec(job, Mode.LIVE));
+        }
+
+        /** A successor cannot add a topic again that only its predecessor has written. */
+        private void updateExtraStage(RangeModel model) {
+            JobStatus writer = base.getCurrentJob(WRITER);
+            Succession succession = writer.predecessor();
+            long minSwitchMs = Math.max(writer.committedWatermark(), findOverlapFromMs(WRITER));
+            long maxSwitchMs = fixture.getTimeMs() + MAX_SWITCH_DELAY_MS;
+            if (!model.isRemoved() && random.nextInt(3) == 0) {
+                recordAction("replace " + EXTRA_TOPIC);
+                model.addDefinition(true, minSwitchMs, maxSwitchMs);
+            } else if (!model.isRemoved()) {
+                recordAction("remove " + EXTRA_TOPIC);
+                model.addRemoval(minSwitchMs, maxSwitchMs);
+            } else if (succession == null || succession.topics().containsValue(findCurrentName(EXTRA_TOPIC))) {
+                recordAction("add " + EXTRA_TOPIC);
+                model.undoRemoval();
+            }
+            fixture.updateJobDiscardingState(createSpec(WRITER, Mode.LIVE));
         }
 
         private long findOverlapFromMs(String job) {
@@ -349,7 +394,7 @@ class RandomRangesTest {
             currentNames.put(succession.predecessor(), succession.successor());
             currentNames.putAll(succession.topics());
             String job = succession.predecessor().split("\\.", -1)[0];
-            getModel(job).limitSwitches(succession.overlapFromMs());
+            listModels(job).forEach(model -> model.limitSwitches(succession.overlapFromMs()));
             if (succession.overlapFromMs() == Watermarks.MIN) {
                 jobsWithoutIntactRows.add(job);
             }
@@ -362,7 +407,7 @@ class RandomRangesTest {
             // Before version 8 the watermark has no reset points. The recount applies all the same.
             boolean mayBeAmbiguous = hasRecurringId || !isFinalized;
             for (String job : JOBS) {
-                List<JobStatus.Coverage> coverage = jobs.stream()
+                List<JobStatus.Coverage> limits = jobs.stream()
                         .filter(status -> status.name().startsWith(job))
                         .flatMap(status -> status.coverage().stream())
                         .filter(limit -> !limit.detail().contains("ended before that stage had caught up"))
@@ -370,8 +415,13 @@ class RandomRangesTest {
                                 && retentionMs < AMPLE_RETENTION_MS
                                 && limit.detail().contains("may differ")))
                         .toList();
+                // Only a stage whose input is deleted may skip rows.
+                List<JobStatus.Coverage> coverage = limits.stream()
+                        .filter(limit -> retentionMs == AMPLE_RETENTION_MS
+                                || !limit.detail().startsWith(EXTRA_TOPIC))
+                        .toList();
                 recordAction(job + " coverage="
-                        + coverage.stream().map(JobStatus.Coverage::untilMs).toList());
+                        + limits.stream().map(JobStatus.Coverage::untilMs).toList());
                 assertThat(coverage)
                         .as("coverage of job=%s", job)
                         .allMatch(limit -> limit.untilMs() <= lastStartMs - retentionMs + computeNeededMs(job));
@@ -383,10 +433,20 @@ class RandomRangesTest {
                         history.listRecords(job + "-corrections"),
                         coveredAfterMs,
                         endMs);
+                if (job.equals(WRITER) && extraModel != null) {
+                    extraModel.assertRows(
+                            history.listRecords(EXTRA_TOPIC),
+                            history.listRecords(job + "-corrections"),
+                            limits.stream().mapToLong(JobStatus.Coverage::untilMs).reduce(startMs, Math::max),
+                            endMs);
+                }
                 assertUniqueRows(job, history, coveredAfterMs);
-                assertThat(base.getCurrentJob(job).history().rowsAfterMs().values())
+                assertThat(base.getCurrentJob(job)
+                                .history()
+                                .rowsAfterMs()
+                                .getOrDefault(findCurrentName(model.getTopic()), Long.MIN_VALUE))
                         .as("rows_after_ms of job=%s", job)
-                        .allMatch(timeMs -> timeMs <= Math.max(model.getMaxSwitchMs(), findOverlapFromMs(job)));
+                        .isLessThanOrEqualTo(Math.max(model.getMaxSwitchMs(), findOverlapFromMs(job)));
             }
             answerChecks.forEach(Runnable::run);
         }

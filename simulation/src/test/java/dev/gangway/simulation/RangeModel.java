@@ -30,7 +30,11 @@ final class RangeModel {
     record SentEvent(CountingFixture.Event event, long sendTimeMs, boolean isLost) {}
 
     /** It applies after a {@code window_end} from {@code minSwitchMs} to {@code maxSwitchMs}. */
-    private record Definition(int minMerchant, int minCount, long minSwitchMs, long maxSwitchMs) {}
+    private record Definition(int minMerchant, int minCount, long minSwitchMs, long maxSwitchMs) {
+        boolean isRemoval() {
+            return minCount == Integer.MAX_VALUE;
+        }
+    }
 
     private final String topic;
     private final long sizeMs;
@@ -99,9 +103,22 @@ final class RangeModel {
                 maxSwitchMs));
     }
 
-    /** A former stage ends at a successor's start at the latest. */
+    /** No row satisfies the {@code having} of the new definition. */
+    void addRemoval(long minSwitchMs, long maxSwitchMs) {
+        definitions.add(new Definition(getLastDefinition().minMerchant(), Integer.MAX_VALUE, minSwitchMs, maxSwitchMs));
+    }
+
+    void undoRemoval() {
+        definitions.remove(definitions.size() - 1);
+    }
+
+    boolean isRemoved() {
+        return getLastDefinition().isRemoval();
+    }
+
+    /** A replaced stage ends at a successor's start at the latest. A removal keeps its time. */
     void limitSwitches(long startMs) {
-        definitions.replaceAll(old -> new Definition(
+        definitions.replaceAll(old -> old.isRemoval() ? old : new Definition(
                 old.minMerchant(), old.minCount(), Math.min(old.minSwitchMs(), startMs), old.maxSwitchMs()));
     }
 
@@ -116,6 +133,9 @@ final class RangeModel {
         }
         for (LogRecord record : corrections) {
             JsonNode row = parseJson(record.value());
+            if (!row.required("topic").asText().startsWith(topic)) {
+                continue;
+            }
             Map<Integer, Integer> counts = findCounts(countsByWindowEnd, row);
             if (row.required("deleted").asBoolean()) {
                 counts.remove(readCard(row));
