@@ -1,5 +1,7 @@
 package dev.gangway.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.ArrayList;
 import static dev.gangway.protocol.job.JobSpec.Source.EARLIEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -117,6 +119,49 @@ class DiscardedStateTest {
         fixture.updateJobDiscardingState(createJob(601));
         fixture.stopSending("job");
         assertThat(base.getJob("job").coverage()).isNotEmpty();
+    }
+
+    /** The stage {@code cards} is replaced, or added if {@code oldSeconds} is 0. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 30})
+    void readerLacksTheRowsThatItsWriterHasSkipped(long oldSeconds) {
+        startJob(oldSeconds, 5);
+        fixture.updateJobDiscardingState(createJob(31));
+        long firstRowMs = base.getJob("job").coverage().get(0).untilMs();
+        fixture.submitJob(ChainedJobsTest.createReader("cards", "window_end", "card"));
+        sendEvents(10);
+        List<String> responses = new ArrayList<>();
+        fixture.requestLookup("chained", 1, answer -> responses.add("answer"), error -> responses.add(error.message()));
+        sendEvents(30);
+
+        assertThat(responses).singleElement().asString().contains("missing input");
+        assertThat(base.getJob("reader").coverage()).anySatisfy(limit -> {
+            assertThat(limit.detail()).contains("the writer of cards has not written all of its rows");
+            assertThat(limit.untilMs()).isGreaterThan(firstRowMs);
+        });
+        assertThat(base.getJob("job").coverage().stream().map(JobStatus.Coverage::untilMs))
+                .isEqualTo(oldSeconds == 0 ? List.of() : List.of(firstRowMs - 1));
+    }
+
+    @Test
+    void newTopicGetsNoCorrectionOfADeletedOneWithItsName() {
+        fixture.submitJob(createJob(4));
+        sendEvents(5);
+        long lateMs = fixture.getTimeMs() - 600;
+        fixture.updateJob(createJob(0));
+        base.callAdmin((service, id) -> service.deleteTopic(new AdminRequest.DeleteTopic(id, "cards")));
+        fixture.updateJob(CountingFixture.createJob(
+                "job",
+                null,
+                JobSpec.Mode.LIVE,
+                EARLIEST,
+                CountingFixture.createWindow("merchant", "merchants"),
+                CountingFixture.createWindow("id", "cards")));
+        fixture.sendEvent(1, lateMs);
+        sendEvents(3);
+        fixture.stopSending("job");
+
+        assertThat(fixture.readRows("job-corrections")).isNotEmpty().noneMatch(row -> row.contains("\"card\":"));
     }
 
     @Test

@@ -1,5 +1,8 @@
 package dev.gangway.coordinator.lifecycle;
 
+import static dev.gangway.coordinator.metadata.JobDefinition.MAX_FORMER_WINDOW_COUNT;
+import java.util.TreeMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import dev.gangway.coordinator.metadata.BootstrapProgress;
@@ -30,9 +33,6 @@ import java.util.stream.Stream;
  * </ol>
  */
 public final class FormerStages {
-    /** The status lists this many former definitions, and any earlier ones that corrections or the types of row fields still need. */
-    private static final int MAX_FORMER_WINDOW_COUNT = 64;
-
     private FormerStages() {}
 
     /** The definition of {@code job}, in which the running definitions that it lacks end at {@code watermark}. */
@@ -66,17 +66,31 @@ public final class FormerStages {
     }
 
     /**
-     * The definition of {@code job} for a successor that starts at {@code startMs}. Each former stage is retired, and ends there at the
-     * latest. It has those whose rows a late record from then on can correct, also if {@code job} has released them.
+     * The definition of {@code job} for a successor that starts at {@code startMs}. Each former stage is retired. One that another
+     * has replaced ends there at the latest, and the last one of a removed topic keeps its end. The result has those whose rows the
+     * successor writes or a late record from then on can correct, also if {@code job} has released them.
+     *
+     * @param topicExists whether a topic of the given name exists
      */
-    public static JobDefinition retireForSuccessor(Job job, List<Job> bootstraps, long watermark, long startMs) {
+    public static JobDefinition retireForSuccessor(
+            Job job, List<Job> bootstraps, long watermark, long startMs, Predicate<String> topicExists) {
         JobDefinition ended = endDefinitions(job, bootstraps, watermark);
-        List<FormerWindow> formerWindows = ended.spec().formerWindows().stream()
-                .map(former ->
-                        job.spec().findWindow(former.window().stageId()) == null ? former.limitEnd(startMs) : former)
-                .toList();
+        List<FormerWindow> formerWindows = new ArrayList<>();
+        for (FormerWindow former : ended.spec().formerWindows()) {
+            JobSpec.Window window = former.window();
+            if (job.spec().findWindow(window.stageId()) != null) {
+                formerWindows.add(former);
+            } else if (topicExists.test(window.outputTopic())
+                    && canComputeRemovedStage(ended.spec(), window.stageId(), startMs)) {
+                // The stage also takes over the range of those that it has replaced.
+                boolean isFirst = ended.spec().listFormerWindows(window.stageId()).indexOf(former) == 0;
+                formerWindows.add(isFirst ? former.replaceStart(Math.min(former.startMs(), startMs)) : former);
+            } else {
+                formerWindows.add(former.limitEnd(startMs));
+            }
+        }
         JobDefinition retired =
-                retireStages(ended.replaceSpec(ended.spec().replaceFormerWindows(formerWindows)), stage -> true);
+                retireStages(ended.replaceSpec(ended.spec().replaceFormerWindows(List.copyOf(formerWindows))), stage -> true);
         List<Stage> stages = new ArrayList<>(retired.stages());
         for (FormerWindow former : formerWindows) {
             JobSpec.Window window = former.window();
@@ -97,10 +111,31 @@ public final class FormerStages {
             }
         }
         stages.removeIf(stage -> retired.isFormerStage(stage)
+                && findEndMs(retired, stage) <= startMs
                 && !(definesRows(retired, stage)
                         && retired.spec().findCorrectableMs(retired.findWindow(stage.stageId()), startMs)
                                 < findEndMs(retired, stage)));
         return retired.replaceStageLists(retired.spec(), List.copyOf(stages), List.of());
+    }
+
+    /** Whether the former stage is the last one of a removed topic, and a bootstrap can write its rows from {@code startMs} on. */
+    private static boolean canComputeRemovedStage(JobSpec spec, int stageId, long startMs) {
+        FormerWindow end = spec.findStageEnd(stageId);
+        return end != null
+                && listRemovals(spec, startMs).contains(end)
+                && spec.source().mode() != JobSpec.Mode.BACKFILL
+                && end.endMs() < Watermarks.MAX
+                && spec.findUndeclaredField(end.window()) == null;
+    }
+
+    /** The last definition of each topic that an update has removed after {@code timeMs}. */
+    public static List<FormerWindow> listRemovals(JobSpec spec, long timeMs) {
+        Map<String, FormerWindow> lastDefinitions = new TreeMap<>();
+        spec.formerWindows().forEach(former -> lastDefinitions.put(former.window().outputTopic(), former));
+        return lastDefinitions.values().stream()
+                .filter(former -> former.endMs() > timeMs
+                        && spec.findWindow(former.window().outputTopic()) == null)
+                .toList();
     }
 
     /**
@@ -157,6 +192,19 @@ public final class FormerStages {
                             new JobDefinition.FormerRows(definition.findRowsStartMs(stage), Watermarks.MIN))
                     : stage;
         });
+    }
+
+    /** Returns {@code started}, whose former definitions begin no earlier than their stages if those start later than in {@code old}. */
+    static JobDefinition recordLateStarts(JobDefinition old, JobDefinition started) {
+        return started.replaceSpec(started.spec()
+                .replaceFormerWindows(started.spec().formerWindows().stream()
+                        .map(former -> {
+                            Stage stage = started.findStage(former.window().stageId());
+                            return stage != null && stage.historyStart() > requireNonNull(old.findStage(stage.stageId())).historyStart()
+                                    ? former.replaceStart(Math.max(former.startMs(), started.findRowsStartMs(stage)))
+                                    : former;
+                        })
+                        .toList()));
     }
 
     /** Whether an earlier stage of the same topic has rows left to write. */

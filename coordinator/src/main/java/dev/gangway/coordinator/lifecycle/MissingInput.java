@@ -117,6 +117,21 @@ public final class MissingInput {
                             + " may get no more corrections, because a former definition is no longer stored,"
                             + " or reads a field that the schema has lost"));
         }
+        Job predecessor = metadata.findJob(succession.predecessor());
+        if (predecessor != null) {
+            for (FormerWindow removal : FormerStages.listRemovals(predecessor.spec(), startMs)) {
+                String topic = removal.window().outputTopic();
+                // A removal that was pending has ended at the successor's start.
+                boolean hasOverlap = removal.endMs() < Watermarks.MAX || startMs == Watermarks.MIN;
+                if (hasOverlap && !succession.topics().containsKey(topic) && metadata.findTopic(topic) != null) {
+                    limits.add(new Coverage(
+                            topic,
+                            removal.endMs(),
+                            "the removed topic " + topic + " has no successor, so its rows from " + formatTime(startMs)
+                                    + " on are not computed again; they may be incomplete, or count lost records"));
+                }
+            }
+        }
         UpdateHistory updates = job.spec().source().decoding().updates();
         boolean wasContinued = metadata.listPredecessors(job).stream()
                 .anyMatch(predecessor -> predecessor.spec().source().mode() != JobSpec.Mode.BACKFILL);

@@ -235,6 +235,7 @@ public final class StageBootstraps {
                                             .replaceCorrectionsStart(Math.max(
                                                     stage.correctionsStart(), historyStarts.applyAsLong(stage)))
                                     : stage);
+            definition = FormerStages.recordLateStarts(job.definition(), definition);
             if (job.id() == parent.id()
                     && !parent.checksStart()
                     && bootstrap.definition().readBack() == JobDefinition.ReadBack.ALL

@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.metadata;
 
+import java.util.stream.LongStream;
 import dev.gangway.protocol.admin.Succession;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.job.JobSpec;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public record InputRange(Job job, long missingThroughMs, Cause cause) {
     public enum Cause {
         RETENTION,
-        /** The writer lacks input, or is a successor that starts later than its first predecessor. */
+        /** The writer lacks input, has a {@link RowGap}, or is a successor that starts later than its first predecessor. */
         WRITER,
         /** A successor from before cluster version 8 cannot tell which rows of its new input topic its backfill had read. */
         BACKFILL
@@ -54,14 +55,15 @@ public record InputRange(Job job, long missingThroughMs, Cause cause) {
         }
         InputRange range = findRange(metadata, writer, expectedDeletions);
         Succession succession = writer.lineage().predecessor();
+        String topic = metadata.getTopic(topicId).info().name();
         boolean lacksFirstRows = succession != null
-                && succession
-                        .topics()
-                        .containsValue(metadata.getTopic(topicId).info().name())
+                && succession.topics().containsValue(topic)
                 && succession.overlapFromMs() > findRequestedStartMs(metadata, writer);
-        return writer.definition().stages().stream()
+        return LongStream.concat(
+                writer.definition().stages().stream()
                 .filter(stage -> stage.outputTopicId() == topicId)
-                .mapToLong(range::findIncompleteUntilMs)
+                .mapToLong(range::findIncompleteUntilMs),
+                RowGap.listGaps(writer).stream().filter(gap -> gap.topic().equals(topic)).mapToLong(RowGap::throughMs))
                 .reduce(succession != null && lacksFirstRows ? succession.overlapFromMs() : Watermarks.MIN, Math::max);
     }
 

@@ -43,6 +43,9 @@ public record JobDefinition(
         ReadBack readBack,
         @Since(VersionRange.VERSION_8) boolean formerRowsMayDiffer) {
 
+    /** The status lists this many former definitions, and any earlier ones that corrections or the types of row fields still need. */
+    public static final int MAX_FORMER_WINDOW_COUNT = 64;
+
     /** How much input before {@code startMs} the job reads. */
     public enum ReadBack {
         /** As release 0.4.0 did: a fixed duration, without a check. */
@@ -64,6 +67,8 @@ public record JobDefinition(
      * @param historyMs how far behind the watermark a restore of a window stage reads the changelog
      * @param bootstrapping whether the job's own attempts leave the stage out, because its bootstrap has not caught up
      * @param formerRows null unless the job has started again after this stage may have written rows, in a cluster of version 8
+     * @param requestedStartMs the time of its first row if no input had been missing. Null unless an update has added the stage with a
+     *     new topic, in a cluster of version 8
      */
     public record Stage(
             int stageId,
@@ -73,7 +78,8 @@ public record JobDefinition(
             long correctionsStart,
             long historyMs,
             boolean bootstrapping,
-            @Since(VersionRange.VERSION_8) @Nullable FormerRows formerRows) {
+            @Since(VersionRange.VERSION_8) @Nullable FormerRows formerRows,
+            @Since(VersionRange.VERSION_8) @Nullable Long requestedStartMs) {
         /** The history starts at the watermark at which the pending switch ends. */
         public static final long NEXT_SWITCH = Watermarks.MAX;
 
@@ -85,7 +91,7 @@ public record JobDefinition(
                 long historyStart,
                 long historyMs,
                 boolean bootstrapping) {
-            this(stageId, outputTopicId, changelogTopicId, historyStart, historyStart, historyMs, bootstrapping, null);
+            this(stageId, outputTopicId, changelogTopicId, historyStart, historyStart, historyMs, bootstrapping, null, null);
         }
 
         public Stage replaceHistory(long newHistoryStart, boolean newBootstrapping) {
@@ -97,7 +103,7 @@ public record JobDefinition(
                     correctsEarlierRows() && newHistoryStart != NEXT_SWITCH ? correctionsStart : newHistoryStart,
                     historyMs,
                     newBootstrapping,
-                    formerRows);
+                    formerRows, requestedStartMs);
         }
 
         /** The result corrects at least the windows that it emits. */
@@ -110,7 +116,7 @@ public record JobDefinition(
                     Math.min(historyStart, newCorrectionsStart),
                     historyMs,
                     bootstrapping,
-                    formerRows);
+                    formerRows, requestedStartMs);
         }
 
         /** Whether this is a former window stage that has all of its rows, and only writes their corrections. */
@@ -128,7 +134,7 @@ public record JobDefinition(
                     correctionsStart,
                     historyMs,
                     bootstrapping,
-                    formerRows);
+                    formerRows, requestedStartMs);
         }
 
         /** The result emits and corrects no window that starts before {@code minStart}. */
@@ -141,7 +147,7 @@ public record JobDefinition(
                     Math.max(correctionsStart, minStart),
                     historyMs,
                     bootstrapping,
-                    formerRows);
+                    formerRows, requestedStartMs);
         }
 
         public Stage replaceFormerRows(@Nullable FormerRows newFormerRows) {
@@ -153,7 +159,11 @@ public record JobDefinition(
                     correctionsStart,
                     historyMs,
                     bootstrapping,
-                    newFormerRows);
+                    newFormerRows, requestedStartMs);
+        }
+
+        public Stage replaceRequestedStart(long newRequestedStartMs) {
+            return new Stage(stageId, outputTopicId, changelogTopicId, historyStart, correctionsStart, historyMs, bootstrapping, formerRows, newRequestedStartMs);
         }
 
         /** Whether the stage has started again, and corrects rows that it has emitted before. */
@@ -435,7 +445,7 @@ public record JobDefinition(
                         stage.correctionsStart(),
                         stage.historyMs(),
                         stage.bootstrapping(),
-                        stage.formerRows()))
+                        stage.formerRows(), stage.requestedStartMs()))
                 .toList();
         return new JobDefinition(
                 spec,

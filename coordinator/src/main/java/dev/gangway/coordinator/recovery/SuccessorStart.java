@@ -14,7 +14,7 @@ record SuccessorStart(Metadata metadata, Job job) {
     /** The successor's stages, under the names of {@code job}. */
     JobDefinition planDefinition(long startMs) {
         long watermark = metadata.findNewestCopy(job).findCommittedEpoch().watermark();
-        return FormerStages.retireForSuccessor(job, metadata.listBootstraps(job), watermark, startMs)
+        return FormerStages.retireForSuccessor(job, metadata.listBootstraps(job), watermark, startMs, topic -> metadata.findTopic(topic) != null)
                 .continueInSuccessor(startMs);
     }
 

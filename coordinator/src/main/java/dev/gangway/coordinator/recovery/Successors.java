@@ -1,5 +1,7 @@
 package dev.gangway.coordinator.recovery;
 
+import dev.gangway.protocol.job.FormerWindow;
+import dev.gangway.coordinator.lifecycle.FormerStages;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -275,10 +277,13 @@ public final class Successors {
                 job, metadata.findNewestCopy(job).findCommittedEpoch().watermark());
         SuccessorStart start = new SuccessorStart(metadata, job);
         JobDefinition old = start.planDefinition(startMs);
-        // The topic of a removed stage gets no further row, and its corrections keep its name.
+        Map<String, Integer> unfinishedStageIds = FormerStages.listRemovals(old.spec(), startMs).stream()
+                .map(FormerWindow::window)
+                .collect(Collectors.toMap(JobSpec.Window::outputTopic, JobSpec.Window::stageId));
+        // A topic that was removed before the start gets no further row, and its corrections keep its name.
         Set<String> removedTopics = old.spec().formerWindows().stream()
                 .map(former -> former.window().outputTopic())
-                .filter(topic -> job.spec().findWindow(topic) == null)
+                .filter(topic -> job.spec().findWindow(topic) == null && !unfinishedStageIds.containsKey(topic))
                 .collect(Collectors.toSet());
         JobSpec renamed = old.spec()
                 .replaceNames(
@@ -305,9 +310,9 @@ public final class Successors {
                 new Succession(job.spec().name(), name, cause, topicNames, startMs, findRowsEndMs(job, timeMs));
 
         long jobId = metadata.getNextJobId();
-        JobDefinition definition = JobDefinitions.defineJob(
+        JobDefinition definition = JobDefinitions.defineRemovedTopics(transaction, jobId, JobDefinitions.defineJob(
                         transaction, jobId, spec, startMs, stageId -> old.findStage(stageId) != null)
-                .replaceStages(stage -> inheritCorrections(stage, old));
+                .replaceStages(stage -> inheritCorrections(stage, old)), Set.copyOf(unfinishedStageIds.values()));
         topicNames.forEach(this::copySettings);
         deletionsByJobId.put(
                 jobId,

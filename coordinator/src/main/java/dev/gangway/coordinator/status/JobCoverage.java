@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.status;
 
+import dev.gangway.coordinator.metadata.RowGap;
 import static dev.gangway.coordinator.lifecycle.MissingInput.formatTime;
 import static java.util.Objects.requireNonNull;
 
@@ -77,6 +78,17 @@ final class JobCoverage {
                         watermark,
                         topic + " is being computed from retained input, for rows from " + formatTime(firstRowMs)
                                 + " on; that has reached " + formatTime(bootstrappedMs)));
+            }
+        }
+        for (RowGap gap : RowGap.listGaps(job)) {
+            // The line of a stage's first row already names a gap that has not passed.
+            boolean isNamed = gap.throughMs() > watermark && job.spec().findWindow(gap.topic()) != null;
+            if (gap.followsRows() && !isNamed && metadata.findTopic(gap.topic()) != null) {
+                limits.add(new JobStatus.Coverage(
+                        gap.topic(),
+                        gap.throughMs(),
+                        gap.topic() + " has no rows after window_end " + formatTime(gap.afterMs()) + " and up to "
+                                + formatTime(gap.throughMs()) + ", because their input was not available"));
             }
         }
         for (JobDefinition.Stage stage : job.definition().listBootstrappingStages()) {

@@ -1,5 +1,9 @@
 package dev.gangway.coordinator.update;
 
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.Set;
+import dev.gangway.protocol.wire.VersionRange;
 import static java.util.Objects.requireNonNull;
 
 import dev.gangway.coordinator.lifecycle.JobSwitches;
@@ -93,9 +97,43 @@ public final class JobDefinitions {
                 false);
     }
 
-    /** {@code spec} comes from {@link JobUpdates#mergeUpdate}. The output topic of a removed stage stays. */
-    public static JobDefinition redefineJob(Transaction transaction, Job job, JobSpec spec) {
+    /**
+     * Gives each of the {@code formerStageIds} of a successor's {@code definition} a new topic. A bootstrap writes the stage's rows from the
+     * successor's start to the removal.
+     */
+    public static JobDefinition defineRemovedTopics(
+            Transaction transaction, long jobId, JobDefinition definition, Set<Integer> formerStageIds) {
+        JobDefinitions factory = new JobDefinitions(
+                transaction,
+                jobId,
+                definition.spec(),
+                new ShardPlacer.JobShards(definition.outputShardIds(), definition.changelogShardIds()));
+        List<JobDefinition.Stage> stages = new ArrayList<>();
+        List<JobDefinition.RemovedStage> removedStages = new ArrayList<>();
+        for (JobDefinition.Stage stage : definition.stages()) {
+            if (formerStageIds.contains(stage.stageId())) {
+                JobSpec.Window window = definition.findWindow(stage.stageId());
+                int topicId = factory.createCountTopic(window);
+                removedStages.add(new JobDefinition.RemovedStage(window, topicId, stage.historyStart()));
+                stages.add(stage.replaceTopics(topicId, stage.changelogTopicId())
+                        .replaceHistory(stage.historyStart(), true));
+            } else {
+                stages.add(stage);
+            }
+        }
+        return definition.replaceStageLists(definition.spec(), List.copyOf(stages), List.copyOf(removedStages));
+    }
+
+    /** {@code update} comes from {@link JobUpdates#mergeUpdate}. The output topic of a removed stage stays. */
+    public static JobDefinition redefineJob(Transaction transaction, Job job, JobSpec update) {
         JobDefinition old = job.definition();
+        // A new topic with the name of a deleted one must not get the corrections of that one's rows.
+        Predicate<FormerWindow> isOfDeletedTopic = former -> {
+            String topic = former.window().outputTopic();
+            return update.findWindow(topic) != null && transaction.getMetadata().findTopic(topic) == null;
+        };
+        JobSpec spec = update.replaceFormerWindows(
+                update.formerWindows().stream().filter(isOfDeletedTopic.negate()).toList());
         JobDefinitions factory = new JobDefinitions(
                 transaction, job.id(), spec, new ShardPlacer.JobShards(old.outputShardIds(), old.changelogShardIds()));
         List<JobDefinition.Stage> stages = new ArrayList<>();
@@ -121,7 +159,13 @@ public final class JobDefinitions {
             JobDefinition.Stage stage = old.findStage(window.stageId());
             stages.add(stage != null ? stage : factory.addWindowStage(job, window, removedStages));
         }
-        old.stages().stream().filter(old::isFormerStage).forEach(stages::add);
+        for (JobDefinition.Stage stage : old.stages()) {
+            if (spec.findStageEnd(stage.stageId()) != null) {
+                stages.add(stage);
+            } else if (old.isFormerStage(stage) && !JobSwitches.needsSwitch(job)) {
+                changelogDeletions.add(new Change.DeleteTopic(stage.changelogTopicId()));
+            }
+        }
         // These follow the new changelogs, because the deletion of a shard's last topic deletes the shard.
         changelogDeletions.forEach(transaction::addChange);
         return new JobDefinition(
@@ -170,6 +214,9 @@ public final class JobDefinitions {
             long startMs = Math.max(
                     job.findCommittedEpoch().watermark(), job.definition().startMs());
             stage = createWindowStage(window, createCountTopic(window), window.findWindowStart(startMs));
+            if (transaction.getMetadata().getClusterVersion() >= VersionRange.VERSION_8) {
+                stage = stage.replaceRequestedStart(startMs);
+            }
         } else {
             JobUpdates.requireSameRowIdentity(
                     "the stage that wrote " + window.outputTopic() + " had another definition, and its ",

@@ -15,6 +15,10 @@ public record FormerWindow(JobSpec.Window window, long startMs, long endMs, bool
         return new FormerWindow(window, startMs, Math.min(endMs, maxEndMs), endsStage);
     }
 
+    public FormerWindow replaceStart(long newStartMs) {
+        return new FormerWindow(window, newStartMs, endMs, endsStage);
+    }
+
     /** The rules of the row at {@code windowEnd}. {@code formerWindows} are the earlier definitions of {@code current}'s stage. */
     public static WindowRules findRules(List<FormerWindow> formerWindows, JobSpec.Window current, long windowEnd) {
         for (FormerWindow former : formerWindows) {
