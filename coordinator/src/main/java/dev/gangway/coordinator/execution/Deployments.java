@@ -111,7 +111,7 @@ final class Deployments {
                 stage.historyStart(),
                 stage.correctionsStart(),
                 toArray(tasks.owners()),
-                toArray(stage.isRetired() ? List.of() : tasks.standbys()));
+                toArray(stage.isRetired() ? List.of() : tasks.standbys()), stage.lookupWindowEnd());
     }
 
     private static TaskGroup.Stage findFirstKeyedStage(TaskGroup group) {

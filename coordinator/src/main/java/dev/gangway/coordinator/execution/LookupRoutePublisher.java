@@ -1,5 +1,7 @@
 package dev.gangway.coordinator.execution;
 
+import java.util.stream.Stream;
+import dev.gangway.coordinator.lifecycle.LookupWindows;
 import dev.gangway.coordinator.lifecycle.JobSwitches;
 import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.membership.Session;
@@ -135,10 +137,12 @@ public final class LookupRoutePublisher {
     private LookupRoute buildRoute(
             Job job,
             JobDefinition definition,
-            JobDefinition.Stage stage,
+            JobDefinition.Stage current,
             Map<StageId, LookupRoute.Layout> previousLayouts) {
+        JobDefinition.Stage stage = Objects.requireNonNullElse(
+                LookupWindows.findFormerStage(definition, definition.findWindow(current.stageId()).outputTopic()), current);
         JobSpec.Window window = definition.findWindow(stage.stageId());
-        StageId id = new StageId(stage.outputTopicId(), stage.stageId());
+        StageId id = new StageId(current.outputTopicId(), stage.stageId());
         LookupRoute.Layout layout = Objects.requireNonNullElseGet(
                 previousLayouts.get(id), () -> LookupRoute.Layout.createLayout(definition.spec(), window));
         layouts.put(id, layout);
@@ -158,7 +162,7 @@ public final class LookupRoutePublisher {
         return new LookupRoute(
                 job.spec().name(),
                 window.outputTopic(),
-                stage.outputTopicId(),
+                current.outputTopicId(),
                 stage.stageId(),
                 layout,
                 copies,
@@ -174,7 +178,8 @@ public final class LookupRoutePublisher {
         JobDefinition definition = copy.findRunningDefinition();
         long missingThroughMs = InputRange.findRange(store.getCommitted(), copy).missingThroughMs();
         long watermark = copy.findRowWatermark() - LookupRoute.MAX_LEAD_MS;
-        return definition.spec().windows().stream()
+        return definition.stages().stream()
+                .flatMap(stage -> Stream.ofNullable(definition.findWindow(stage)))
                 .filter(window -> !JobSwitches.hasStarted(copy)
                         || (missingThroughMs != Watermarks.MIN
                                 && definition.findReadFromMs(

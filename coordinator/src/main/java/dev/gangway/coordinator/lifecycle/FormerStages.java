@@ -28,7 +28,8 @@ import java.util.stream.Stream;
  *
  * <ol>
  *   <li>It writes its rows up to that end. Only one in a bootstrap has any left after the switch.
- *   <li>It is <b>retired</b>: it drops its state, and leaves its topic to the next stage. It still writes corrections.
+ *   <li>It is <b>retired</b>: it drops its state, unless that has one of the {@link LookupWindows}, and leaves its topic to the next stage.
+ *       It still writes corrections.
  *   <li>It is deleted when no late record can change its rows any more.
  * </ol>
  */
@@ -251,7 +252,7 @@ public final class FormerStages {
         long endMs = findEndMs(definition, former);
         UnaryOperator<Stage> replacement = stage -> {
             if (stage.stageId() == former.stageId()) {
-                return stage.replaceTopics(Deployment.NO_TOPIC, stage.changelogTopicId());
+                return stage.replaceTopics(Deployment.NO_TOPIC, stage.changelogTopicId()).replaceLookupWindowEnd(null);
             }
             return stage.outputTopicId() == former.outputTopicId() && stage.stageId() > former.stageId()
                     ? stage.limitStart(definition.findWindow(stage.stageId()).findWindowStart(endMs))
@@ -286,7 +287,7 @@ public final class FormerStages {
     public static List<Stage> listObsoleteStages(Job job, List<Job> bootstraps) {
         JobDefinition definition = job.definition();
         return definition.stages().stream()
-                .filter(definition::isFormerStage)
+                .filter(stage -> definition.isFormerStage(stage) && !LookupWindows.keepsState(stage))
                 .filter(stage -> {
                     JobSpec.Window window = definition.findWindow(stage.stageId());
                     Job bootstrap = BootstrapProgress.findBootstrap(bootstraps, stage);

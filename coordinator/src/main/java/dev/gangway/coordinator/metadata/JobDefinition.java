@@ -1,5 +1,7 @@
 package dev.gangway.coordinator.metadata;
 
+import java.util.stream.LongStream;
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
@@ -46,6 +48,9 @@ public record JobDefinition(
     /** The status lists this many former definitions, and any earlier ones that corrections or the types of row fields still need. */
     public static final int MAX_FORMER_WINDOW_COUNT = 64;
 
+    /** A stage with no longer a slide than this answers lookups only from its first row on. */
+    private static final long MAX_LOOKUP_PAUSE_MS = 1_000;
+
     /** How much input before {@code startMs} the job reads. */
     public enum ReadBack {
         /** As release 0.4.0 did: a fixed duration, without a check. */
@@ -69,6 +74,7 @@ public record JobDefinition(
      * @param formerRows null unless the job has started again after this stage may have written rows, in a cluster of version 8
      * @param requestedStartMs the time of its first row if no input had been missing. Null unless an update has added the stage with a
      *     new topic, in a cluster of version 8
+     * @param lookupWindowEnd as in {@link Deployment.Stage}
      */
     public record Stage(
             int stageId,
@@ -79,7 +85,8 @@ public record JobDefinition(
             long historyMs,
             boolean bootstrapping,
             @Since(VersionRange.VERSION_8) @Nullable FormerRows formerRows,
-            @Since(VersionRange.VERSION_8) @Nullable Long requestedStartMs) {
+            @Since(VersionRange.VERSION_8) @Nullable Long requestedStartMs,
+ @Since(VersionRange.VERSION_8) @Nullable Long lookupWindowEnd) {
         /** The history starts at the watermark at which the pending switch ends. */
         public static final long NEXT_SWITCH = Watermarks.MAX;
 
@@ -91,7 +98,7 @@ public record JobDefinition(
                 long historyStart,
                 long historyMs,
                 boolean bootstrapping) {
-            this(stageId, outputTopicId, changelogTopicId, historyStart, historyStart, historyMs, bootstrapping, null, null);
+            this(stageId, outputTopicId, changelogTopicId, historyStart, historyStart, historyMs, bootstrapping, null, null, null);
         }
 
         public Stage replaceHistory(long newHistoryStart, boolean newBootstrapping) {
@@ -103,7 +110,7 @@ public record JobDefinition(
                     correctsEarlierRows() && newHistoryStart != NEXT_SWITCH ? correctionsStart : newHistoryStart,
                     historyMs,
                     newBootstrapping,
-                    formerRows, requestedStartMs);
+                    formerRows, requestedStartMs, newHistoryStart == NEXT_SWITCH ? null : lookupWindowEnd);
         }
 
         /** The result corrects at least the windows that it emits. */
@@ -116,7 +123,7 @@ public record JobDefinition(
                     Math.min(historyStart, newCorrectionsStart),
                     historyMs,
                     bootstrapping,
-                    formerRows, requestedStartMs);
+                    formerRows, requestedStartMs, lookupWindowEnd);
         }
 
         /** Whether this is a former window stage that has all of its rows, and only writes their corrections. */
@@ -134,7 +141,7 @@ public record JobDefinition(
                     correctionsStart,
                     historyMs,
                     bootstrapping,
-                    formerRows, requestedStartMs);
+                    formerRows, requestedStartMs, lookupWindowEnd);
         }
 
         /** The result emits and corrects no window that starts before {@code minStart}. */
@@ -147,7 +154,7 @@ public record JobDefinition(
                     Math.max(correctionsStart, minStart),
                     historyMs,
                     bootstrapping,
-                    formerRows, requestedStartMs);
+                    formerRows, requestedStartMs, lookupWindowEnd);
         }
 
         public Stage replaceFormerRows(@Nullable FormerRows newFormerRows) {
@@ -159,11 +166,15 @@ public record JobDefinition(
                     correctionsStart,
                     historyMs,
                     bootstrapping,
-                    newFormerRows, requestedStartMs);
+                    newFormerRows, requestedStartMs, lookupWindowEnd);
         }
 
         public Stage replaceRequestedStart(long newRequestedStartMs) {
-            return new Stage(stageId, outputTopicId, changelogTopicId, historyStart, correctionsStart, historyMs, bootstrapping, formerRows, newRequestedStartMs);
+            return new Stage(stageId, outputTopicId, changelogTopicId, historyStart, correctionsStart, historyMs, bootstrapping, formerRows, newRequestedStartMs, lookupWindowEnd);
+        }
+
+        public Stage replaceLookupWindowEnd(@Nullable Long newLookupWindowEnd) {
+            return new Stage(stageId, outputTopicId, changelogTopicId, historyStart, correctionsStart, historyMs, bootstrapping, formerRows, requestedStartMs, newLookupWindowEnd);
         }
 
         /** Whether the stage has started again, and corrects rows that it has emitted before. */
@@ -268,11 +279,17 @@ public record JobDefinition(
         }
         if (startMs != Watermarks.MIN) {
             return stages.stream()
-                    .filter(Stage::correctsEarlierRows)
-                    .mapToLong(stage -> findReadFromMs(findWindow(stage), findFirstCorrectableMs(stage)))
+                    .flatMapToLong(stage -> streamEarlierResultTimes(stage).map(timeMs -> findReadFromMs(findWindow(stage), timeMs)))
                     .reduce(findReadFromMs(startMs), Math::min);
         }
         return parentId == 0 ? spec.source().startFromMs() : JobSpec.Source.EARLIEST;
+    }
+
+    /** The times of the first correction and the first lookup of {@code stage}, where those precede its rows. */
+    private LongStream streamEarlierResultTimes(Stage stage) {
+        return LongStream.concat(
+                stage.correctsEarlierRows() ? LongStream.of(findFirstCorrectableMs(stage)) : LongStream.empty(),
+                Stream.ofNullable(stage.lookupWindowEnd()).mapToLong(windowEnd -> windowEnd - 1));
     }
 
     /** The append time from which the job would read for its rows from {@code timeMs} on. */
@@ -445,7 +462,7 @@ public record JobDefinition(
                         stage.correctionsStart(),
                         stage.historyMs(),
                         stage.bootstrapping(),
-                        stage.formerRows(), stage.requestedStartMs()))
+                        stage.formerRows(), stage.requestedStartMs(), stage.lookupWindowEnd()))
                 .toList();
         return new JobDefinition(
                 spec,
@@ -461,6 +478,34 @@ public record JobDefinition(
                 removedStages,
                 true,
                 ReadBack.CHECKED,
-                formerRowsMayDiffer);
+                formerRowsMayDiffer).addLookupWindows(stage -> !stage.bootstrapping());
+    }
+
+    /**
+     * Lets each current stage that {@code isStarting} also compute the last window that ends before its first row, unless another
+     * definition may have that window. Otherwise its lookups would be errors for up to one slide.
+     */
+    public JobDefinition addLookupWindows(Predicate<Stage> isStarting) {
+        return replaceStages(stage -> {
+            JobSpec.Window window = spec.findWindow(stage.stageId());
+            if (window == null || !isStarting.test(stage)) {
+                return stage;
+            }
+            long windowEnd = Watermarks.roundDown(window.findRowTime(stage.historyStart()), window.slideMs());
+            boolean hasWindow = needsLookupWindow(window)
+                    && stage.historyStart() != Watermarks.MIN
+                    && stage.historyStart() != Stage.NEXT_SWITCH
+                    && spec.formerWindows().stream()
+                            .filter(former -> former.window().outputTopic().equals(window.outputTopic()))
+                            .allMatch(former -> former.endMs() < windowEnd || former.window().sharesStateWith(window));
+            return stage.replaceLookupWindowEnd(hasWindow ? windowEnd : null);
+        });
+    }
+
+    /** Whether {@code window} may have a {@link Stage#lookupWindowEnd}. That requires cluster version 8. */
+    public boolean needsLookupWindow(JobSpec.Window window) {
+        return window.slideMs() > MAX_LOOKUP_PAUSE_MS
+                && spec.source().mode() != JobSpec.Mode.BACKFILL
+                && spec.source().decoding().rules().version8FromMs() != null;
     }
 }

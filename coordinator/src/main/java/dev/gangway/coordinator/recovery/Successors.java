@@ -168,6 +168,7 @@ public final class Successors {
                                         - 1));
                 long readFromMs = new SuccessorStart(metadata, reader)
                         .planDefinition(startsByJobId.getOrDefault(reader.id(), Watermarks.MIN))
+                        .addLookupWindows(stage -> true)
                         .findReadFromMs();
                 // The timestamp of a count row is 1 ms after its time.
                 startMs = Math.min(startMs, Math.max(originalStartMs + 1, readFromMs) - 1);

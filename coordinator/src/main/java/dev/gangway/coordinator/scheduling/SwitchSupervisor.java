@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.scheduling;
 
+import dev.gangway.coordinator.lifecycle.LookupWindows;
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.execution.AttemptFailure;
 import dev.gangway.coordinator.execution.Execution;
@@ -287,10 +288,15 @@ public final class SwitchSupervisor {
     }
 
     private @Nullable Consumer<Transaction> superviseFormerStages(Job job) {
-        boolean due = isBetweenSwitches(job)
-                && !job.state().hasEnded()
-                && !FormerStages.listObsoleteStages(job, store.getProposed().listBootstraps(job))
-                        .isEmpty();
+        if (!isBetweenSwitches(job) || job.state().hasEnded()) {
+            return null;
+        }
+        List<Job> bootstraps = store.getProposed().listBootstraps(job);
+        List<JobDefinition.Stage> expiredStages = LookupWindows.listExpiredStages(job, bootstraps);
+        if (!expiredStages.isEmpty()) {
+            return transaction -> LookupWindows.releaseStates(transaction, job, expiredStages, clock.getWallClockMs());
+        }
+        boolean due = !FormerStages.listObsoleteStages(job, bootstraps).isEmpty();
         return due ? transaction -> FormerStages.releaseStages(transaction, job, clock.getWallClockMs()) : null;
     }
 

@@ -94,7 +94,7 @@ public final class JobDefinitions {
                 List.of(),
                 false,
                 JobDefinition.ReadBack.CHECKED,
-                false);
+                false).addLookupWindows(stage -> true);
     }
 
     /**
@@ -182,7 +182,14 @@ public final class JobDefinitions {
                 List.copyOf(removedStages),
                 old.rebuilt(),
                 old.readBack(),
-                old.formerRowsMayDiffer());
+                old.formerRowsMayDiffer()).addLookupWindows(stage -> old.findStage(stage.stageId()) == null
+                && !replacesRunningStage(job, requireNonNull(spec.findWindow(stage.stageId()))));
+    }
+
+    /** Whether another definition writes the topic of {@code window} until the switch. */
+    private static boolean replacesRunningStage(Job job, JobSpec.Window window) {
+        JobSpec.Window running = job.findRunningDefinition().spec().findWindow(window.outputTopic());
+        return JobSwitches.needsSwitch(job) && running != null && !running.sharesStateWith(window);
     }
 
     /** A lower bound suffices: the positions of the partitions keep a later stage from repeating rows. */

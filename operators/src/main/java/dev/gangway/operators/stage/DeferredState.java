@@ -33,7 +33,10 @@ public interface DeferredState extends KeyGroupState {
     /** The window end at which all counts in memory are exact, or {@link #NO_WINDOW_END}, as during a restore. An undo may lower it. */
     long getExactWindowEnd();
 
-    /** Reads the counts and aggregates of {@code key} at {@link #getExactWindowEnd}. Returns false if the key has no events. */
+    /** Whether the counts in memory are those at {@code windowEnd}. They are exact if the stage has received all events of that window. */
+    boolean isAtWindowEnd(long windowEnd);
+
+    /** Reads the counts and aggregates of {@code key} at the state's window end. Returns false if the key has no events. */
     boolean readResults(Key key, RowResults results);
 
     /** The size of the applied entries for which {@link #emitRows} has work. */

@@ -357,13 +357,15 @@ public final class WindowKeyGroup implements DeferredState {
     @Override
     public long getExactWindowEnd() {
         long windowEnd = slidingWindow.getWindowEnd();
-        return windowEnd == slidingWindow.getHorizon()
+        return windowEnd > incompleteThrough && isAtWindowEnd(windowEnd) ? windowEnd : NO_WINDOW_END;
+    }
+
+    @Override
+    public boolean isAtWindowEnd(long windowEnd) {
+        return windowEnd == slidingWindow.getWindowEnd() && windowEnd == slidingWindow.getHorizon()
                         && (readAhead == null || !readAhead.hasPartialExpiry())
                         && windowEnd >= slide.findStart(emittedThrough)
-                        && windowEnd >= firstRestorableWindowEnd
-                        && windowEnd > incompleteThrough
-                ? windowEnd
-                : NO_WINDOW_END;
+                        && windowEnd >= firstRestorableWindowEnd;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.gangway.protocol.cluster;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
@@ -63,9 +64,9 @@ public record Deployment(
         return Collections.max(countsByHost.values());
     }
 
-    /** The stages that have state, and write rows. */
+    /** The stages that have state. */
     public List<Stage> listStatefulStages() {
-        return stages.stream().filter(stage -> !stage.isRetired()).toList();
+        return stages.stream().filter(stage -> !stage.isRetired() || stage.lookupWindowEnd() != null).toList();
     }
 
     /** The windows of {@code spec} that are among {@code stages}. */
@@ -125,6 +126,8 @@ public record Deployment(
      * @param correctionsStart it corrects only the windows that start at or after it. That is earlier than {@code historyStart} once
      *     the job has started again with new changelogs, or a removed stage is added again
      * @param standbyMembers for each key group, the member that takes it over if its owner fails, or {@link #NO_MEMBER}
+     * @param lookupWindowEnd a window end for which the stage answers lookups although it writes no row: the last one before its first
+     *     row, or the last one of a retired stage
      */
     public record Stage(
             int stageId,
@@ -133,8 +136,9 @@ public record Deployment(
             long historyStart,
             long correctionsStart,
             int[] keyGroupOwners,
-            int[] standbyMembers) {
-        /** Whether this is a window stage that has all of its rows. It has no state, and only writes corrections. */
+            int[] standbyMembers,
+            @Since(VersionRange.VERSION_8) @Nullable Long lookupWindowEnd) {
+        /** Whether this is a window stage that has all of its rows, and only writes corrections. It has state only for a {@code lookupWindowEnd}. */
         @JsonIgnore
         public boolean isRetired() {
             return outputTopicId == NO_TOPIC
@@ -150,7 +154,7 @@ public record Deployment(
                 long historyStart,
                 int[] keyGroupOwners,
                 int[] standbyMembers) {
-            this(stageId, outputTopicId, changelogTopicId, historyStart, historyStart, keyGroupOwners, standbyMembers);
+            this(stageId, outputTopicId, changelogTopicId, historyStart, historyStart, keyGroupOwners, standbyMembers, null);
         }
     }
 

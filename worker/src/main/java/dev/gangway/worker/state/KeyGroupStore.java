@@ -44,7 +44,7 @@ public final class KeyGroupStore {
      */
     public List<VersionedKeyGroup> acquireReplicas(Deployment deployment, int memberIndex, Set<KeyGroupId> copyIds) {
         releaseReplicas();
-        replicas.values().forEach(replica -> replica.getState().adoptSpec(deployment.spec()));
+        replicas.values().forEach(replica -> replica.adoptDeployment(deployment));
         Map<KeyGroupId, Long> positions =
                 KeyGroupId.indexPositions(deployment.base().emitPositions(), false);
         List<VersionedKeyGroup> owned = new ArrayList<>();
@@ -176,7 +176,7 @@ public final class KeyGroupStore {
                 .createState(id.keyGroup(), stage.historyStart(), copyMemory);
         VersionedKeyGroup replica = new VersionedKeyGroup(
                 id, Objects.requireNonNull(state, "state"), stage.changelogTopicId(), stage.historyStart(), budget);
-        replica.getState().adoptSpec(deployment.spec());
+        replica.adoptDeployment(deployment);
         replica.startAt(position);
         closeReplica(replicas.put(id, replica));
         return replica;

@@ -32,6 +32,11 @@ public final class VersionedKeyGroup {
     private final KeyGroupState state;
     private final int changelogTopicId;
     private final long historyStart;
+
+    /** As in {@link Deployment.Stage}. */
+    private @Nullable Long lookupWindowEnd;
+
+    private boolean isRetired;
     private final TierConnection tier;
     private long appliedThrough = Watermarks.MIN;
     private long committedThrough = Watermarks.MIN;
@@ -106,6 +111,16 @@ public final class VersionedKeyGroup {
                 .anyMatch(stage -> stage.stageId() == id.stageId()
                         && stage.changelogTopicId() == changelogTopicId
                         && stage.historyStart() == historyStart);
+    }
+
+    /** Takes over the values that may change while the state {@link #belongsTo} the job. */
+    void adoptDeployment(Deployment deployment) {
+        state.adoptSpec(deployment.spec());
+        if (belongsTo(deployment)) {
+            Deployment.Stage stage = deployment.findStage(id.stageId());
+            lookupWindowEnd = stage.lookupWindowEnd();
+            isRetired = stage.isRetired();
+        }
     }
 
     void close() {
@@ -201,8 +216,14 @@ public final class VersionedKeyGroup {
 
     /** The window end for which a lookup may read the state, {@link #AWAITS_COMMIT} or {@link DeferredState#NO_WINDOW_END}. */
     public long findLookupWindowEnd() {
-        long windowEnd =
-                state instanceof DeferredState windows ? windows.getExactWindowEnd() : DeferredState.NO_WINDOW_END;
+        long windowEnd = DeferredState.NO_WINDOW_END;
+        if (state instanceof DeferredState windows) {
+            if (lookupWindowEnd != null && windows.isAtWindowEnd(lookupWindowEnd)) {
+                windowEnd = lookupWindowEnd;
+            } else if (!isRetired) {
+                windowEnd = windows.getExactWindowEnd();
+            }
+        }
         return windowEnd <= jobWatermark + LookupRoute.MAX_LEAD_MS ? windowEnd : AWAITS_COMMIT;
     }
 

@@ -62,6 +62,9 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
     private final int maxGrantMs;
     private final boolean isBackfill;
 
+    /** The state then only answers lookups. */
+    private final boolean isRetired;
+
     /** Every entry from {@code queueStart}, which begins a step, up to {@code inputWatermark}. */
     private final ArrayDeque<byte[]> queue = new ArrayDeque<>();
 
@@ -121,6 +124,7 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
         workPerMs = 1 + MEMBER_WORK_PER_MS * context.getDeployment().members().size() / keyGroupCount;
         maxGrantMs = Math.max(MAX_GRANT_MS, context.getDeployment().barrierIntervalMs());
         isBackfill = context.getDeployment().spec().source().mode() == JobSpec.Mode.BACKFILL;
+        isRetired = placement.isRetired();
         passTimeNs = services.loop().getNanoTime();
         Deployment.CommittedEpoch base = context.getDeployment().base();
         committedWatermark = base.watermark();
@@ -225,7 +229,7 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
         }
         applyBatches();
         long watermark = Math.min(limit, replica.getAppliedThrough());
-        if (finishedWatermark < watermark && state.emitRows(watermark, work, rows)) {
+        if (finishedWatermark < watermark && (isRetired ? state.followAsCopy(watermark, work) : state.emitRows(watermark, work, rows))) {
             finishedWatermark = watermark;
         }
         rows.sealRange(state.getEmittedThrough());

@@ -1,0 +1,163 @@
+package dev.gangway.simulation;
+
+import static dev.gangway.protocol.job.JobSpec.Source.EARLIEST;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.gangway.protocol.admin.AdminRequest;
+import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.job.Corrections;
+import dev.gangway.protocol.job.ExpressionParser;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.WindowRules;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Lookups and corrections of a stage that starts or ends between two distant window ends. */
+class CoarseSlideTest {
+    private static final long SLIDE_MS = 60_000;
+    private static final long SIZE_MS = 3 * SLIDE_MS;
+    private static final String TOPIC = "cards";
+
+    enum Start {
+        LATEST,
+        ADDED_STAGE,
+        READDED_STAGE,
+        REPLACED_STAGE,
+        REPLACED_TWICE,
+        REBUILD,
+        REBUILD_AFTER_REPLACEMENT,
+        SUCCESSOR
+    }
+
+    private final CountingFixture fixture = new CountingFixture(new RecoveryFixture(1, 1, 16));
+    private final RecoveryFixture base = fixture.base;
+    private final List<CountingFixture.Event> events = new ArrayList<>();
+
+    /** The stage {@link #TOPIC} is absent if {@code minMerchant} is negative. */
+    private static JobSpec createJob(long startFromMs, int minMerchant) {
+        JobSpec.Window merchants = CountingFixture.createWindow("merchant", "merchants");
+        JobSpec.Window cards = new JobSpec.Window(
+                0, "card", List.of(SIZE_MS), List.of("count_3m"), SLIDE_MS, JobSpec.Emit.ON_EVENT, TOPIC,
+                new WindowRules(List.of(), ExpressionParser.parseCondition("merchant >= " + minMerchant), List.of(), null, List.of()));
+        JobSpec spec = minMerchant < 0
+                ? CountingFixture.createJob("job", null, JobSpec.Mode.LIVE, startFromMs, merchants)
+                : CountingFixture.createJob("job", null, JobSpec.Mode.LIVE, startFromMs, merchants, cards);
+        return spec.replaceStages("job", Objects.requireNonNull(spec.deduplicate()).replaceRetention(30_000), spec.windows())
+                .replaceCorrections(new Corrections("job-corrections", false, 30_000));
+    }
+
+    /** Returns the window end, 3 s after it. */
+    private long sendUntilWindowEnd(int slideCount) {
+        long windowEnd = (fixture.getTimeMs() / SLIDE_MS + slideCount) * SLIDE_MS;
+        while (fixture.getTimeMs() < windowEnd + 3_000) {
+            events.add(fixture.sendEvent(1, fixture.getTimeMs()));
+            base.simulator.runFor(Duration.ofMillis(900));
+        }
+        return windowEnd;
+    }
+
+    private String requestCount(String topic) {
+        List<String> responses = new ArrayList<>();
+        fixture.requestLookup(topic, 1, answer -> responses.add(new String(answer, UTF_8)), error -> responses.add(error.message()));
+        base.simulator.runUntil(() -> !responses.isEmpty(), Duration.ofSeconds(10));
+        return responses.get(0);
+    }
+
+    private long countEvents(long windowEnd, int minMerchant) {
+        return events.stream()
+                .filter(event -> event.merchant() >= minMerchant)
+                .filter(event -> event.timeMs() >= windowEnd - SIZE_MS && event.timeMs() < windowEnd)
+                .count();
+    }
+
+    private void assertAnswer(String topic, long windowEnd, int minMerchant) {
+        assertThat(requestCount(topic))
+                .isEqualTo("{\"card\":1,\"window_end\":%d,\"count_3m\":%d}", windowEnd, countEvents(windowEnd, minMerchant));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void lastWindowIsAnsweredByItsDefinitionBeforeTheFirstRow(Start start) {
+        fixture.requestLookup();
+        if (start != Start.LATEST) {
+            fixture.submitJob(createJob(EARLIEST, start == Start.ADDED_STAGE ? -1 : 0));
+        }
+        long windowEnd = sendUntilWindowEnd(5);
+        String topic = TOPIC;
+        int minMerchant = 0;
+        switch (start) {
+            case LATEST -> fixture.submitJob(createJob(JobSpec.Source.LATEST, 0));
+            case ADDED_STAGE -> fixture.updateJob(createJob(EARLIEST, 0));
+            case READDED_STAGE -> {
+                fixture.updateJob(createJob(EARLIEST, -1));
+                fixture.updateJob(createJob(EARLIEST, 0));
+            }
+            case REPLACED_STAGE, REBUILD_AFTER_REPLACEMENT -> fixture.updateJob(createJob(EARLIEST, ++minMerchant));
+            case REPLACED_TWICE -> {
+                fixture.updateJob(createJob(EARLIEST, ++minMerchant));
+                fixture.updateJob(createJob(EARLIEST, ++minMerchant));
+            }
+            case REBUILD -> {}
+            case SUCCESSOR -> {
+                base.runForSeconds(10);
+                Runnable restore = base.saveDirectories(base.listShardDirectories(TopicKind.INPUT));
+                fixture.sendEvent(2, fixture.getTimeMs());
+                base.runForSeconds(2);
+                restore.run();
+                base.runForSeconds(5);
+                topic = Objects.requireNonNull(base.acceptDataLoss().successions().get(0).topics().get(TOPIC));
+            }
+        }
+        if (start == Start.REBUILD || start == Start.REBUILD_AFTER_REPLACEMENT) {
+            fixture.loseChangelogs(TOPIC);
+        }
+        fixture.stopSending("job");
+        base.runForSeconds(6);
+        assertAnswer(topic, windowEnd, 0);
+
+        base.cluster.getWorkers().get(1).restartProcess();
+        base.runForSeconds(10);
+        assertAnswer(topic, windowEnd, 0);
+
+        assertAnswer(topic, sendUntilWindowEnd(1), minMerchant);
+        assertThat(fixture.readRows(topic)).doesNotHaveDuplicates().isNotEmpty();
+        if (start == Start.LATEST || start == Start.ADDED_STAGE || start == Start.SUCCESSOR) {
+            assertThat(fixture.readRows(topic)).singleElement().asString().contains("\"window_end\":" + (windowEnd + SLIDE_MS));
+        }
+    }
+
+    /** The input of the first row is retained, but not that of the window before it. */
+    @ParameterizedTest
+    @EnumSource(names = {"LATEST", "ADDED_STAGE"})
+    void lastWindowIsAnErrorIfItsInputIsDeleted(Start start) {
+        base.callAdmin((service, id) -> service.alterTopic(
+                new AdminRequest.AlterTopic(id, RecoveryFixture.TOPIC, SIZE_MS + 125_000, null, null)));
+        if (start == Start.ADDED_STAGE) {
+            fixture.submitJob(createJob(EARLIEST, -1));
+        }
+        sendUntilWindowEnd(7);
+        base.runForSeconds(45);
+        if (start == Start.ADDED_STAGE) {
+            fixture.updateJob(createJob(EARLIEST, 0));
+        } else {
+            fixture.submitJob(createJob(JobSpec.Source.LATEST, 0));
+        }
+        fixture.stopSending("job");
+
+        assertThat(base.getJob("job").coverage()).isEmpty();
+        assertThat(requestCount(TOPIC)).doesNotContain("count_3m");
+        long windowEnd = sendUntilWindowEnd(1);
+        base.runForSeconds(5);
+        assertAnswer(TOPIC, windowEnd, 0);
+    }
+    //CANCEL
+}
