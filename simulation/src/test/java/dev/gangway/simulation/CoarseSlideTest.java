@@ -4,7 +4,6 @@ import static dev.gangway.protocol.job.JobSpec.Source.EARLIEST;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
@@ -13,7 +12,9 @@ import dev.gangway.protocol.job.Corrections;
 import dev.gangway.protocol.job.ExpressionParser;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.WindowRules;
+import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -46,12 +47,24 @@ class CoarseSlideTest {
     private static JobSpec createJob(long startFromMs, int minMerchant) {
         JobSpec.Window merchants = CountingFixture.createWindow("merchant", "merchants");
         JobSpec.Window cards = new JobSpec.Window(
-                0, "card", List.of(SIZE_MS), List.of("count_3m"), SLIDE_MS, JobSpec.Emit.ON_EVENT, TOPIC,
-                new WindowRules(List.of(), ExpressionParser.parseCondition("merchant >= " + minMerchant), List.of(), null, List.of()));
+                0,
+                "card",
+                List.of(SIZE_MS),
+                List.of("count_3m"),
+                SLIDE_MS,
+                JobSpec.Emit.ON_EVENT,
+                TOPIC,
+                new WindowRules(
+                        List.of(),
+                        ExpressionParser.parseCondition("merchant >= " + minMerchant),
+                        List.of(),
+                        null,
+                        List.of()));
         JobSpec spec = minMerchant < 0
                 ? CountingFixture.createJob("job", null, JobSpec.Mode.LIVE, startFromMs, merchants)
                 : CountingFixture.createJob("job", null, JobSpec.Mode.LIVE, startFromMs, merchants, cards);
-        return spec.replaceStages("job", Objects.requireNonNull(spec.deduplicate()).replaceRetention(30_000), spec.windows())
+        return spec.replaceStages(
+                        "job", Objects.requireNonNull(spec.deduplicate()).replaceRetention(30_000), spec.windows())
                 .replaceCorrections(new Corrections("job-corrections", false, 30_000));
     }
 
@@ -67,7 +80,8 @@ class CoarseSlideTest {
 
     private String requestCount(String topic) {
         List<String> responses = new ArrayList<>();
-        fixture.requestLookup(topic, 1, answer -> responses.add(new String(answer, UTF_8)), error -> responses.add(error.message()));
+        fixture.requestLookup(
+                topic, 1, answer -> responses.add(new String(answer, UTF_8)), error -> responses.add(error.message()));
         base.simulator.runUntil(() -> !responses.isEmpty(), Duration.ofSeconds(10));
         return responses.get(0);
     }
@@ -81,7 +95,9 @@ class CoarseSlideTest {
 
     private void assertAnswer(String topic, long windowEnd, int minMerchant) {
         assertThat(requestCount(topic))
-                .isEqualTo("{\"card\":1,\"window_end\":%d,\"count_3m\":%d}", windowEnd, countEvents(windowEnd, minMerchant));
+                .isEqualTo(
+                        "{\"card\":1,\"window_end\":%d,\"count_3m\":%d}",
+                        windowEnd, countEvents(windowEnd, minMerchant));
     }
 
     @ParameterizedTest
@@ -114,7 +130,8 @@ class CoarseSlideTest {
                 base.runForSeconds(2);
                 restore.run();
                 base.runForSeconds(5);
-                topic = Objects.requireNonNull(base.acceptDataLoss().successions().get(0).topics().get(TOPIC));
+                topic = Objects.requireNonNull(
+                        base.acceptDataLoss().successions().get(0).topics().get(TOPIC));
             }
         }
         if (start == Start.REBUILD || start == Start.REBUILD_AFTER_REPLACEMENT) {
@@ -131,7 +148,10 @@ class CoarseSlideTest {
         assertAnswer(topic, sendUntilWindowEnd(1), minMerchant);
         assertThat(fixture.readRows(topic)).doesNotHaveDuplicates().isNotEmpty();
         if (start == Start.LATEST || start == Start.ADDED_STAGE || start == Start.SUCCESSOR) {
-            assertThat(fixture.readRows(topic)).singleElement().asString().contains("\"window_end\":" + (windowEnd + SLIDE_MS));
+            assertThat(fixture.readRows(topic))
+                    .singleElement()
+                    .asString()
+                    .contains("\"window_end\":" + (windowEnd + SLIDE_MS));
         }
     }
 
@@ -159,5 +179,49 @@ class CoarseSlideTest {
         base.runForSeconds(5);
         assertAnswer(TOPIC, windowEnd, 0);
     }
-    //CANCEL
+
+    /** Returns the last window end. Its row lacks two events, and their round is open. */
+    private long sendLateEvents() {
+        fixture.submitJob(createJob(EARLIEST, 0));
+        long windowEnd = sendUntilWindowEnd(2);
+        events.add(fixture.sendEvent(1, windowEnd - 10));
+        fixture.sendEvent(2, windowEnd - 10);
+        base.runForSeconds(5);
+        return windowEnd;
+    }
+
+    private JobStatus cancelJob() {
+        base.callAdmin((service, id) -> service.cancelJob(new AdminRequest.ChangeJob(id, "job")));
+        fixture.waitForJob("job", status -> status.state() == JobState.CANCELED);
+        return base.getJob("job");
+    }
+
+    @Test
+    void cancellationWritesTheCorrectionsOfTheOpenRound() {
+        long windowEnd = sendLateEvents();
+
+        assertThat(cancelJob().reason()).isEqualTo("canceled by the operator");
+        String format = "{\"topic\":\"cards\",\"deleted\":false,\"card\":%d,\"window_end\":%d,\"count_3m\":%d}";
+        assertThat(fixture.readRows("job-corrections"))
+                .filteredOn(row -> row.contains(TOPIC))
+                .containsExactly(
+                        format.formatted(1, windowEnd, countEvents(windowEnd, 0)), format.formatted(2, windowEnd, 1));
+    }
+
+    /** The job has no tasks that could write them. */
+    @Test
+    void cancellationOfASuspendedJobNamesTheOpenRound() throws Exception {
+        long windowEnd = sendLateEvents();
+        base.callAdmin((service, id) -> service.suspendJob(new AdminRequest.ChangeJob(id, "job")));
+        fixture.waitForJob("job", status -> status.state() == JobState.SUSPENDED);
+
+        assertThat(cancelJob().reason()).contains(Instant.ofEpochMilli(windowEnd) + " on may not be corrected");
+        List<String> corrections = fixture.readRows("job-corrections");
+        KnownIssue.expectFailure(
+                "stopped-cancel",
+                "corrections of the open round",
+                () -> assertThat(corrections)
+                        .as("corrections of the open round")
+                        .anyMatch(row -> row.contains(TOPIC)));
+    }
 }

@@ -1,7 +1,5 @@
 package dev.gangway.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.ArrayList;
 import static dev.gangway.protocol.job.JobSpec.Source.EARLIEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +11,7 @@ import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +19,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An update is refused in its dry run too, or else its topic skips no row and the previous file undoes it. */
 class DiscardedStateTest {

@@ -1,6 +1,5 @@
 package dev.gangway.simulation;
 
-import org.jspecify.annotations.Nullable;
 import static dev.gangway.simulation.RecoveryFixture.TOPIC;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -30,6 +29,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -437,7 +437,9 @@ class RandomRangesTest {
                     extraModel.assertRows(
                             history.listRecords(EXTRA_TOPIC),
                             history.listRecords(job + "-corrections"),
-                            limits.stream().mapToLong(JobStatus.Coverage::untilMs).reduce(startMs, Math::max),
+                            limits.stream()
+                                    .mapToLong(JobStatus.Coverage::untilMs)
+                                    .reduce(startMs, Math::max),
                             endMs);
                 }
                 assertUniqueRows(job, history, coveredAfterMs);

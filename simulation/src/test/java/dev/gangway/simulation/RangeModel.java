@@ -118,8 +118,10 @@ final class RangeModel {
 
     /** A replaced stage ends at a successor's start at the latest. A removal keeps its time. */
     void limitSwitches(long startMs) {
-        definitions.replaceAll(old -> old.isRemoval() ? old : new Definition(
-                old.minMerchant(), old.minCount(), Math.min(old.minSwitchMs(), startMs), old.maxSwitchMs()));
+        definitions.replaceAll(old -> old.isRemoval()
+                ? old
+                : new Definition(
+                        old.minMerchant(), old.minCount(), Math.min(old.minSwitchMs(), startMs), old.maxSwitchMs()));
     }
 
     /** The rows plus corrections after {@code afterMs} must equal the recount. No correction may lower any row. */

@@ -191,7 +191,8 @@ public final class AttemptDriver {
                 store.getCommitted().findRegistry(store.getCommitted().getJob(getJobId()));
         return registry == null
                 || deployment.listStatefulStages().stream()
-                        .allMatch(stage -> stage.stageId() == JobSpec.DEDUPLICATE_STAGE_ID || stage.isRetired()
+                        .allMatch(stage -> stage.stageId() == JobSpec.DEDUPLICATE_STAGE_ID
+                                || stage.isRetired()
                                 || registry.outputIdsByStageId().containsKey(stage.stageId()));
     }
 

@@ -2,6 +2,7 @@ package dev.gangway.coordinator.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.gangway.coordinator.lifecycle.JobTransitions;
 import dev.gangway.coordinator.metadata.BootstrapProgress;
 import dev.gangway.coordinator.metadata.Fence;
 import dev.gangway.coordinator.metadata.Job;
@@ -72,7 +73,8 @@ final class Deployments {
                         definition.findCheckUntilMs(),
                         findEndWatermark(job, fence),
                         definition.parentId() != 0,
-                        LatestStart.findSubmissionEndMs(metadata, job)),
+                        LatestStart.findSubmissionEndMs(metadata, job),
+                        JobTransitions.closesRounds(metadata, job)),
                 job.findCommittedEpoch());
     }
 
@@ -111,7 +113,8 @@ final class Deployments {
                 stage.historyStart(),
                 stage.correctionsStart(),
                 toArray(tasks.owners()),
-                toArray(stage.isRetired() ? List.of() : tasks.standbys()), stage.lookupWindowEnd());
+                toArray(stage.isRetired() ? List.of() : tasks.standbys()),
+                stage.lookupWindowEnd());
     }
 
     private static TaskGroup.Stage findFirstKeyedStage(TaskGroup group) {

@@ -1,8 +1,7 @@
 package dev.gangway.coordinator.execution;
 
-import java.util.stream.Stream;
-import dev.gangway.coordinator.lifecycle.LookupWindows;
 import dev.gangway.coordinator.lifecycle.JobSwitches;
+import dev.gangway.coordinator.lifecycle.LookupWindows;
 import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.membership.Session;
 import dev.gangway.coordinator.membership.WorkerSession;
@@ -29,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Tells the workers that have lookup clients where the committed attempts keep each window stage. Without them it does nothing. */
 public final class LookupRoutePublisher {
@@ -140,7 +140,9 @@ public final class LookupRoutePublisher {
             JobDefinition.Stage current,
             Map<StageId, LookupRoute.Layout> previousLayouts) {
         JobDefinition.Stage stage = Objects.requireNonNullElse(
-                LookupWindows.findFormerStage(definition, definition.findWindow(current.stageId()).outputTopic()), current);
+                LookupWindows.findFormerStage(
+                        definition, definition.findWindow(current.stageId()).outputTopic()),
+                current);
         JobSpec.Window window = definition.findWindow(stage.stageId());
         StageId id = new StageId(current.outputTopicId(), stage.stageId());
         LookupRoute.Layout layout = Objects.requireNonNullElseGet(

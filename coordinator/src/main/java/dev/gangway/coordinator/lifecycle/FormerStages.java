@@ -1,8 +1,6 @@
 package dev.gangway.coordinator.lifecycle;
 
 import static dev.gangway.coordinator.metadata.JobDefinition.MAX_FORMER_WINDOW_COUNT;
-import java.util.TreeMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import dev.gangway.coordinator.metadata.BootstrapProgress;
@@ -18,6 +16,8 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -84,14 +84,15 @@ public final class FormerStages {
             } else if (topicExists.test(window.outputTopic())
                     && canComputeRemovedStage(ended.spec(), window.stageId(), startMs)) {
                 // The stage also takes over the range of those that it has replaced.
-                boolean isFirst = ended.spec().listFormerWindows(window.stageId()).indexOf(former) == 0;
+                boolean isFirst =
+                        ended.spec().listFormerWindows(window.stageId()).indexOf(former) == 0;
                 formerWindows.add(isFirst ? former.replaceStart(Math.min(former.startMs(), startMs)) : former);
             } else {
                 formerWindows.add(former.limitEnd(startMs));
             }
         }
-        JobDefinition retired =
-                retireStages(ended.replaceSpec(ended.spec().replaceFormerWindows(List.copyOf(formerWindows))), stage -> true);
+        JobDefinition retired = retireStages(
+                ended.replaceSpec(ended.spec().replaceFormerWindows(List.copyOf(formerWindows))), stage -> true);
         List<Stage> stages = new ArrayList<>(retired.stages());
         for (FormerWindow former : formerWindows) {
             JobSpec.Window window = former.window();
@@ -132,7 +133,8 @@ public final class FormerStages {
     /** The last definition of each topic that an update has removed after {@code timeMs}. */
     public static List<FormerWindow> listRemovals(JobSpec spec, long timeMs) {
         Map<String, FormerWindow> lastDefinitions = new TreeMap<>();
-        spec.formerWindows().forEach(former -> lastDefinitions.put(former.window().outputTopic(), former));
+        spec.formerWindows()
+                .forEach(former -> lastDefinitions.put(former.window().outputTopic(), former));
         return lastDefinitions.values().stream()
                 .filter(former -> former.endMs() > timeMs
                         && spec.findWindow(former.window().outputTopic()) == null)
@@ -201,7 +203,10 @@ public final class FormerStages {
                 .replaceFormerWindows(started.spec().formerWindows().stream()
                         .map(former -> {
                             Stage stage = started.findStage(former.window().stageId());
-                            return stage != null && stage.historyStart() > requireNonNull(old.findStage(stage.stageId())).historyStart()
+                            return stage != null
+                                            && stage.historyStart()
+                                                    > requireNonNull(old.findStage(stage.stageId()))
+                                                            .historyStart()
                                     ? former.replaceStart(Math.max(former.startMs(), started.findRowsStartMs(stage)))
                                     : former;
                         })
@@ -252,7 +257,8 @@ public final class FormerStages {
         long endMs = findEndMs(definition, former);
         UnaryOperator<Stage> replacement = stage -> {
             if (stage.stageId() == former.stageId()) {
-                return stage.replaceTopics(Deployment.NO_TOPIC, stage.changelogTopicId()).replaceLookupWindowEnd(null);
+                return stage.replaceTopics(Deployment.NO_TOPIC, stage.changelogTopicId())
+                        .replaceLookupWindowEnd(null);
             }
             return stage.outputTopicId() == former.outputTopicId() && stage.stageId() > former.stageId()
                     ? stage.limitStart(definition.findWindow(stage.stageId()).findWindowStart(endMs))

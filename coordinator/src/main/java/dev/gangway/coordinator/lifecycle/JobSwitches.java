@@ -170,7 +170,12 @@ public final class JobSwitches {
                         stage.historyStart(),
                         stage.bootstrapping() && BootstrapProgress.findBootstrap(completeBootstraps, stage) == null));
         transaction.addChange(new Change.DefineJob(
-                job.id(), LookupWindows.keepReplacedStates(transaction.getMetadata(), job, FormerStages.retireStages(started, stage -> !stage.bootstrapping())), timeMs));
+                job.id(),
+                LookupWindows.keepReplacedStates(
+                        transaction.getMetadata(),
+                        job,
+                        FormerStages.retireStages(started, stage -> !stage.bootstrapping())),
+                timeMs));
         transaction.addChange(
                 reached
                         ? new Change.UpdateFence(job.id(), job.fence().endWatermark(), null)

@@ -1,6 +1,7 @@
 package dev.gangway.coordinator.lifecycle;
 
 import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.Fence;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Metadata;
@@ -9,7 +10,9 @@ import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.wire.VersionRange;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -117,13 +120,43 @@ public final class JobTransitions {
         if (JobSwitches.hasStarted(job) && job.state() != JobState.SUSPENDED) {
             JobSwitches.beginSwitch(transaction, job, state, "writing its last rows", timeMs);
         } else {
-            stopJob(transaction, job, state, describeOperatorStop(state, true));
+            stopJob(transaction, job, state, describeOperatorStop(job, state, true, false));
         }
     }
 
-    public static String describeOperatorStop(JobState state, boolean reached) {
-        return state.name().toLowerCase(Locale.ROOT) + " by the operator"
+    /**
+     * Whether {@code job} is being canceled, and its attempts write the corrections of the rounds that are open at its end. The end of
+     * a pending update may still move.
+     */
+    public static boolean closesRounds(Metadata metadata, Job job) {
+        Fence.Switch pending = job.fence().pendingSwitch();
+        return metadata.getClusterVersion() >= VersionRange.VERSION_8
+                && job.definition().parentId() == 0
+                && writesCorrections(job)
+                && pending != null
+                && pending.stopState() == JobState.CANCELED
+                && pending.definition().equals(job.definition());
+    }
+
+    private static boolean writesCorrections(Job job) {
+        return job.spec().corrections() != null && job.spec().source().mode() != JobSpec.Mode.BACKFILL;
+    }
+
+    public static String describeOperatorStop(Job job, JobState state, boolean reached, boolean hasClosedRounds) {
+        String reason = state.name().toLowerCase(Locale.ROOT) + " by the operator"
                 + (reached ? "" : "; some partitions may have rows beyond committed_watermark");
+        if (state != JobState.CANCELED
+                || hasClosedRounds
+                || !writesCorrections(job)
+                || job.progress().counts().late() == 0) {
+            return reason;
+        }
+        long watermark = job.findEmittedWatermark();
+        long roundStartMs = job.findRunningDefinition().buildTaskSpec().windows().stream()
+                .mapToLong(window -> Watermarks.roundDown(watermark, window.computeCorrectionIntervalMs()))
+                .reduce(watermark, Math::min);
+        return reason + "; late records with an effective time from " + MissingInput.formatTime(roundStartMs)
+                + " on may not be corrected";
     }
 
     /** An ended job stays while it has an output topic, whose shards need its fence. */

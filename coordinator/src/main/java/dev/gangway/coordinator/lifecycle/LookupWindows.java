@@ -38,7 +38,8 @@ public final class LookupWindows {
     /** Removes the lookup window of {@code stage} if it starts before {@code completeFromMs}. */
     static Stage limitToInput(JobDefinition definition, Stage stage, long completeFromMs) {
         Long windowEnd = stage.lookupWindowEnd();
-        return windowEnd != null && windowEnd - definition.findWindow(stage.stageId()).computeHistoryMs() < completeFromMs
+        return windowEnd != null
+                        && windowEnd - definition.findWindow(stage.stageId()).computeHistoryMs() < completeFromMs
                 ? stage.replaceLookupWindowEnd(null)
                 : stage;
     }
@@ -64,8 +65,8 @@ public final class LookupWindows {
 
     /** The retired stages whose state no lookup needs any more. A failure, which may be one of memory, ends them all. */
     public static List<Stage> listExpiredStages(Job job, List<Job> bootstraps) {
-        boolean hasFailed = Stream.concat(Stream.of(job), bootstraps.stream())
-                .anyMatch(other -> other.state() == JobState.FAILED);
+        boolean hasFailed =
+                Stream.concat(Stream.of(job), bootstraps.stream()).anyMatch(other -> other.state() == JobState.FAILED);
         return job.definition().stages().stream()
                 .filter(stage -> {
                     Long windowEnd = stage.lookupWindowEnd();
@@ -85,7 +86,8 @@ public final class LookupWindows {
         transaction.addChange(new Change.DefineJob(
                 job.id(),
                 job.definition()
-                        .replaceStages(stage -> expiredStages.contains(stage) ? stage.replaceLookupWindowEnd(null) : stage),
+                        .replaceStages(
+                                stage -> expiredStages.contains(stage) ? stage.replaceLookupWindowEnd(null) : stage),
                 timeMs));
         // One restart serves both steps.
         FormerStages.deleteObsoleteStages(transaction, transaction.getMetadata().getJob(job.id()), timeMs);

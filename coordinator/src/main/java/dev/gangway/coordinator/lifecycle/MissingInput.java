@@ -117,9 +117,9 @@ public final class MissingInput {
                             + " may get no more corrections, because a former definition is no longer stored,"
                             + " or reads a field that the schema has lost"));
         }
-        Job predecessor = metadata.findJob(succession.predecessor());
-        if (predecessor != null) {
-            for (FormerWindow removal : FormerStages.listRemovals(predecessor.spec(), startMs)) {
+        Job replaced = metadata.findJob(succession.predecessor());
+        if (replaced != null) {
+            for (FormerWindow removal : FormerStages.listRemovals(replaced.spec(), startMs)) {
                 String topic = removal.window().outputTopic();
                 // A removal that was pending has ended at the successor's start.
                 boolean hasOverlap = removal.endMs() < Watermarks.MAX || startMs == Watermarks.MIN;

@@ -229,7 +229,9 @@ public final class StageBootstraps {
             JobDefinition definition = job.definition()
                     .replaceStages(stage ->
                             stage.bootstrapping() && bootstrap.definition().findStage(stage.stageId()) != null
-                                    ? LookupWindows.limitToInput(bootstrap.definition(), stage, historyStarts.applyAsLong(stage)).replaceHistory(
+                                    ? LookupWindows.limitToInput(
+                                                    bootstrap.definition(), stage, historyStarts.applyAsLong(stage))
+                                            .replaceHistory(
                                                     Math.max(stage.historyStart(), historyStarts.applyAsLong(stage)),
                                                     job.id() == parent.id())
                                             .replaceCorrectionsStart(Math.max(

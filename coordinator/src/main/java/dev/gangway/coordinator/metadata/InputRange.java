@@ -1,6 +1,5 @@
 package dev.gangway.coordinator.metadata;
 
-import java.util.stream.LongStream;
 import dev.gangway.protocol.admin.Succession;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.job.JobSpec;
@@ -9,6 +8,7 @@ import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.wire.VersionRange;
 import java.util.Comparator;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,10 +60,12 @@ public record InputRange(Job job, long missingThroughMs, Cause cause) {
                 && succession.topics().containsValue(topic)
                 && succession.overlapFromMs() > findRequestedStartMs(metadata, writer);
         return LongStream.concat(
-                writer.definition().stages().stream()
-                .filter(stage -> stage.outputTopicId() == topicId)
-                .mapToLong(range::findIncompleteUntilMs),
-                RowGap.listGaps(writer).stream().filter(gap -> gap.topic().equals(topic)).mapToLong(RowGap::throughMs))
+                        writer.definition().stages().stream()
+                                .filter(stage -> stage.outputTopicId() == topicId)
+                                .mapToLong(range::findIncompleteUntilMs),
+                        RowGap.listGaps(writer).stream()
+                                .filter(gap -> gap.topic().equals(topic))
+                                .mapToLong(RowGap::throughMs))
                 .reduce(succession != null && lacksFirstRows ? succession.overlapFromMs() : Watermarks.MIN, Math::max);
     }
 

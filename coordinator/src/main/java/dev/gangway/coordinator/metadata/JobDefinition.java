@@ -1,7 +1,5 @@
 package dev.gangway.coordinator.metadata;
 
-import java.util.stream.LongStream;
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
@@ -12,8 +10,10 @@ import dev.gangway.protocol.wire.Since;
 import dev.gangway.protocol.wire.VersionRange;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +86,7 @@ public record JobDefinition(
             boolean bootstrapping,
             @Since(VersionRange.VERSION_8) @Nullable FormerRows formerRows,
             @Since(VersionRange.VERSION_8) @Nullable Long requestedStartMs,
- @Since(VersionRange.VERSION_8) @Nullable Long lookupWindowEnd) {
+            @Since(VersionRange.VERSION_8) @Nullable Long lookupWindowEnd) {
         /** The history starts at the watermark at which the pending switch ends. */
         public static final long NEXT_SWITCH = Watermarks.MAX;
 
@@ -98,7 +98,17 @@ public record JobDefinition(
                 long historyStart,
                 long historyMs,
                 boolean bootstrapping) {
-            this(stageId, outputTopicId, changelogTopicId, historyStart, historyStart, historyMs, bootstrapping, null, null, null);
+            this(
+                    stageId,
+                    outputTopicId,
+                    changelogTopicId,
+                    historyStart,
+                    historyStart,
+                    historyMs,
+                    bootstrapping,
+                    null,
+                    null,
+                    null);
         }
 
         public Stage replaceHistory(long newHistoryStart, boolean newBootstrapping) {
@@ -110,7 +120,9 @@ public record JobDefinition(
                     correctsEarlierRows() && newHistoryStart != NEXT_SWITCH ? correctionsStart : newHistoryStart,
                     historyMs,
                     newBootstrapping,
-                    formerRows, requestedStartMs, newHistoryStart == NEXT_SWITCH ? null : lookupWindowEnd);
+                    formerRows,
+                    requestedStartMs,
+                    newHistoryStart == NEXT_SWITCH ? null : lookupWindowEnd);
         }
 
         /** The result corrects at least the windows that it emits. */
@@ -123,7 +135,9 @@ public record JobDefinition(
                     Math.min(historyStart, newCorrectionsStart),
                     historyMs,
                     bootstrapping,
-                    formerRows, requestedStartMs, lookupWindowEnd);
+                    formerRows,
+                    requestedStartMs,
+                    lookupWindowEnd);
         }
 
         /** Whether this is a former window stage that has all of its rows, and only writes their corrections. */
@@ -141,7 +155,9 @@ public record JobDefinition(
                     correctionsStart,
                     historyMs,
                     bootstrapping,
-                    formerRows, requestedStartMs, lookupWindowEnd);
+                    formerRows,
+                    requestedStartMs,
+                    lookupWindowEnd);
         }
 
         /** The result emits and corrects no window that starts before {@code minStart}. */
@@ -154,7 +170,9 @@ public record JobDefinition(
                     Math.max(correctionsStart, minStart),
                     historyMs,
                     bootstrapping,
-                    formerRows, requestedStartMs, lookupWindowEnd);
+                    formerRows,
+                    requestedStartMs,
+                    lookupWindowEnd);
         }
 
         public Stage replaceFormerRows(@Nullable FormerRows newFormerRows) {
@@ -166,15 +184,37 @@ public record JobDefinition(
                     correctionsStart,
                     historyMs,
                     bootstrapping,
-                    newFormerRows, requestedStartMs, lookupWindowEnd);
+                    newFormerRows,
+                    requestedStartMs,
+                    lookupWindowEnd);
         }
 
         public Stage replaceRequestedStart(long newRequestedStartMs) {
-            return new Stage(stageId, outputTopicId, changelogTopicId, historyStart, correctionsStart, historyMs, bootstrapping, formerRows, newRequestedStartMs, lookupWindowEnd);
+            return new Stage(
+                    stageId,
+                    outputTopicId,
+                    changelogTopicId,
+                    historyStart,
+                    correctionsStart,
+                    historyMs,
+                    bootstrapping,
+                    formerRows,
+                    newRequestedStartMs,
+                    lookupWindowEnd);
         }
 
         public Stage replaceLookupWindowEnd(@Nullable Long newLookupWindowEnd) {
-            return new Stage(stageId, outputTopicId, changelogTopicId, historyStart, correctionsStart, historyMs, bootstrapping, formerRows, requestedStartMs, newLookupWindowEnd);
+            return new Stage(
+                    stageId,
+                    outputTopicId,
+                    changelogTopicId,
+                    historyStart,
+                    correctionsStart,
+                    historyMs,
+                    bootstrapping,
+                    formerRows,
+                    requestedStartMs,
+                    newLookupWindowEnd);
         }
 
         /** Whether the stage has started again, and corrects rows that it has emitted before. */
@@ -279,7 +319,8 @@ public record JobDefinition(
         }
         if (startMs != Watermarks.MIN) {
             return stages.stream()
-                    .flatMapToLong(stage -> streamEarlierResultTimes(stage).map(timeMs -> findReadFromMs(findWindow(stage), timeMs)))
+                    .flatMapToLong(stage ->
+                            streamEarlierResultTimes(stage).map(timeMs -> findReadFromMs(findWindow(stage), timeMs)))
                     .reduce(findReadFromMs(startMs), Math::min);
         }
         return parentId == 0 ? spec.source().startFromMs() : JobSpec.Source.EARLIEST;
@@ -462,23 +503,26 @@ public record JobDefinition(
                         stage.correctionsStart(),
                         stage.historyMs(),
                         stage.bootstrapping(),
-                        stage.formerRows(), stage.requestedStartMs(), stage.lookupWindowEnd()))
+                        stage.formerRows(),
+                        stage.requestedStartMs(),
+                        stage.lookupWindowEnd()))
                 .toList();
         return new JobDefinition(
-                spec,
-                inputTopicId,
-                inputPartitionCount,
-                exceptionsTopicId,
-                newStages,
-                lastStageId,
-                outputShardIds,
-                changelogShardIds,
-                timeMs,
-                parentId,
-                removedStages,
-                true,
-                ReadBack.CHECKED,
-                formerRowsMayDiffer).addLookupWindows(stage -> !stage.bootstrapping());
+                        spec,
+                        inputTopicId,
+                        inputPartitionCount,
+                        exceptionsTopicId,
+                        newStages,
+                        lastStageId,
+                        outputShardIds,
+                        changelogShardIds,
+                        timeMs,
+                        parentId,
+                        removedStages,
+                        true,
+                        ReadBack.CHECKED,
+                        formerRowsMayDiffer)
+                .addLookupWindows(stage -> !stage.bootstrapping());
     }
 
     /**
@@ -497,7 +541,8 @@ public record JobDefinition(
                     && stage.historyStart() != Stage.NEXT_SWITCH
                     && spec.formerWindows().stream()
                             .filter(former -> former.window().outputTopic().equals(window.outputTopic()))
-                            .allMatch(former -> former.endMs() < windowEnd || former.window().sharesStateWith(window));
+                            .allMatch(former -> former.endMs() < windowEnd
+                                    || former.window().sharesStateWith(window));
             return stage.replaceLookupWindowEnd(hasWindow ? windowEnd : null);
         });
     }

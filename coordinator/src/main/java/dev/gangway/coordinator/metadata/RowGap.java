@@ -7,10 +7,10 @@ import dev.gangway.protocol.job.FormerWindow;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The window ends of a count topic after {@code afterMs} and up to {@code throughMs}, which no definition writes because a stage has
@@ -26,7 +26,10 @@ public record RowGap(String topic, long afterMs, long throughMs, boolean follows
         // The earlier definitions may not be consecutive.
         List<FormerWindow> ranges = new ArrayList<>(formerWindows.subList(
                 Math.max(0, formerWindows.size() - JobDefinition.MAX_FORMER_WINDOW_COUNT), formerWindows.size()));
-        definition.spec().windows().forEach(window -> ranges.add(new FormerWindow(window, Watermarks.MIN, Watermarks.MAX, false)));
+        definition
+                .spec()
+                .windows()
+                .forEach(window -> ranges.add(new FormerWindow(window, Watermarks.MIN, Watermarks.MAX, false)));
         Succession succession = job.lineage().predecessor();
         long minMs = succession == null ? Watermarks.MIN : succession.overlapFromMs();
         Map<String, Long> endsByTopic = new HashMap<>();
@@ -61,6 +64,8 @@ public record RowGap(String topic, long afterMs, long throughMs, boolean follows
                 ? Watermarks.MAX
                 : requireNonNullElse(
                         stage.requestedStartMs(),
-                        Math.max(job.findCommittedEpoch().watermark(), job.definition().startMs()));
+                        Math.max(
+                                job.findCommittedEpoch().watermark(),
+                                job.definition().startMs()));
     }
 }

@@ -14,7 +14,12 @@ record SuccessorStart(Metadata metadata, Job job) {
     /** The successor's stages, under the names of {@code job}. */
     JobDefinition planDefinition(long startMs) {
         long watermark = metadata.findNewestCopy(job).findCommittedEpoch().watermark();
-        return FormerStages.retireForSuccessor(job, metadata.listBootstraps(job), watermark, startMs, topic -> metadata.findTopic(topic) != null)
+        return FormerStages.retireForSuccessor(
+                        job,
+                        metadata.listBootstraps(job),
+                        watermark,
+                        startMs,
+                        topic -> metadata.findTopic(topic) != null)
                 .continueInSuccessor(startMs);
     }
 

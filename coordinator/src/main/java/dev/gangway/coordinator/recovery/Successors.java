@@ -1,10 +1,9 @@
 package dev.gangway.coordinator.recovery;
 
-import dev.gangway.protocol.job.FormerWindow;
-import dev.gangway.coordinator.lifecycle.FormerStages;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.gangway.coordinator.lifecycle.FormerStages;
 import dev.gangway.coordinator.lifecycle.JobSwitches;
 import dev.gangway.coordinator.lifecycle.JobTransitions;
 import dev.gangway.coordinator.lifecycle.MissingInput;
@@ -25,6 +24,7 @@ import dev.gangway.protocol.admin.Succession;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.Decoding;
+import dev.gangway.protocol.job.FormerWindow;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.registry.SchemaRegistry;
@@ -311,9 +311,12 @@ public final class Successors {
                 new Succession(job.spec().name(), name, cause, topicNames, startMs, findRowsEndMs(job, timeMs));
 
         long jobId = metadata.getNextJobId();
-        JobDefinition definition = JobDefinitions.defineRemovedTopics(transaction, jobId, JobDefinitions.defineJob(
-                        transaction, jobId, spec, startMs, stageId -> old.findStage(stageId) != null)
-                .replaceStages(stage -> inheritCorrections(stage, old)), Set.copyOf(unfinishedStageIds.values()));
+        JobDefinition definition = JobDefinitions.defineRemovedTopics(
+                transaction,
+                jobId,
+                JobDefinitions.defineJob(transaction, jobId, spec, startMs, stageId -> old.findStage(stageId) != null)
+                        .replaceStages(stage -> inheritCorrections(stage, old)),
+                Set.copyOf(unfinishedStageIds.values()));
         topicNames.forEach(this::copySettings);
         deletionsByJobId.put(
                 jobId,

@@ -1,6 +1,5 @@
 package dev.gangway.coordinator.scheduling;
 
-import dev.gangway.coordinator.lifecycle.LookupWindows;
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.execution.AttemptFailure;
 import dev.gangway.coordinator.execution.Execution;
@@ -9,6 +8,7 @@ import dev.gangway.coordinator.lifecycle.FormerStages;
 import dev.gangway.coordinator.lifecycle.JobSteps;
 import dev.gangway.coordinator.lifecycle.JobSwitches;
 import dev.gangway.coordinator.lifecycle.JobTransitions;
+import dev.gangway.coordinator.lifecycle.LookupWindows;
 import dev.gangway.coordinator.lifecycle.RowSchemas;
 import dev.gangway.coordinator.lifecycle.StageBootstraps;
 import dev.gangway.coordinator.membership.Membership;
@@ -45,6 +45,8 @@ public final class SwitchSupervisor {
     private static final long CHECK_INTERVAL_MS = 100;
     /** A stop waits this long for its last rows, and a switch for a bootstrap that it can take over. */
     private static final long TIMEOUT_MS = 3_000;
+    /** A cancellation that has reached its watermark waits this long for the corrections of the open rounds. */
+    private static final long CORRECTIONS_TIMEOUT_MS = 20_000;
     /** The parent stops for a bootstrap that is this close to its watermark. */
     private static final long MAX_BOOTSTRAP_LAG_MS = 1_000;
     /** A bootstrap that has lost a worker waits for its parent's restart, which usually follows within this time. */
@@ -169,8 +171,17 @@ public final class SwitchSupervisor {
         if (stopState != null) {
             boolean reached =
                     committed && job.findCommittedEpoch().emitPositions().isEmpty();
-            return reached || timedOut || !running
-                    ? transaction -> stopJob(transaction, job, pending, stopState, reached)
+            boolean closesRounds = JobTransitions.closesRounds(store.getProposed(), job);
+            // The switch has restarted the job, and an earlier attempt's commit says nothing about the open rounds.
+            boolean hasClosedRounds = closesRounds && reached && job.state() == JobState.RUNNING;
+            boolean awaitsCorrections = closesRounds
+                    && !hasClosedRounds
+                    && (!timedOut
+                            || (committed
+                                    && job.state() == JobState.RUNNING
+                                    && Math.abs(nowMs - pending.timeMs()) < CORRECTIONS_TIMEOUT_MS));
+            return ((reached || timedOut) && !awaitsCorrections) || !running
+                    ? transaction -> stopJob(transaction, job, pending, stopState, reached, hasClosedRounds)
                     : null;
         }
 
@@ -269,7 +280,13 @@ public final class SwitchSupervisor {
                         && !StageBootstraps.hasReached(bootstrap, watermark));
     }
 
-    private void stopJob(Transaction transaction, Job job, Fence.Switch pending, JobState state, boolean reached) {
+    private void stopJob(
+            Transaction transaction,
+            Job job,
+            Fence.Switch pending,
+            JobState state,
+            boolean reached,
+            boolean hasClosedRounds) {
         // A bootstrap that has not caught up keeps committed_watermark behind the other stages' rows.
         boolean endsTogether = reached
                 && job.progress().visibleWatermark() >= job.findCommittedEpoch().watermark();
@@ -284,7 +301,7 @@ public final class SwitchSupervisor {
                 transaction,
                 transaction.getMetadata().getJob(job.id()),
                 state,
-                JobTransitions.describeOperatorStop(state, endsTogether));
+                JobTransitions.describeOperatorStop(job, state, endsTogether, hasClosedRounds));
     }
 
     private @Nullable Consumer<Transaction> superviseFormerStages(Job job) {

@@ -1,6 +1,5 @@
 package dev.gangway.coordinator.status;
 
-import dev.gangway.coordinator.metadata.RowGap;
 import static dev.gangway.coordinator.lifecycle.MissingInput.formatTime;
 import static java.util.Objects.requireNonNull;
 
@@ -11,6 +10,7 @@ import dev.gangway.coordinator.metadata.InputRange;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.coordinator.metadata.RowGap;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.WindowEntry;
 import dev.gangway.protocol.job.Decoding;

@@ -1,9 +1,5 @@
 package dev.gangway.coordinator.update;
 
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.Set;
-import dev.gangway.protocol.wire.VersionRange;
 import static java.util.Objects.requireNonNull;
 
 import dev.gangway.coordinator.lifecycle.JobSwitches;
@@ -25,9 +21,12 @@ import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.FormerWindow;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.wire.VersionRange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Creates the topics and shards of a new or updated job. A refusal is an {@link AdminException}. */
@@ -79,22 +78,23 @@ public final class JobDefinitions {
                         factory.createWindowStage(window, Deployment.NO_TOPIC, window.findWindowStart(startMs))));
         int exceptionsTopicId = factory.createOutputTopic(spec.exceptionsTopic(), OutputSchemas.JSON);
         return new JobDefinition(
-                CorrectionTopics.defineTopic(transaction, jobId, spec, factory.shards.outputShardIds()),
-                input.info().id(),
-                input.info().partitionCount(),
-                exceptionsTopicId,
-                List.copyOf(stages),
-                spec.formerWindows().stream()
-                        .mapToInt(former -> former.window().stageId())
-                        .reduce(findLastStageId(spec, 0), Math::max),
-                factory.shards.outputShardIds(),
-                factory.shards.changelogShardIds(),
-                startMs,
-                0,
-                List.of(),
-                false,
-                JobDefinition.ReadBack.CHECKED,
-                false).addLookupWindows(stage -> true);
+                        CorrectionTopics.defineTopic(transaction, jobId, spec, factory.shards.outputShardIds()),
+                        input.info().id(),
+                        input.info().partitionCount(),
+                        exceptionsTopicId,
+                        List.copyOf(stages),
+                        spec.formerWindows().stream()
+                                .mapToInt(former -> former.window().stageId())
+                                .reduce(findLastStageId(spec, 0), Math::max),
+                        factory.shards.outputShardIds(),
+                        factory.shards.changelogShardIds(),
+                        startMs,
+                        0,
+                        List.of(),
+                        false,
+                        JobDefinition.ReadBack.CHECKED,
+                        false)
+                .addLookupWindows(stage -> true);
     }
 
     /**
@@ -132,8 +132,9 @@ public final class JobDefinitions {
             String topic = former.window().outputTopic();
             return update.findWindow(topic) != null && transaction.getMetadata().findTopic(topic) == null;
         };
-        JobSpec spec = update.replaceFormerWindows(
-                update.formerWindows().stream().filter(isOfDeletedTopic.negate()).toList());
+        JobSpec spec = update.replaceFormerWindows(update.formerWindows().stream()
+                .filter(isOfDeletedTopic.negate())
+                .toList());
         JobDefinitions factory = new JobDefinitions(
                 transaction, job.id(), spec, new ShardPlacer.JobShards(old.outputShardIds(), old.changelogShardIds()));
         List<JobDefinition.Stage> stages = new ArrayList<>();
@@ -169,21 +170,22 @@ public final class JobDefinitions {
         // These follow the new changelogs, because the deletion of a shard's last topic deletes the shard.
         changelogDeletions.forEach(transaction::addChange);
         return new JobDefinition(
-                CorrectionTopics.defineTopic(transaction, job.id(), spec, old.outputShardIds()),
-                old.inputTopicId(),
-                old.inputPartitionCount(),
-                old.exceptionsTopicId(),
-                List.copyOf(stages),
-                findLastStageId(spec, old.lastStageId()),
-                old.outputShardIds(),
-                old.changelogShardIds(),
-                old.startMs(),
-                0,
-                List.copyOf(removedStages),
-                old.rebuilt(),
-                old.readBack(),
-                old.formerRowsMayDiffer()).addLookupWindows(stage -> old.findStage(stage.stageId()) == null
-                && !replacesRunningStage(job, requireNonNull(spec.findWindow(stage.stageId()))));
+                        CorrectionTopics.defineTopic(transaction, job.id(), spec, old.outputShardIds()),
+                        old.inputTopicId(),
+                        old.inputPartitionCount(),
+                        old.exceptionsTopicId(),
+                        List.copyOf(stages),
+                        findLastStageId(spec, old.lastStageId()),
+                        old.outputShardIds(),
+                        old.changelogShardIds(),
+                        old.startMs(),
+                        0,
+                        List.copyOf(removedStages),
+                        old.rebuilt(),
+                        old.readBack(),
+                        old.formerRowsMayDiffer())
+                .addLookupWindows(stage -> old.findStage(stage.stageId()) == null
+                        && !replacesRunningStage(job, requireNonNull(spec.findWindow(stage.stageId()))));
     }
 
     /** Whether another definition writes the topic of {@code window} until the switch. */

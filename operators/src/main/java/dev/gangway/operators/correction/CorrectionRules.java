@@ -54,6 +54,11 @@ public final class CorrectionRules {
 
     /** No row of a window that starts before {@code minWindowStart} is corrected. */
     public CorrectionRules(JobSpec job, JobSpec.Window stage, long minWindowStart) {
+        this(job, stage, minWindowStart, Watermarks.MAX);
+    }
+
+    /** Nor is any row after {@code maxEndMs}. */
+    public CorrectionRules(JobSpec job, JobSpec.Window stage, long minWindowStart, long maxEndMs) {
         WindowRules rules = stage.rules();
         formerWindows = job.listFormerWindows(stage.stageId());
         boolean selectsEvents = rules.selectsEvents()
@@ -69,7 +74,7 @@ public final class CorrectionRules {
         minWindowEnd = findSlideEnd(window.findRowTime(minWindowStart));
 
         FormerWindow end = job.findStageEnd(stage.stageId());
-        maxWindowEnd = end == null ? Long.MAX_VALUE : Watermarks.roundDown(end.endMs(), window.slideMs());
+        maxWindowEnd = Watermarks.roundDown(end == null ? maxEndMs : Math.min(end.endMs(), maxEndMs), window.slideMs());
         valuePrefix = encodePrefix(false);
         deletionPrefix = encodePrefix(true);
     }
@@ -100,7 +105,7 @@ public final class CorrectionRules {
         return Watermarks.roundDown(effectiveTime, intervalMs);
     }
 
-    long findRoundEnd(long effectiveTime) {
+    public long findRoundEnd(long effectiveTime) {
         return effectiveTime - Math.floorMod(effectiveTime, intervalMs) + intervalMs;
     }
 

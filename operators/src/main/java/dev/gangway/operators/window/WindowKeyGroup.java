@@ -362,10 +362,11 @@ public final class WindowKeyGroup implements DeferredState {
 
     @Override
     public boolean isAtWindowEnd(long windowEnd) {
-        return windowEnd == slidingWindow.getWindowEnd() && windowEnd == slidingWindow.getHorizon()
-                        && (readAhead == null || !readAhead.hasPartialExpiry())
-                        && windowEnd >= slide.findStart(emittedThrough)
-                        && windowEnd >= firstRestorableWindowEnd;
+        return windowEnd == slidingWindow.getWindowEnd()
+                && windowEnd == slidingWindow.getHorizon()
+                && (readAhead == null || !readAhead.hasPartialExpiry())
+                && windowEnd >= slide.findStart(emittedThrough)
+                && windowEnd >= firstRestorableWindowEnd;
     }
 
     @Override

@@ -1,6 +1,5 @@
 package dev.gangway.protocol.cluster;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
@@ -11,6 +10,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt of a task group. The tasks that share a worker's data loop form one member, and the shuffle connects
@@ -66,7 +66,9 @@ public record Deployment(
 
     /** The stages that have state. */
     public List<Stage> listStatefulStages() {
-        return stages.stream().filter(stage -> !stage.isRetired() || stage.lookupWindowEnd() != null).toList();
+        return stages.stream()
+                .filter(stage -> !stage.isRetired() || stage.lookupWindowEnd() != null)
+                .toList();
     }
 
     /** The windows of {@code spec} that are among {@code stages}. */
@@ -99,6 +101,7 @@ public record Deployment(
      * @param endWatermark no barrier exceeds it
      * @param bootstrap whether the attempt only bootstraps stages that an update has added to another job
      * @param submissionEndMs unless it is 0, each record that is appended from this time on must have an effective time of at least {@code startMs}
+     * @param closesRounds whether the job ends for good at {@code endWatermark}, so that the open rounds of corrections end there too
      */
     public record Bounds(
             long readFromMs,
@@ -106,9 +109,15 @@ public record Deployment(
             long checkUntilMs,
             long endWatermark,
             boolean bootstrap,
-            @Since(VersionRange.VERSION_8) long submissionEndMs) {
+            @Since(VersionRange.VERSION_8) long submissionEndMs,
+            @Since(VersionRange.VERSION_8) boolean closesRounds) {
         public static final Bounds UNBOUNDED =
-                new Bounds(Long.MIN_VALUE, Watermarks.MIN, Watermarks.MIN, Watermarks.MAX, false, 0);
+                new Bounds(Long.MIN_VALUE, Watermarks.MIN, Watermarks.MIN, Watermarks.MAX, false, 0, false);
+
+        /** No changelog gets an entry from this time on; {@link Watermarks#MAX} unless {@code closesRounds}. */
+        public long findRoundsEndMs() {
+            return closesRounds ? endWatermark : Watermarks.MAX;
+        }
     }
 
     /**
@@ -154,7 +163,15 @@ public record Deployment(
                 long historyStart,
                 int[] keyGroupOwners,
                 int[] standbyMembers) {
-            this(stageId, outputTopicId, changelogTopicId, historyStart, historyStart, keyGroupOwners, standbyMembers, null);
+            this(
+                    stageId,
+                    outputTopicId,
+                    changelogTopicId,
+                    historyStart,
+                    historyStart,
+                    keyGroupOwners,
+                    standbyMembers,
+                    null);
         }
     }
 

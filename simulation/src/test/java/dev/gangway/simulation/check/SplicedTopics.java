@@ -36,7 +36,8 @@ public final class SplicedTopics {
             succession.topics().forEach((oldTopic, newTopic) -> {
                 boolean hasWindowEnds = oldTopic.contains("-corrections")
                         || job.history().formerWindows().stream()
-                                .anyMatch(former -> oldTopic.equals(former.window().output()))
+                                .anyMatch(former ->
+                                        oldTopic.equals(former.window().output()))
                         || job.stages().stream()
                                 .anyMatch(
                                         stage -> stage.kind().equals("window") && oldTopic.equals(stage.outputTopic()));

@@ -100,7 +100,8 @@ final class CorrectionScheduler {
         return new CorrectionRules(
                 deployment.spec(),
                 findWindow(stageId),
-                deployment.findStage(stageId).correctionsStart());
+                deployment.findStage(stageId).correctionsStart(),
+                deployment.bounds().findRoundsEndMs());
     }
 
     /** The earlier rounds belong to a former stage of the topic, or to the job before it started again. */

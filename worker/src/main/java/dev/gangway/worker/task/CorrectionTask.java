@@ -22,6 +22,10 @@ final class CorrectionTask {
 
     private final KeyGroupId id;
     private final LongSupplier durableTime;
+
+    /** The round that is open at this time has all of its entries then. */
+    private final long endMs;
+
     private final PartitionWriter writer;
     private final KeyGroupCorrector corrector;
 
@@ -42,8 +46,12 @@ final class CorrectionTask {
             @Nullable WindowKeyGroup state,
             MemoryAccount cacheMemory) {
         this.id = id;
-        this.durableTime = durableTime;
         Deployment deployment = context.getDeployment();
+        endMs = deployment.bounds().findRoundsEndMs();
+        this.durableTime = () -> {
+            long time = durableTime.getAsLong();
+            return time >= endMs && endMs < Watermarks.MAX ? rules.findRoundEnd(endMs - 1) : time;
+        };
         writer = context.getAppender()
                 .createWriter(
                         deployment.correctionsTopicId(),
@@ -57,12 +65,13 @@ final class CorrectionTask {
                 id.keyGroup(),
                 Math.max(committedPosition, startMs),
                 deployment.base().watermark(),
-                (fromTime, toTime) -> new ChangelogRangeReader(changelog, id, fromTime, toTime, result -> {
-                    if (result == ChangelogFetcher.Result.DELETED) {
-                        context.failForDeletedChangelog(id);
-                    }
-                    context.scheduleDecoding();
-                }),
+                (fromTime, toTime) -> new ChangelogRangeReader(
+                        changelog, id, Math.min(fromTime, endMs), Math.min(toTime, endMs), result -> {
+                            if (result == ChangelogFetcher.Result.DELETED) {
+                                context.failForDeletedChangelog(id);
+                            }
+                            context.scheduleDecoding();
+                        }),
                 writer,
                 context.getMemory(),
                 maxBytes,
@@ -99,7 +108,12 @@ final class CorrectionTask {
     /** The log has every correction below the returned position that the observed entries need. */
     EmitPosition findDurablePosition() {
         long time = corrector.hasPendingRounds() ? corrector.getPosition().time() : Watermarks.MAX;
+        long position = countPendingBytes() > 0 ? writer.getDurableTime() : time;
+        // The last round may end after endMs, and is pending all the same.
         return new EmitPosition(
-                id.stageId(), id.keyGroup(), countPendingBytes() > 0 ? writer.getDurableTime() : time, true);
+                id.stageId(),
+                id.keyGroup(),
+                position == Watermarks.MAX ? position : Math.min(position, endMs - 1),
+                true);
     }
 }

@@ -229,7 +229,8 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
         }
         applyBatches();
         long watermark = Math.min(limit, replica.getAppliedThrough());
-        if (finishedWatermark < watermark && (isRetired ? state.followAsCopy(watermark, work) : state.emitRows(watermark, work, rows))) {
+        if (finishedWatermark < watermark
+                && (isRetired ? state.followAsCopy(watermark, work) : state.emitRows(watermark, work, rows))) {
             finishedWatermark = watermark;
         }
         rows.sealRange(state.getEmittedThrough());

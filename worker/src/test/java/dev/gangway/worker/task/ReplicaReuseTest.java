@@ -25,7 +25,8 @@ class ReplicaReuseTest {
                 historyStart,
                 correctionsStart,
                 new int[1],
-                new int[] {1});
+                new int[] {1},
+                null);
         return MemberFixture.buildDeployment(template.spec(), template.members(), stage, MemberFixture.NO_COMMIT);
     }
 
