@@ -115,6 +115,7 @@ The [manual](../README.md) describes the present.
 - [confirmed-metadata](decisions/confirmed-metadata.md): A shard gets no leader before a quorum of its replicas has compared its copies with the metadata.
 - [log-as-witness](decisions/log-as-witness.md): Log nodes and coordinators store each other's positions, so that either detects a rollback of the other.
 - [forked-histories](decisions/forked-histories.md): A restore takes a new cluster id, and the operator decides a fork.
+- [lookup-windows](decisions/lookup-windows.md): A stage also has the last window before its first row, and a replaced one keeps its state until the next.
 - [read-ranges](decisions/read-ranges.md): One function says which input a result needs, and one range which input a job has.
 - [successors](decisions/successors.md): An accepted loss ends the job, and submits a successor with new output topics.
 - [stage-definitions](decisions/stage-definitions.md): Each definition of a window stage owns a range of window ends, and an ended stage keeps correcting its rows.
