@@ -8,7 +8,6 @@ import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.simulatedruntime.SimulatedHost;
-import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -177,7 +176,7 @@ class DiscardedStateTest {
     /** Retention deletes a part of the stage's read-back during the suspension. The job then catches up at once. */
     @ParameterizedTest
     @MethodSource("listSeeds")
-    void undoInASuspendedJobSkipsOnlyTheRowsThatThePlanAndTheStatusName(long seed) throws Exception {
+    void undoInASuspendedJobSkipsOnlyTheRowsThatThePlanAndTheStatusName(long seed) {
         random.setSeed(seed * 7_919);
         long sizeSeconds = 10L + random.nextInt(20);
         startJob(sizeSeconds, READ_BACK_SECONDS + sizeSeconds + 10);
@@ -214,14 +213,7 @@ class DiscardedStateTest {
         });
         List<String> expected =
                 fixture.recountRows("card", sizeSeconds, coverage.get(0).untilMs());
-        KnownIssue.Check check =
-                () -> assertThat(rows).as("rows after the status").containsAll(expected);
-        if (seed == 1) {
-            // The stage has a bootstrap, which starts later than the reported deletions imply.
-            KnownIssue.expectFailure("suspended-undo", "rows after the status", check);
-        } else {
-            check.assertPromise();
-        }
+        assertThat(rows).as("rows after the status").containsAll(expected);
     }
 
     /** The first window of the added stage ends 600 s ahead, but the input of its replacement is retained. */

@@ -174,7 +174,7 @@ public final class LookupRoutePublisher {
 
     /**
      * The stages of {@code copy} whose state may be at a window end that needs input outside its {@link InputRange}. Its first commit
-     * finds that range. A standby copy that takes over may be behind the commit.
+     * finds that range, and a lookup window precedes the end of the start's check. A standby copy that takes over may be behind the commit.
      */
     private List<Integer> listInexactStageIds(Job copy) {
         JobDefinition definition = copy.findRunningDefinition();
@@ -183,6 +183,7 @@ public final class LookupRoutePublisher {
         return definition.stages().stream()
                 .flatMap(stage -> Stream.ofNullable(definition.findWindow(stage)))
                 .filter(window -> !JobSwitches.hasStarted(copy)
+                        || (copy.checksStart() && definition.needsLookupWindow(window))
                         || (missingThroughMs != Watermarks.MIN
                                 && definition.findReadFromMs(
                                                 window, Watermarks.roundDown(watermark, window.slideMs()) - 1)

@@ -4,6 +4,7 @@ import static dev.gangway.coordinator.lifecycle.MissingInput.formatTime;
 import static java.util.Objects.requireNonNull;
 
 import dev.gangway.coordinator.lifecycle.MissingInput;
+import dev.gangway.coordinator.lifecycle.StageBootstraps;
 import dev.gangway.coordinator.metadata.BootstrapProgress;
 import dev.gangway.coordinator.metadata.Fence;
 import dev.gangway.coordinator.metadata.InputRange;
@@ -11,6 +12,8 @@ import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.RowGap;
+import dev.gangway.coordinator.metadata.Topic;
+import dev.gangway.coordinator.shard.ShardHealth;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.WindowEntry;
 import dev.gangway.protocol.job.Decoding;
@@ -28,7 +31,7 @@ import java.util.stream.Stream;
 final class JobCoverage {
     private JobCoverage() {}
 
-    static List<JobStatus.Coverage> describeCoverage(Metadata metadata, Job job) {
+    static List<JobStatus.Coverage> describeCoverage(Metadata metadata, ShardHealth health, Job job) {
         List<JobStatus.Coverage> limits =
                 new ArrayList<>(MissingInput.describeLimits(metadata, InputRange.findRange(metadata, job)));
         List<Job> bootstraps = metadata.listBootstraps(job);
@@ -50,6 +53,17 @@ final class JobCoverage {
             long firstRowMs = window.findRowTime(
                             stage.historyStart() == JobDefinition.Stage.NEXT_SWITCH ? watermark : stage.historyStart())
                     + 1;
+            Job bootstrap = BootstrapProgress.findBootstrap(bootstraps, stage);
+            Topic input = metadata.findTopic(job.definition().inputTopicId());
+            if (stage.bootstrapping()
+                    && input != null
+                    && !job.state().hasEnded()
+                    && (bootstrap == null || !StageBootstraps.hasStarted(bootstrap))) {
+                // Retention may have deleted more between the update and its pin, or since the reports that it had.
+                long deletedThroughMs = health.findReportedDeletionMs(metadata, input.info());
+                long exactFromMs = job.definition().findFirstExactRowMs(window, deletedThroughMs);
+                firstRowMs = Math.max(firstRowMs, exactFromMs + 1);
+            }
             String topic = window.outputTopic();
             if (watermark == Watermarks.MAX && stage.historyStart() == JobDefinition.Stage.NEXT_SWITCH) {
                 limits.add(

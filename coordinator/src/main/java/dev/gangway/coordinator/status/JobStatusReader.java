@@ -14,6 +14,7 @@ import dev.gangway.coordinator.metadata.TaskGroup;
 import dev.gangway.coordinator.placement.SlotAllocator;
 import dev.gangway.coordinator.scheduling.CopyLags;
 import dev.gangway.coordinator.scheduling.MovePlanner;
+import dev.gangway.coordinator.shard.ShardHealth;
 import dev.gangway.protocol.admin.Incident;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
@@ -33,6 +34,7 @@ public final class JobStatusReader {
     private final MovePlanner movePlanner;
     private final MetadataRollbackDetector rollbackDetector;
     private final TimelinessReader timelinessReader;
+    private final ShardHealth health;
 
     public JobStatusReader(
             LeaderClock clock,
@@ -43,6 +45,7 @@ public final class JobStatusReader {
         this.store = store;
         rollbackDetector = membership.getRollbackDetector();
         timelinessReader = new TimelinessReader(clock, store, membership, executor);
+        health = new ShardHealth(membership);
         this.executor = executor;
         this.movePlanner = movePlanner;
     }
@@ -90,7 +93,7 @@ public final class JobStatusReader {
                 job.definition().startMs() == Watermarks.MIN
                         ? null
                         : job.definition().startMs(),
-                JobCoverage.describeCoverage(store.getCommitted(), job),
+                JobCoverage.describeCoverage(store.getCommitted(), health, job),
                 JobCoverage.describeHistory(job),
                 spec.source().topic(),
                 describeStages(spec, metrics),
