@@ -43,11 +43,14 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @Execution(ExecutionMode.CONCURRENT)
 class RandomRangesTest {
-    /** Seed 1010 rebuilds an incomplete writer before version 8. Seed 1184 replaces a reader at its continuation. */
+    /**
+     * Seed 1010 rebuilds an incomplete writer before version 8. Seed 1184 replaces a reader at its continuation. Seed 9 starts a
+     * successor before the removal of a stage.
+     */
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("gangway.rangeFirstSeed", 1);
         return LongStream.concat(
-                LongStream.of(1010, 1184),
+                LongStream.of(1010, 1184, 9),
                 LongStream.range(firstSeed, firstSeed + Long.getLong("gangway.rangeSeedCount", 5)));
     }
 
