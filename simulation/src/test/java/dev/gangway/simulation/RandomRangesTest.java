@@ -27,14 +27,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.IntConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A writer and the reader of its unique rows get random updates, suspensions and accepted losses. The input's retention is ample, or
@@ -54,12 +55,42 @@ class RandomRangesTest {
                 LongStream.range(firstSeed, firstSeed + Long.getLong("gangway.rangeSeedCount", 5)));
     }
 
-    /** Before cluster version 8, a job that began amid its input cannot show that a later reading of it agrees. */
-    @ParameterizedTest(name = "seed={0}")
-    @ValueSource(longs = {100_690, 100_735})
-    void repeatedLossBeforeTheFinalizationIsExactWithRetainedInput(long seed) throws Exception {
+    /**
+     * The successor's read-back reaches the beginning of the input, but the job cannot store that before cluster version 8. Its added
+     * stage finds no reset point, reads all input, and cannot show that the job's own reading agrees.
+     */
+    @Test
+    void stageAddedToASuccessorBeforeTheFinalizationIsExactWithRetainedInput() throws Exception {
+        RecoveryFixture base = RecoveryFixture.createBeforeFinalization(1, 1);
+        CountingFixture fixture = new CountingFixture(base);
+        JobSpec.Window cards = CountingFixture.createWindow("card", "cards");
+        fixture.submitJob(CountingFixture.createJob("job", null, Mode.LIVE, JobSpec.Source.EARLIEST, cards));
+        IntConsumer sendEvents = durationSeconds -> {
+            for (int second = 0; second < durationSeconds; second++) {
+                fixture.sendEventToAllPartitions(fixture.getTimeMs());
+                base.runForSeconds(1);
+            }
+        };
+        sendEvents.accept(10);
+        Runnable restore = base.saveDirectories(base.listShardDirectories(TopicKind.INPUT));
+        sendEvents.accept(2);
+        restore.run();
+        base.runForSeconds(5);
+        Succession succession = base.acceptDataLoss().successions().get(0);
+        sendEvents.accept(120);
+
+        JobSpec.Window merchants = CountingFixture.createWindow("merchant", "merchants");
+        fixture.updateJob(CountingFixture.createJob("job", null, Mode.LIVE, JobSpec.Source.EARLIEST, cards, merchants)
+                .replaceNames(
+                        succession.successor(), topic -> succession.topics().getOrDefault(topic, topic)));
+        sendEvents.accept(5);
+        fixture.stopSending("job");
+
+        assertThat(fixture.readRows("merchants")).isNotEmpty();
         KnownIssue.expectFailure(
-                "unfinalized-coverage", "rows may differ", () -> resultsAreExactOrNamedByCoverage(seed));
+                "unfinalized-coverage",
+                "rows may differ",
+                () -> assertThat(base.getCurrentJob("job").coverage()).isEmpty());
     }
 
     @ParameterizedTest(name = "seed={0}")
