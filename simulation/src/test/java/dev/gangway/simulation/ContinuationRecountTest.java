@@ -1,16 +1,22 @@
 package dev.gangway.simulation;
 
 import static dev.gangway.protocol.job.JobSpec.Source.EARLIEST;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.gangway.coordinator.metadata.FormerRules;
 import dev.gangway.protocol.admin.AdminJson;
+import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.job.Corrections;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
+import dev.gangway.protocol.job.UpdateHistory;
+import dev.gangway.protocol.log.ProgressHeader;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulation.check.JobRun;
 import dev.gangway.testsupport.KnownIssue;
@@ -28,10 +34,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.record.SimpleRecord;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Rows plus corrections of a continued backfill equal the plain recount of prompt events, however far ahead its rows end. */
@@ -39,8 +51,8 @@ class ContinuationRecountTest {
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final JobSpec.Window CARDS = CountingFixture.createWindow("card", "cards");
 
-    private final CountingFixture fixture = new CountingFixture();
-    private final RecoveryFixture base = fixture.base;
+    private CountingFixture fixture = new CountingFixture();
+    private RecoveryFixture base = fixture.base;
 
     private record RowId(String topic, int key, long windowEnd) {}
 
@@ -60,8 +72,9 @@ class ContinuationRecountTest {
     }
 
     private void finishBackfill(JobSpec live) {
-        fixture.submitJob(live.replaceSource(live.source().replaceTiming(300, JobSpec.Mode.BACKFILL)));
-        fixture.waitForJob("job", status -> status.state() == JobState.FINISHED);
+        fixture.submitJob(live.replaceSource(
+                live.source().replaceTiming(live.source().maxOutOfOrdernessMs(), JobSpec.Mode.BACKFILL)));
+        fixture.waitForJob(live.name(), status -> status.state() == JobState.FINISHED);
     }
 
     private void sendEvents(Random random, long durationSeconds) {
@@ -99,18 +112,217 @@ class ContinuationRecountTest {
         base.runForSeconds((int) sizeSeconds + 2);
         fixture.stopSending("job");
 
-        assertThat(fixture.readRows("job-exceptions")).noneMatch(row -> row.contains("not corrected"));
+        assertExactResults(job);
+    }
+
+    /**
+     * The writer is a continued backfill. Each of its two chained readers is live or a continued backfill, and starts during the
+     * writer's wait. Every event is within {@code max_out_of_orderness}, so a chain that was live all along has it on time.
+     */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void eventsWithinTheDisorderAreCountedInEveryReader(long seed) throws IOException {
+        SplittableRandom random = new SplittableRandom(seed);
+        if (seed % 4 == 0) {
+            fixture = new CountingFixture(RecoveryFixture.createBeforeFinalization(1, seed, 16));
+        } else {
+            fixture = new CountingFixture(new RecoveryFixture(1, seed, 16));
+        }
+        base = fixture.base;
+        long disorderMs = seed % 2 == 0 ? 300 : 20_000;
+        JobSpec writer = seed % 4 == 1
+                ? createJob("job", CARDS)
+                : createJob("job", CARDS, createCoarseWindow(30, 5, JobSpec.Emit.EVERY_WINDOW));
+        writer = writer.replaceSource(writer.source().replaceTiming(disorderMs, JobSpec.Mode.LIVE));
+        List<JobSpec> jobs = new ArrayList<>(List.of(writer));
+        fixture.startSending(() -> {
+            if (random.nextInt(10) == 0) {
+                fixture.sendCopy(
+                        fixture.sendEvent(random.nextInt(3), fixture.getTimeMs() - random.nextLong(disorderMs - 200)));
+            }
+        });
+        base.runForSeconds(10);
+        finishBackfill(writer);
+        fixture.updateJob(writer);
+        for (String name : List.of("reader", "last")) {
+            JobSpec reader = createReader(name, jobs.get(jobs.size() - 1));
+            jobs.add(reader);
+            base.runForSeconds(random.nextInt(random.nextInt(4) == 0 ? 40 : 3));
+            if (random.nextBoolean()) {
+                fixture.submitJob(reader);
+            } else {
+                finishBackfill(reader);
+                fixture.updateJob(reader);
+            }
+        }
+        base.runForSeconds(random.nextInt(40));
+        if (random.nextBoolean()) {
+            // No limit decreases, so no event becomes too late.
+            int index = random.nextInt(jobs.size());
+            JobSpec old = jobs.get(index);
+            jobs.set(
+                    index,
+                    old.replaceStages(
+                                    old.name(),
+                                    requireNonNull(old.deduplicate()).replaceRetention(9_000),
+                                    old.windows())
+                            .replaceCorrections(new Corrections(old.name() + "-corrections", true, 7_000)));
+            fixture.updateJob(jobs.get(index));
+        }
+        base.cluster.getWorkers().forEach(SimulatedHost::killProcess);
+        base.cluster.getWorkers().forEach(SimulatedHost::restartProcess);
+        base.runForSeconds(40);
+        fixture.stopSending("last");
+        base.runForSeconds(60);
+
+        for (JobSpec job : jobs) {
+            assertExactResults(job);
+            assertThat(fixture.readRows(job.name() + "-unique"))
+                    .containsExactlyElementsOf(fixture.readRows(RecoveryFixture.TOPIC).stream()
+                            .distinct()
+                            .toList());
+        }
+    }
+
+    /** The reader's ids recur. It selects their copies by its own {@code retention} until the writer's rows end. */
+    @Test
+    void readerKeepsRecurringIdsOfTheBackfill() {
+        JobSpec writer = createJob("job", createCoarseWindow(20, 5, JobSpec.Emit.EVERY_WINDOW));
+        for (int index = 0; index < 5; index++) {
+            fixture.sendEvent(1, fixture.getTimeMs());
+            base.runForSeconds(4);
+        }
+        finishBackfill(writer);
+        fixture.updateJob(writer);
+        JobSpec reader = createReader("reader", writer);
+        reader = reader.replaceStages(
+                "reader", new JobSpec.Deduplicate("card", 3_000, "reader-unique"), reader.windows());
+        fixture.submitJob(reader);
+        base.runForSeconds(25);
+
+        assertThat(fixture.readRows("reader-unique")).hasSize(5);
+        assertThat(runVerifier(reader).describeMismatches()).isEmpty();
+    }
+
+    /** The backfill has read no event of one partition, or the bridge's progress there is far behind its last event. */
+    @ParameterizedTest
+    @CsvSource({"BRIDGED, false", "BRIDGED, true", "LIVE, true"})
+    void eventsAfterTheProgressOfABridgeAreCounted(JobSpec.Mode mode, boolean statesProgress) throws IOException {
+        JobSpec job = createJob("job", CARDS);
+        job = job.replaceSource(job.source().replaceTiming(300, mode));
+        long startMs = fixture.getTimeMs();
+        for (int partition = 0; statesProgress && partition < 2; partition++) {
+            appendBridgedEvent(partition, 5 + partition, startMs, startMs);
+        }
+        base.runForSeconds(410);
+        appendBridgedEvent(0, 0, startMs + 200_000, statesProgress ? startMs : null);
+        if (statesProgress) {
+            appendBridgedEvent(1, 1, startMs + 201_000, startMs);
+        }
+        base.runForSeconds(1);
+        finishBackfill(job);
+        fixture.updateJob(job);
+        appendBridgedEvent(1, 2, startMs + 1_000, startMs + 1_000);
+        for (int partition = 0; partition < 2; partition++) {
+            appendBridgedEvent(partition, 3 + partition, startMs + 300_000, startMs + 400_000);
+        }
+        fixture.waitForJob("job", status -> status.committedWatermark() > startMs + 310_000);
+
+        assertThat(readCorrectedCounts(job)).isEqualTo(recountEvents(job));
+    }
+
+    private void appendBridgedEvent(int partition, int id, long timeMs, @Nullable Long progressMs) {
+        Header[] headers = Stream.ofNullable(progressMs)
+                .map(value ->
+                        new RecordHeader(ProgressHeader.NAME, value.toString().getBytes(UTF_8)))
+                .toArray(Header[]::new);
+        byte[] value = CountingFixture.encodeEvent(new CountingFixture.Event(id, 1, 0, timeMs));
+        fixture.appendRecords(partition, new SimpleRecord(0, null, value, headers));
+    }
+
+    @Test
+    void lowerDisorderAppliesAtOnceAfterAContinuation() {
+        JobSpec job = createJob("job", CARDS);
+        JobSpec disordered = job.replaceSource(job.source().replaceTiming(3_600_000, JobSpec.Mode.LIVE));
+        sendEvents(new Random(1), 1);
+        finishBackfill(disordered);
+        fixture.updateJob(disordered);
+        fixture.updateJob(job);
+        base.runForSeconds(10);
+
+        assertThat(base.getJob("job").committedWatermark()).isGreaterThan(fixture.getTimeMs() - 2_000);
+    }
+
+    @Test
+    void updateDuringTheWaitSwitchesAtTheEndOfTheRows() {
+        JobSpec.Window coarse = createCoarseWindow(3_600, 5, JobSpec.Emit.EVERY_WINDOW);
+        JobSpec job = createJob("job", CARDS, coarse);
+        sendEvents(new Random(1), 1);
+        finishBackfill(job);
+        fixture.updateJob(job);
+        fixture.requestLookup();
+
+        JobStatus.History history = fixture.updateJob(
+                        createJob("job", CountingFixture.createWindow("card", 8, "cards"), coarse))
+                .history();
+
+        assertThat(history.formerWindows())
+                .extracting(JobStatus.FormerWindow::throughMs)
+                .containsExactly(history.liveFromMs());
+    }
+
+    /** A continuation is refused, or else it lacks no input that its backfill had. */
+    @ParameterizedTest
+    @CsvSource({"10, 0, true", "10, 200, true", "150, 200, false", "86400, 0, false"})
+    void continuationNeedsConsentIfItsInputIsDeleted(long retentionSeconds, int historySeconds, boolean isRefused) {
+        base.callAdmin((service, id) -> service.alterTopic(
+                new AdminRequest.AlterTopic(id, RecoveryFixture.TOPIC, retentionSeconds * 1_000, null, null)));
+        JobSpec job = createJob("job", CARDS);
+        sendEvents(new Random(1), historySeconds + 3);
+        finishBackfill(job);
+        sendEvents(new Random(1), 30);
+
+        if (isRefused) {
+            assertThat(base.readRefusal((service, id) -> service.planUpdate(new AdminRequest.UpdateJob(id, job))))
+                    .contains("--discard-state");
+            assertThat(base.readRefusal((service, id) -> service.updateJob(new AdminRequest.UpdateJob(id, job))))
+                    .contains("--discard-state");
+            assertThat(base.getJob("job").state()).isEqualTo(JobState.FINISHED);
+            assertThat(fixture.updateJobDiscardingState(job).state()).isEqualTo(JobState.RUNNING);
+        } else {
+            long backfillEndMs = fixture.getTimeMs() - 35_000;
+            fixture.updateJob(job);
+            base.runForSeconds(3);
+            assertThat(base.getJob("job").coverage()).allMatch(limit -> limit.untilMs() < backfillEndMs);
+        }
+    }
+
+    private static JobSpec createJob(String name, JobSpec.Window... windows) {
+        return CountingFixture.createJob(name, null, JobSpec.Mode.LIVE, EARLIEST, windows)
+                .replaceCorrections(new Corrections(name + "-corrections", true, 1_000));
+    }
+
+    private static JobSpec createReader(String name, JobSpec writer) {
+        JobSpec reader = createJob(name, CARDS.replaceOutputTopic(name + "-cards"));
+        return reader.replaceSource(new SourceBuilder(reader.source())
+                .setTopic(writer.name() + "-unique")
+                .buildSource());
+    }
+
+    private void assertExactResults(JobSpec job) throws IOException {
+        assertThat(fixture.readRows(job.exceptionsTopic()))
+                .noneMatch(row -> row.contains("not corrected") || row.contains("expired"));
         assertThat(readCorrectedCounts(job)).isEqualTo(recountEvents(job));
         assertThat(runVerifier(job).describeMismatches()).isEmpty();
     }
 
     private RecountResult runVerifier(JobSpec spec) {
-        JsonNode status = AdminJson.createMapper().valueToTree(base.getJob("job"));
+        JsonNode status = AdminJson.createMapper().valueToTree(base.getJob(spec.name()));
         Job job = JobReader.addCorrections(
                 JobReader.addHistory(JobRun.createUnchanged(spec).convertJob(), status.path("history")), status);
         return Recount.checkRecords(
                 job,
-                Stream.concat(Stream.of(RecoveryFixture.TOPIC, job.exceptionsTopic()), job.listResultTopics().stream())
+                Stream.concat(Stream.of(spec.source().topic(), job.exceptionsTopic()), job.listResultTopics().stream())
                         .flatMap(topic -> fixture.readRecords(topic).stream())
                         .toList());
     }
@@ -145,7 +357,34 @@ class ContinuationRecountTest {
         assertThat(readCorrectedCounts(job)).isEqualTo(expected);
     }
 
-    /** Release 0.6.0 has stored no suspension of {@code max_lateness}. */
+    /** Release 0.6.0 has stored no suspension of {@code max_lateness}, and its readers have none of {@code retention} either. */
+    @Test
+    void continuationOfAnEarlierReleaseIsRepairedWithItsReader() throws Exception {
+        JobSpec job = createJob("job", CARDS, createCoarseWindow(360, 60, JobSpec.Emit.EVERY_WINDOW));
+        JobSpec reader = createReader("reader", job);
+        base.runForSeconds(61 - (int) (fixture.getTimeMs() / 1_000 % 60));
+        sendEvents(new Random(1), 3);
+        finishBackfill(job);
+        fixture.updateJob(job);
+        fixture.submitJob(reader);
+        sendEvents(new Random(2), 3);
+        FormerRules.redefineJob(
+                base.cluster.getConsensus(),
+                "job",
+                definition -> definition.replaceSpec(definition.spec().replaceCorrections(job.corrections())));
+        FormerRules.redefineJob(base.cluster.getConsensus(), "reader", definition -> {
+            JobSpec spec = definition.spec();
+            return definition.replaceSpec(
+                    spec.replaceDecoding(spec.source().decoding().replaceUpdates(UpdateHistory.EMPTY)));
+        });
+        sendEvents(new Random(3), 20);
+        base.runForSeconds(720);
+
+        assertExactResults(job);
+        assertExactResults(reader);
+    }
+
+    /** The repair needs a wait of 5 minutes. */
     @Test
     void continuationOfAnEarlierReleaseCountsPromptEvents() throws Exception {
         JobSpec job = CountingFixture.createJob(
@@ -198,7 +437,8 @@ class ContinuationRecountTest {
         Map<RowId, Long> counts = new HashMap<>();
         for (JobSpec.Window window : job.windows()) {
             List<JsonNode> rows = new ArrayList<>();
-            for (String topic : List.of(window.outputTopic(), "corrections")) {
+            for (String topic : List.of(
+                    window.outputTopic(), requireNonNull(job.corrections()).outputTopic())) {
                 for (byte[] value : fixture.readValues(topic)) {
                     rows.add(JSON.readTree(value));
                 }
@@ -222,8 +462,12 @@ class ContinuationRecountTest {
     private Map<RowId, Long> recountEvents(JobSpec job) throws IOException {
         Map<RowId, Long> counts = new HashMap<>();
         Set<RowId> eventRows = new HashSet<>();
+        Set<Integer> ids = new HashSet<>();
         for (LogRecord record : fixture.readRecords(RecoveryFixture.TOPIC)) {
             JsonNode event = JSON.readTree(record.value());
+            if (!ids.add(event.get("id").asInt())) {
+                continue;
+            }
             long timeMs = job.source().eventTimeField() == null
                     ? record.timestampMs()
                     : event.get("time").asLong();

@@ -275,7 +275,7 @@ class OperandRecountTest {
 
     private static Job readJob(Path file, long version8FromMs) throws IOException {
         return JobReader.readJob(file, null)
-                .replaceHistory(new JobHistory(List.of(), List.of(), Long.MIN_VALUE, false, version8FromMs));
+                .replaceHistory(new JobHistory(List.of(), List.of(), Long.MIN_VALUE, false, version8FromMs, List.of()));
     }
 
     /** The event times of the two append times overlap. */

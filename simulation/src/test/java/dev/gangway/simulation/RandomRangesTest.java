@@ -46,12 +46,12 @@ import org.junit.jupiter.params.provider.MethodSource;
 class RandomRangesTest {
     /**
      * Seed 1010 rebuilds an incomplete writer before version 8. Seed 1184 replaces a reader at its continuation. Seed 9 starts a
-     * successor before the removal of a stage.
+     * successor before the removal of a stage. Seed 7 continues the writer.
      */
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("gangway.rangeFirstSeed", 1);
         return LongStream.concat(
-                LongStream.of(1010, 1184, 9),
+                LongStream.of(1010, 1184, 9, 7),
                 LongStream.range(firstSeed, firstSeed + Long.getLong("gangway.rangeSeedCount", 5)));
     }
 
@@ -112,6 +112,7 @@ class RandomRangesTest {
         private static final List<String> JOBS = List.of(WRITER, READER);
         private static final String EXTRA_TOPIC = "writer-extra";
         private static final int RECURRING_ID = -1;
+        private static final long COARSE_SIZE_MS = 30_000;
         private static final long AMPLE_RETENTION_MS = 86_400_000;
 
         /** A successor starts up to twice the age of the loss earlier, and its first rows need their own events. */
@@ -138,6 +139,9 @@ class RandomRangesTest {
         private final long maxLatenessMs;
         private final boolean deduplicatesInReader;
         private final boolean requestsLookups;
+
+        /** The writer begins as a backfill, whose rows end {@link #COARSE_SIZE_MS} ahead. */
+        private final boolean continuesWriter;
 
         /** It makes a start ambiguous. No window counts it. */
         private final boolean hasRecurringId;
@@ -167,7 +171,8 @@ class RandomRangesTest {
             for (String job : JOBS) {
                 modelsByJob.put(job, new RangeModel(job + "-counts", random.nextBoolean() ? 4_000 : 120_000, events));
             }
-            retentionMs = random.nextBoolean()
+            continuesWriter = isFinalized && replicaCount == 1 && seed % 7 == 0;
+            retentionMs = random.nextBoolean() || continuesWriter
                     ? AMPLE_RETENTION_MS
                     : random.nextLong(MIN_RETENTION_MS, computeNeededMs(READER) + 30_000);
             hasRecurringId = random.nextInt(4) == 0;
@@ -197,15 +202,22 @@ class RandomRangesTest {
         }
 
         private JobSpec createSpec(String job, Mode mode) {
+            List<JobSpec.Window> windows = new ArrayList<>(listModels(job).stream()
+                    .filter(model -> !model.isRemoved())
+                    .map(RangeModel::createWindow)
+                    .toList());
+            if (continuesWriter && job.equals(WRITER)) {
+                windows.add(new JobSpec.Window(
+                        0,
+                        "card",
+                        List.of(COARSE_SIZE_MS),
+                        List.of("count_30s"),
+                        5_000,
+                        JobSpec.Emit.EVERY_WINDOW,
+                        "coarse"));
+            }
             JobSpec spec = CountingFixture.createJob(
-                    job,
-                    null,
-                    mode,
-                    JobSpec.Source.EARLIEST,
-                    listModels(job).stream()
-                            .filter(model -> !model.isRemoved())
-                            .map(RangeModel::createWindow)
-                            .toArray(JobSpec.Window[]::new));
+                    job, null, mode, JobSpec.Source.EARLIEST, windows.toArray(JobSpec.Window[]::new));
             JobSpec.Deduplicate ids = job.equals(WRITER) || deduplicatesInReader
                     ? requireNonNull(spec.deduplicate()).replaceRetention(maxLatenessMs)
                     : null;
@@ -239,16 +251,27 @@ class RandomRangesTest {
             runForMs(startsLate ? historyMs : 0);
             recordAction("submit continuesReader=" + continuesReader);
             lastStartMs = fixture.getTimeMs();
-            fixture.submitJob(createSpec(WRITER, Mode.LIVE));
+            if (continuesWriter) {
+                runForMs(2_000);
+                continueBackfill(WRITER);
+            } else {
+                fixture.submitJob(createSpec(WRITER, Mode.LIVE));
+            }
             if (!continuesReader) {
                 fixture.submitJob(createSpec(READER, Mode.LIVE));
             }
             runForMs(startsLate ? 5_000 : historyMs);
             if (continuesReader) {
-                fixture.submitJob(createSpec(READER, Mode.BACKFILL));
-                fixture.waitForJob(READER, status -> status.state() == JobState.FINISHED);
-                fixture.updateJob(createSpec(READER, Mode.LIVE));
+                continueBackfill(READER);
             }
+            // The model expects each switch near the clock.
+            runForMs(continuesWriter ? COARSE_SIZE_MS : 0);
+        }
+
+        private void continueBackfill(String job) {
+            fixture.submitJob(createSpec(job, Mode.BACKFILL));
+            fixture.waitForJob(job, status -> status.state() == JobState.FINISHED);
+            fixture.updateJob(createSpec(job, Mode.LIVE));
         }
 
         /** About eight batches per second. Each has a new event twice, and some have a late event or a copy of an earlier one. */

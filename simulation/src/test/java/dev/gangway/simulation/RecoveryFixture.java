@@ -115,7 +115,12 @@ final class RecoveryFixture {
 
     /** A cluster of version 7, whose upgrade {@link #finalizeUpgrade} completes. */
     static RecoveryFixture createBeforeFinalization(int logNodeCount, long seed) {
-        RecoveryFixture fixture = new RecoveryFixture(new Simulator(seed), logNodeCount, "");
+        return createBeforeFinalization(logNodeCount, seed, SLOTS_PER_WORKER);
+    }
+
+    static RecoveryFixture createBeforeFinalization(int logNodeCount, long seed, int slotsPerWorker) {
+        RecoveryFixture fixture =
+                new RecoveryFixture(new Simulator(seed), logNodeCount, "", WORKER_COUNT, 1, slotsPerWorker);
         FormerRules.beginAtFirstVersion(fixture.cluster.getConsensus());
         fixture.runForSeconds(3);
         fixture.createTopic(TOPIC);

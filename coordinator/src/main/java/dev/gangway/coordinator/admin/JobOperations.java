@@ -1,6 +1,7 @@
 package dev.gangway.coordinator.admin;
 
 import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.coordinator.lifecycle.ContinuationLimits;
 import dev.gangway.coordinator.lifecycle.JobSwitches;
 import dev.gangway.coordinator.lifecycle.JobTransitions;
 import dev.gangway.coordinator.lifecycle.RowSchemas;
@@ -109,6 +110,8 @@ final class JobOperations {
                 .replaceVersion8Start(metadata.getClusterVersion() < VersionRange.VERSION_8 ? null : Watermarks.MIN);
         if (input != null) {
             ChainedJobs.requireBoundedEventTime(metadata, input, spec);
+            ChainedJobs.requireKnownLiveStart(metadata, input);
+            spec = ContinuationLimits.adoptInput(metadata, input, spec);
         }
         if (input != null) {
             JobSchemas.requireSameAppendedFields(metadata, input, spec);
@@ -154,7 +157,12 @@ final class JobOperations {
             Job backfill = requireJob(metadata, update.name());
             boolean needsLogTime =
                     LiveContinuation.findMaxEventTimeMs(metadata.findNewestCopy(backfill)) == Watermarks.MAX;
+            DiscardedState discardedState = new DiscardedState(metadata, new ShardHealth(membership), backfill);
             LiveContinuation.reopenJob(transaction, backfill, request, membership.estimateLogTimeOrWallClockMs());
+            if (!request.discardState()) {
+                discardedState.requireContinuationInput(
+                        metadata, metadata.getJob(backfill.id()).definition());
+            }
             resumeJob(transaction, update.name());
             if (needsLogTime) {
                 requireLogTime("the update of source.mode");

@@ -11,8 +11,6 @@ import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.coordinator.topic.CorrectionTopics;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.cluster.LookupRoute;
-import dev.gangway.protocol.cluster.SourceCheckpoint;
-import dev.gangway.protocol.job.Corrections;
 import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
@@ -200,7 +198,8 @@ public final class JobSwitches {
             long startMs = Math.max(watermark, old.startMs());
             definition = InputRange.recordFormerRows(
                             transaction.getMetadata(), job, resolveFinalSwitch(definition, startMs))
-                    .replaceSpec(suspendExpiry(definition.spec(), watermark, findNextEventMs(job)))
+                    .replaceSpec(ContinuationLimits.suspendLimits(
+                            transaction.getMetadata(), job, definition.spec(), watermark))
                     .restartAt(startMs, old.mapChangelogIds());
         }
         if (!definition.equals(old)) {
@@ -238,35 +237,5 @@ public final class JobSwitches {
                         .map(removed -> removed.replaceHistoryStart(Math.min(
                                 removed.historyStart(), removed.window().findWindowStart(startMs))))
                         .toList());
-    }
-
-    /**
-     * About the time of the first events that follow the input of {@code backfill}. That is its submission, unless the input is
-     * not bound to the clock: a bridge or a writer continues each partition after its last event.
-     */
-    private static long findNextEventMs(Job backfill) {
-        JobSpec.Source source = backfill.spec().source();
-        boolean mayLag = source.decoding().readsOutput() || source.mode() == JobSpec.Mode.BRIDGED;
-        return backfill.findCommittedEpoch().checkpoints().stream()
-                .mapToLong(SourceCheckpoint::readMaxEventTimeMs)
-                .filter(timeMs -> mayLag && timeMs > 0)
-                .reduce(backfill.submittedAtMs(), Math::min);
-    }
-
-    /**
-     * The rows of a backfill end up to one window after its last event. New events follow {@code fromMs}, so
-     * nothing expires or becomes too late for a correction between it and {@code liveFromMs}.
-     */
-    private static JobSpec suspendExpiry(JobSpec live, long liveFromMs, long fromMs) {
-        Corrections corrections = live.corrections();
-        JobSpec spec =
-                live.replaceCorrections(corrections == null ? null : corrections.suspendLimit(fromMs, liveFromMs));
-        JobSpec.Deduplicate deduplicate = spec.deduplicate();
-        if (deduplicate == null || liveFromMs == Watermarks.MIN) {
-            return spec;
-        }
-        Decoding decoding = spec.source().decoding();
-        return spec.replaceDecoding(decoding.replaceUpdates(decoding.updates()
-                .suspendExpiry(deduplicate.retentionMs(), fromMs, spec.source().maxClockSkewMs())));
     }
 }

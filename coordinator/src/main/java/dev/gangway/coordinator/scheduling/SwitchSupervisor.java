@@ -222,12 +222,17 @@ public final class SwitchSupervisor {
                 && membership.estimateLogTimeMs().isEmpty();
     }
 
-    /** Whether an unbounded attempt may still answer lookups by settings of the source or of deduplication that the switch replaces. */
+    /**
+     * Whether an unbounded attempt may still answer lookups by settings of the source or of deduplication that the switch replaces.
+     * A job whose watermark is ahead of the clock also waits for that attempt, since a deferred switch would wait for the clock.
+     */
     private boolean awaitsFormerLookups(Job job, Fence.Switch pending) {
         JobSpec former = pending.definition().spec();
         return JobSwitches.mayHaveAnswered(store.getProposed(), job)
                 && !(former.source().equals(job.spec().source())
-                        && Objects.equals(former.deduplicate(), job.spec().deduplicate()))
+                        && Objects.equals(former.deduplicate(), job.spec().deduplicate())
+                        && !(FormerStages.endsRunningStage(job)
+                                && job.findCommittedEpoch().watermark() > former.findMaxWatermark(estimateLogTimeMs())))
                 && mayHaveUnboundedAttempt(job, pending);
     }
 

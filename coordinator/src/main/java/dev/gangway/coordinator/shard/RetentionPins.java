@@ -103,9 +103,7 @@ public final class RetentionPins {
         }
         Corrections corrections = job.spec().corrections();
         JobSpec currentSettings = job.spec()
-                .replaceDecoding(source.decoding()
-                        .replaceUpdates(
-                                new UpdateHistory(List.of(), List.of(), updates.liveFromMs(), updates.backfillEndMs())))
+                .replaceUpdates(updates.replaceFormerValues(List.of(), List.of()))
                 .replaceCorrections(corrections == null ? null : corrections.replaceFormerMaxLateness(List.of()));
         return findPinnedTimestampMs(job, currentSettings, stage, watermark);
     }

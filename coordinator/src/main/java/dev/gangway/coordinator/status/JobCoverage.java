@@ -158,7 +158,8 @@ final class JobCoverage {
                 rowsAfterMs,
                 job.spec().source().schema(),
                 describeFormerWindows(job.spec()),
-                decoding.rules().version8FromMs());
+                decoding.rules().version8FromMs(),
+                updates.inputJumps());
     }
 
     /** Omits a definition that an update has replaced before its first window end. */

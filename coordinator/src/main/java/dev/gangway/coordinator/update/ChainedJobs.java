@@ -35,6 +35,18 @@ public final class ChainedJobs {
         }
     }
 
+    /** A reader adopts the end of its writer's backfill, which only the continuation's fence finds. */
+    public static void requireKnownLiveStart(Metadata metadata, Topic input) {
+        Job writer = metadata.findJob(input.jobId());
+        if (writer != null
+                && !writer.state().hasEnded()
+                && writer.spec().source().decoding().updates().awaitsLiveStart()) {
+            throw new AdminException(
+                    AdminError.Kind.UNAVAILABLE,
+                    "source.topic: job " + writer.spec().name() + " has not yet committed since it started again");
+        }
+    }
+
     /** The end offsets of a new backfill would leave out the rows that a successor has yet to write again. */
     public static void requireWrittenInput(Metadata metadata, Topic input, JobSpec reader) {
         Job writer = metadata.findJob(input.jobId());

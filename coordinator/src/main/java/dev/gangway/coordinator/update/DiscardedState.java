@@ -3,6 +3,7 @@ package dev.gangway.coordinator.update;
 import static dev.gangway.coordinator.lifecycle.StageBootstraps.DELETION_MARGIN_MS;
 import static java.util.Objects.requireNonNull;
 
+import dev.gangway.coordinator.lifecycle.ContinuationLimits;
 import dev.gangway.coordinator.lifecycle.JobSwitches;
 import dev.gangway.coordinator.metadata.InputRange;
 import dev.gangway.coordinator.metadata.Job;
@@ -27,6 +28,9 @@ public final class DiscardedState {
     /** Unlike {@code missingThroughMs}, a lower bound. */
     private final long minMissingThroughMs;
 
+    /** Whether input is missing that was there when the job began to read. */
+    private final boolean hasLostInput;
+
     private final boolean isInputReported;
 
     /** {@code firstCopy} is the job before the update. */
@@ -39,6 +43,7 @@ public final class DiscardedState {
         missingThroughMs = Math.max(
                 deletedThroughMs == Watermarks.MIN ? deletedThroughMs : deletedThroughMs + DELETION_MARGIN_MS,
                 writerGapMs);
+        hasLostInput = deletedThroughMs > InputRange.findRange(metadata, job).missingThroughMs();
         isInputReported = input.shardIds().stream()
                 .map(metadata::findShard)
                 .allMatch(shard -> shard != null && health.isServing(shard));
@@ -51,11 +56,8 @@ public final class DiscardedState {
             if (cause == null) {
                 continue;
             }
-            if (!isInputReported && !isBackfill()) {
-                throw new AdminException(
-                        AdminError.Kind.UNAVAILABLE,
-                        "the log has not reported which input of topic "
-                                + job.spec().source().topic() + " it retains");
+            if (!isBackfill()) {
+                requireReportedInput();
             }
             String remedy = isBackfill()
                     ? "Submit the changed file as a new backfill"
@@ -68,6 +70,43 @@ public final class DiscardedState {
                             + ", and no update could undo that: " + cause + ". " + remedy
                             + "; or pass --discard-state");
         }
+    }
+
+    private void requireReportedInput() {
+        if (!isInputReported) {
+            throw new AdminException(
+                    AdminError.Kind.UNAVAILABLE,
+                    "the log has not reported which input of topic "
+                            + job.spec().source().topic() + " it retains");
+        }
+    }
+
+    /** Refuses {@code live}, which continues the finished backfill, if it cannot compute the state that the backfill had. */
+    public void requireContinuationInput(Metadata metadata, JobDefinition live) {
+        String cause = describeContinuationLoss(metadata, live);
+        if (cause != null) {
+            requireReportedInput();
+            throw new AdminException(
+                    AdminError.Kind.INVALID,
+                    "the backfill cannot continue as a live job with its state, and no update could undo that: " + cause
+                            + ". Send the input again and submit a new job; or pass --discard-state");
+        }
+    }
+
+    /** Why {@code live} lacks state that the finished backfill had, or null. */
+    @Nullable
+    String describeContinuationLoss(Metadata metadata, JobDefinition live) {
+        // Only the continuation's fence finds the end of the rows. It follows the last event.
+        long maxEventTimeMs = LiveContinuation.findMaxEventTimeMs(job);
+        long startMs =
+                Math.max(live.startMs(), maxEventTimeMs == Watermarks.MAX ? job.submittedAtMs() : maxEventTimeMs);
+        JobSpec spec = ContinuationLimits.suspendLimits(
+                metadata, job, live.spec().completeSwitch(startMs, job.submittedAtMs(), 0), startMs);
+        return hasLostInput
+                ? describeMissingInput(live.replaceSpec(spec)
+                        .restartAt(startMs, live.mapChangelogIds())
+                        .findReadFromMs())
+                : null;
     }
 
     /** Why the state of the job's stage {@code window} is lost, or that of its replacement cannot be computed. Otherwise null. */
@@ -89,6 +128,10 @@ public final class DiscardedState {
         long readFromMs = Math.min(
                 stage.bootstrapping() ? Long.MAX_VALUE : old.findReadFromMs(window, nextRowMs),
                 replacement == null ? Long.MAX_VALUE : update.findReadFromMs(replacement, nextRowMs));
+        return describeMissingInput(readFromMs);
+    }
+
+    private @Nullable String describeMissingInput(long readFromMs) {
         return missingThroughMs == Watermarks.MIN || readFromMs > missingThroughMs
                 ? null
                 : "computing it needs the input from " + Instant.ofEpochMilli(readFromMs) + " on, but topic "

@@ -18,7 +18,6 @@ import dev.gangway.protocol.admin.OutputSchemas;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.cluster.TopicKind;
-import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.UpdateHistory;
 import dev.gangway.protocol.job.Watermarks;
@@ -48,6 +47,7 @@ public final class LiveContinuation {
         requireContinuable(transaction.getMetadata(), job, merged);
         Topic input = transaction.getMetadata().getTopic(old.inputTopicId());
         ChainedJobs.requireReadable(transaction.getMetadata(), input);
+        ChainedJobs.requireKnownLiveStart(transaction.getMetadata(), input);
         ChainedJobs.requireBoundedEventTime(transaction.getMetadata(), input, merged);
         // A change of the topic's schema leaves out backfills.
         if (input.schema() != null) {
@@ -68,12 +68,11 @@ public final class LiveContinuation {
             Topic unique = transaction.getMetadata().getTopic(ids.outputTopicId());
             transaction.addChange(new Change.PutTopic(unique.replaceSchema(OutputSchemas.getInputSchema(merged))));
         }
-        Decoding decoding = merged.source().decoding();
-        JobSpec spec = merged.replaceDecoding(decoding.replaceUpdates(new UpdateHistory(
-                List.of(),
-                decoding.updates().retentions(),
-                UpdateHistory.PENDING,
-                findBackfillEndMs(transaction.getMetadata().findNewestCopy(job), timeMs))));
+        UpdateHistory updates = merged.source().decoding().updates();
+        JobSpec spec = merged.replaceUpdates(updates.replaceFormerValues(List.of(), updates.retentions())
+                .replaceLiveStart(
+                        UpdateHistory.PENDING,
+                        findBackfillEndMs(transaction.getMetadata().findNewestCopy(job), timeMs)));
 
         List<Integer> shardIds = ShardPlacer.createChangelogShards(
                 transaction, job.id(), old.outputShardIds().size());

@@ -60,8 +60,10 @@ public final class UpdateChanges {
                     update.spec().buildMaxLateness().currentMs());
         }
         if (old.spec().source().mode() != update.spec().source().mode()) {
+            String loss = state.describeContinuationLoss(after, update);
             changes.add("continue the finished backfill as a live job, in the same topics"
-                    + describeRowsEnd(before.findNewestCopy(before.getJob(jobId))));
+                    + describeRowsEnd(before.findNewestCopy(before.getJob(jobId)), update.spec())
+                    + (loss == null ? "" : "; its counts and ids are incomplete for good: " + loss));
         }
         String registryUrl = update.spec().source().decoding().findRegistryUrl();
         if (!Objects.equals(registryUrl, old.spec().source().decoding().findRegistryUrl())) {
@@ -113,18 +115,23 @@ public final class UpdateChanges {
         return changes;
     }
 
-    /** Empty unless the rows of {@code backfill} may end after its submission. All stages continue at that one watermark. */
-    private static String describeRowsEnd(Job backfill) {
+    /** Empty unless the rows of {@code backfill} may end after the watermark of {@code live} at its submission. All stages continue at that one watermark. */
+    private static String describeRowsEnd(Job backfill, JobSpec live) {
         long maxEventTimeMs = LiveContinuation.findMaxEventTimeMs(backfill);
         ToLongFunction<JobSpec.Window> findRowsEndMs = window -> Watermarks.roundDown(maxEventTimeMs, window.slideMs())
                 + (window.emit() == JobSpec.Emit.EVERY_WINDOW ? window.findLargestSizeMs() : window.slideMs());
         return backfill.spec().windows().stream()
                 .filter(window -> maxEventTimeMs != Watermarks.MAX
-                        && findRowsEndMs.applyAsLong(window) > backfill.submittedAtMs())
+                        && findRowsEndMs.applyAsLong(window)
+                                > backfill.submittedAtMs()
+                                        - (live.source().hasProducerHolds()
+                                                ? live.source().maxOutOfOrdernessMs()
+                                                : 0))
                 .max(Comparator.comparingLong(findRowsEndMs))
-                .map(window -> "; the rows of " + window.outputTopic() + " end by "
-                        + Instant.ofEpochMilli(findRowsEndMs.applyAsLong(window))
-                        + ", so until then no stage writes a row, and new records are late and get corrections")
+                .map(
+                        window -> "; the rows of " + window.outputTopic() + " end by "
+                                + Instant.ofEpochMilli(findRowsEndMs.applyAsLong(window))
+                                + ", so until the watermark passes that time no stage writes a row, and new records are late and get corrections")
                 .orElse("");
     }
 

@@ -1,6 +1,8 @@
 package dev.gangway.coordinator.upgrade;
 
+import dev.gangway.coordinator.lifecycle.ContinuationLimits;
 import dev.gangway.coordinator.lifecycle.JobSwitches;
+import dev.gangway.coordinator.lifecycle.StageBootstraps;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
@@ -21,7 +23,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Repairs the live jobs without rows that releases up to 0.5.0 could make of a backfill. */
+/** Repairs the continued backfills of earlier releases: those without rows up to 0.5.0, and those without suspended limits up to 0.6.0. */
 final class ContinuationRepair {
     /** A job whose start is nearer is left alone, since it might write rows before the repair's fence arrives. */
     private static final long MIN_LEAD_MS = 300_000;
@@ -30,29 +32,61 @@ final class ContinuationRepair {
 
     /** {@code timeMs} is the log's time. Returns null if {@code job} needs no repair, or cannot have one now. */
     static @Nullable Consumer<Transaction> planRepair(Metadata metadata, ShardHealth health, Job job, long timeMs) {
+        if (job.fence().endWatermark() == null
+                || job.fence().pendingSwitch() != null
+                || job.spec().source().mode() == JobSpec.Mode.BACKFILL) {
+            return null;
+        }
+        Consumer<Transaction> repair = planMissingRows(metadata, health, job, timeMs);
+        return repair != null ? repair : planMissingSuspensions(metadata, health, job, timeMs);
+    }
+
+    /** No record has taken effect at the end of a jump that is ahead, so a new reading of the input changes no row. */
+    private static @Nullable Consumer<Transaction> planMissingSuspensions(
+            Metadata metadata, ShardHealth health, Job job, long timeMs) {
+        JobSpec spec = ContinuationLimits.addMissingSuspensions(metadata, job, timeMs + MIN_LEAD_MS);
+        if (spec.equals(job.spec())) {
+            return null;
+        }
+        JobDefinition definition = job.definition().replaceSpec(spec);
+        long startMs = Math.max(definition.startMs(), job.progress().visibleWatermark());
+        long readFromMs =
+                definition.restartAt(startMs, definition.mapChangelogIds()).findReadFromMs();
+        return retainsInput(
+                        metadata,
+                        health,
+                        job,
+                        Math.max(readFromMs, Watermarks.MIN) - StageBootstraps.DELETION_MARGIN_MS)
+                ? transaction -> StateRebuild.rebuildState(transaction, job.replaceDefinition(definition))
+                : null;
+    }
+
+    /** Whether retention has deleted no input from {@code fromMs} on that the job's state has. That state could not be computed again. */
+    private static boolean retainsInput(Metadata metadata, ShardHealth health, Job job, long fromMs) {
+        long maxDeletedThroughMs = Math.max(fromMs, job.progress().inputDeletedThroughMs());
+        return matchesReports(
+                metadata,
+                health,
+                metadata.getTopic(job.definition().inputTopicId()).info().shardIds(),
+                report -> report.deletedThroughMs() <= maxDeletedThroughMs);
+    }
+
+    private static @Nullable Consumer<Transaction> planMissingRows(
+            Metadata metadata, ShardHealth health, Job job, long timeMs) {
         Decoding decoding = job.spec().source().decoding();
         Long liveFromMs = decoding.updates().liveFromMs();
-        if (liveFromMs == null
-                || job.fence().endWatermark() == null
-                || job.fence().pendingSwitch() != null
-                || !Successors.listReaders(metadata, job).isEmpty()) {
+        if (liveFromMs == null || !Successors.listReaders(metadata, job).isEmpty()) {
             return null;
         }
         JobDefinition definition = job.definition();
         if (definition.stages().stream().anyMatch(stage -> isEndOfBackfill(stage.historyStart()))) {
             return transaction -> bootstrapSilentStages(transaction, job, liveFromMs);
         }
-        // The state that the job has now cannot be computed again once retention has deleted its input.
-        long maxDeletedThroughMs = job.progress().inputDeletedThroughMs();
         boolean canStartEarlier = liveFromMs > timeMs + MIN_LEAD_MS
                 && !decoding.readsOutput()
                 && matchesReports(
                         metadata, health, definition.listShardIds(), report -> report.endWatermark() < liveFromMs)
-                && matchesReports(
-                        metadata,
-                        health,
-                        metadata.getTopic(definition.inputTopicId()).info().shardIds(),
-                        report -> report.deletedThroughMs() <= maxDeletedThroughMs);
+                && retainsInput(metadata, health, job, Watermarks.MIN);
         return canStartEarlier ? transaction -> continueAgain(transaction, job, liveFromMs) : null;
     }
 

@@ -185,7 +185,7 @@ final class StatusFixtures {
                 restartTimeMs - 60_000,
                 null,
                 List.of(),
-                new JobStatus.History(List.of(), List.of(), null, false, Map.of(), null, List.of(), null),
+                new JobStatus.History(List.of(), List.of(), null, false, Map.of(), null, List.of(), null, null),
                 name + "-input",
                 stages,
                 null,

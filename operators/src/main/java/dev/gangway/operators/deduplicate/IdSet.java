@@ -4,7 +4,9 @@ import dev.gangway.operators.state.EntryCursor;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.job.UpdateHistory;
 import dev.gangway.protocol.job.UpdatedDuration;
+import dev.gangway.protocol.job.WatermarkJump;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,10 @@ final class IdSet {
     private static final long ALL_INDEXED = Long.MAX_VALUE;
 
     private UpdatedDuration retention;
+    /** Without the {@link #inputJumps}. */
+    private UpdatedDuration ownRetention;
+
+    private List<WatermarkJump> inputJumps = List.of();
     /** See {@link UpdateHistory#findSuspendedRetention}. */
     private UpdatedDuration.@Nullable FormerValue suspendedRetention;
 
@@ -36,6 +42,7 @@ final class IdSet {
 
     IdSet(long retentionMs, MemoryAccount memory) {
         retention = UpdatedDuration.createConstant(retentionMs);
+        ownRetention = retention;
         log = new IdLog(memory);
         index = new IdIndex(log, memory);
         candidate = log.createCursor();
@@ -44,13 +51,20 @@ final class IdSet {
     /** {@code newRetention} must agree with the former one at the times of all entries and releases. */
     void setRetention(UpdatedDuration newRetention, UpdateHistory updates) {
         retention = newRetention;
+        ownRetention = new UpdatedDuration(newRetention.currentMs(), updates.retentions());
+        inputJumps = updates.listInputJumps();
         suspendedRetention = updates.findSuspendedRetention();
         suspensionEndMs = suspendedRetention == null ? Long.MIN_VALUE : Objects.requireNonNull(updates.liveFromMs());
     }
 
-    /** The earliest time of an entry that a copy at {@code time} duplicates. */
+    /** The earliest time of an entry that a copy at {@code time} duplicates. Before the end of a jump, its suspension only keeps the ids. */
     long findMinCanonicalTime(long time) {
-        long retainedTime = retention.subtractFrom(time);
+        for (int jumpIndex = 0; jumpIndex < inputJumps.size(); jumpIndex++) {
+            if (time == inputJumps.get(jumpIndex).toMs()) {
+                return retention.subtractFrom(time);
+            }
+        }
+        long retainedTime = ownRetention.subtractFrom(time);
         return suspendedRetention != null && time < suspensionEndMs && time > suspendedRetention.untilMs()
                 ? Math.max(retainedTime, time - suspendedRetention.durationMs())
                 : retainedTime;

@@ -58,10 +58,10 @@ final class PartitionState {
     static PartitionState restoreState(JobSpec.Source source, SourceCheckpoint checkpoint, long committedWatermark) {
         ByteReader input = openState(checkpoint);
         byte version = input.readByte();
-        if (version < 1 || version > PartitionWatermark.RESETS_STATE_VERSION) {
+        if (version < 1 || version > SourceCheckpoint.BRIDGED_BACKFILL_VERSION) {
             throw new IllegalArgumentException(
                     "source checkpoint of partition=" + checkpoint.partition() + " has version=" + version
-                            + ", but this build reads versions 1 to " + PartitionWatermark.RESETS_STATE_VERSION);
+                            + ", but this build reads versions 1 to " + SourceCheckpoint.BRIDGED_BACKFILL_VERSION);
         }
         PartitionState state = readHeader(source, checkpoint, input, checkpoint.offset(), committedWatermark);
         state.clockMs = input.readZigzag();

@@ -2,7 +2,10 @@ package dev.gangway.operators.watermark;
 
 import dev.gangway.operators.format.bytes.ByteReader;
 import dev.gangway.operators.format.bytes.ByteWriter;
+import dev.gangway.protocol.cluster.SourceCheckpoint;
+import dev.gangway.protocol.job.DecodingRules;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.log.ProgressHeader;
 
 /**
  * The watermark of a backfill partition before its end offset. Records may be in any order, so it stays below every
@@ -15,7 +18,15 @@ public final class BackfillWatermark implements PartitionWatermark {
     /** Above the distance between two barriers. */
     private static final long BATCH_ADVANCE_MS = 1000;
 
+    private final boolean recordsProgress;
     private long watermark = Watermarks.MIN;
+
+    /** See {@link SourceCheckpoint#readBridgeProgressMs}. */
+    private long bridgeProgressMs = ProgressHeader.NONE;
+
+    public BackfillWatermark(DecodingRules rules) {
+        recordsProgress = rules.version8FromMs() != null;
+    }
 
     @Override
     public long getWatermark() {
@@ -25,15 +36,28 @@ public final class BackfillWatermark implements PartitionWatermark {
     @Override
     public void observeBatch(BatchSummary batch) {
         watermark += BATCH_ADVANCE_MS;
+        bridgeProgressMs = recordsProgress ? batch.getBridgeProgressMs() : ProgressHeader.NONE;
+    }
+
+    @Override
+    public int getStateVersion() {
+        return bridgeProgressMs == ProgressHeader.NONE
+                ? PartitionWatermark.super.getStateVersion()
+                : SourceCheckpoint.BRIDGED_BACKFILL_VERSION;
     }
 
     @Override
     public void writeState(ByteWriter output) {
         output.writeZigzag(watermark);
+        if (bridgeProgressMs != ProgressHeader.NONE) {
+            output.writeZigzag(bridgeProgressMs);
+        }
     }
 
     @Override
     public void readState(ByteReader input, int stateVersion) {
         watermark = input.readZigzag();
+        bridgeProgressMs =
+                stateVersion == SourceCheckpoint.BRIDGED_BACKFILL_VERSION ? input.readZigzag() : ProgressHeader.NONE;
     }
 }

@@ -3,6 +3,7 @@ package dev.gangway.protocol.admin;
 import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.job.Corrections;
 import dev.gangway.protocol.job.UpdatedDuration.FormerValue;
+import dev.gangway.protocol.job.WatermarkJump;
 import dev.gangway.protocol.log.WatermarkHold;
 import dev.gangway.protocol.wire.Since;
 import dev.gangway.protocol.wire.VersionRange;
@@ -92,6 +93,7 @@ public record JobStatus(
      * @param schema the Avro schema that the job reads, which may be its topic's; null for JSON
      * @param formerWindows the definitions of the window stages before their updates, oldest first
      * @param version8FromMs the first append time with the rules of cluster version 8; null if no input has them
+     * @param inputJumps of the continued backfills whose rows the job reads; null without any
      */
     public record History(
             List<FormerValue> maxOutOfOrderness,
@@ -101,7 +103,8 @@ public record JobStatus(
             Map<String, Long> rowsAfterMs,
             @Nullable String schema,
             List<FormerWindow> formerWindows,
-            @Since(VersionRange.VERSION_8) @Nullable Long version8FromMs) {}
+            @Since(VersionRange.VERSION_8) @Nullable Long version8FromMs,
+            @Since(VersionRange.VERSION_8) @Nullable List<WatermarkJump> inputJumps) {}
 
     /** A definition of the rows with a {@code window_end} after {@code afterMs} and up to {@code throughMs}, and of their corrections. */
     public record FormerWindow(long afterMs, long throughMs, WindowEntry window) {}

@@ -1,6 +1,7 @@
 package dev.gangway.protocol.cluster;
 
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.log.ProgressHeader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -23,6 +24,9 @@ public record SourceCheckpoint(int partition, long offset, byte[] state) {
 
     /** The first version of the state that has a backfill's highest event time. */
     private static final int FIRST_MAX_EVENT_TIME_VERSION = 6;
+
+    /** The version of a backfill's state that ends with a bridge's progress. It needs cluster version 8. */
+    public static final int BRIDGED_BACKFILL_VERSION = 9;
 
     public boolean hasLegacyVersion() {
         return state.length > 0 && state[0] <= LAST_LEGACY_VERSION;
@@ -48,6 +52,11 @@ public record SourceCheckpoint(int partition, long offset, byte[] state) {
     /** The reader has seen the log up to this time. */
     public long readClockMs() {
         return readFieldAfterClock(0);
+    }
+
+    /** The progress that the last batch of a backfill has stated, or {@link ProgressHeader#NONE}. */
+    public long readBridgeProgressMs() {
+        return state[0] == BRIDGED_BACKFILL_VERSION ? readFieldAfterClock(2) : ProgressHeader.NONE;
     }
 
     private long readFieldAfterClock(int distance) {

@@ -157,15 +157,17 @@ public record JobSpec(
     /** How long an id is retained. Without deduplication it is the longest valid duration, so no record expires. */
     public UpdatedDuration buildRetention() {
         return new UpdatedDuration(
-                deduplicate == null ? MAX_DURATION_MS : deduplicate.retentionMs(),
-                source.decoding().updates().retentions());
+                        deduplicate == null ? MAX_DURATION_MS : deduplicate.retentionMs(),
+                        source.decoding().updates().retentions())
+                .suspendWithin(source.decoding().updates().listInputJumps());
     }
 
     /** A late record is corrected if its event time is at least {@code subtractFrom} of its effective time. */
     public UpdatedDuration buildMaxLateness() {
         return corrections == null
                 ? UpdatedDuration.createConstant(0)
-                : new UpdatedDuration(corrections.maxLatenessMs(), corrections.formerMaxLateness());
+                : new UpdatedDuration(corrections.maxLatenessMs(), corrections.formerMaxLateness())
+                        .suspendWithin(source.decoding().updates().listInputJumps());
     }
 
     /**
@@ -195,6 +197,10 @@ public record JobSpec(
 
     public JobSpec replaceDecoding(Decoding decoding) {
         return replaceSource(source.replaceSchema(source.schema(), decoding));
+    }
+
+    public JobSpec replaceUpdates(UpdateHistory updates) {
+        return replaceDecoding(source.decoding().replaceUpdates(updates));
     }
 
     public JobSpec replaceStages(String newName, @Nullable Deduplicate newDeduplicate, List<Window> newWindows) {

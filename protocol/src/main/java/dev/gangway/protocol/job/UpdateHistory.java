@@ -19,13 +19,17 @@ import org.jspecify.annotations.Nullable;
  * @param replayedBackfillEndMs null unless the job is the successor of such a job, and so reports the backfill's exceptions too. If it
  *     reads the topic of another successor, the rows below this timestamp are the backfill's input. Otherwise it has the
  *     backfill's end offsets, and this is {@link Watermarks#MIN}
+ * @param inputJumps those of the continued backfills whose rows the job reads, also through other jobs, ordered by their ends; null without any
+ * @param writerWatermark if the job was submitted as a backfill of a running job's output, that job's committed watermark at the time
  */
 public record UpdateHistory(
         List<FormerValue> outOfOrderness,
         List<FormerValue> retentions,
         @Nullable Long liveFromMs,
         long backfillEndMs,
-        @Since(VersionRange.VERSION_8) @Nullable Long replayedBackfillEndMs) {
+        @Since(VersionRange.VERSION_8) @Nullable Long replayedBackfillEndMs,
+        @Since(VersionRange.VERSION_8) @Nullable List<WatermarkJump> inputJumps,
+        @Since(VersionRange.VERSION_8) @Nullable Long writerWatermark) {
     public static final UpdateHistory EMPTY = new UpdateHistory(List.of(), List.of(), null, Watermarks.MIN);
 
     /** In place of a time that is known only when the job's writers are fenced. */
@@ -34,22 +38,69 @@ public record UpdateHistory(
     /** Covers the error of the coordinator's estimate of the log's clock. */
     public static final long CLOCK_MARGIN_MS = 250;
 
-    /** The history of a job that is no successor. */
+    /** The history of a job that is no successor and no reader. */
     public UpdateHistory(
             List<FormerValue> outOfOrderness,
             List<FormerValue> retentions,
             @Nullable Long liveFromMs,
             long backfillEndMs) {
-        this(outOfOrderness, retentions, liveFromMs, backfillEndMs, null);
+        this(outOfOrderness, retentions, liveFromMs, backfillEndMs, null, null, null);
     }
 
     public UpdateHistory replaceReplayedBackfillEnd(long endMs) {
-        return new UpdateHistory(outOfOrderness, retentions, liveFromMs, backfillEndMs, endMs);
+        return new UpdateHistory(
+                outOfOrderness, retentions, liveFromMs, backfillEndMs, endMs, inputJumps, writerWatermark);
+    }
+
+    public UpdateHistory replaceRetentions(List<FormerValue> newRetentions) {
+        return replaceFormerValues(outOfOrderness, newRetentions);
+    }
+
+    public UpdateHistory replaceFormerValues(List<FormerValue> newOutOfOrderness, List<FormerValue> newRetentions) {
+        return new UpdateHistory(
+                newOutOfOrderness,
+                newRetentions,
+                liveFromMs,
+                backfillEndMs,
+                replayedBackfillEndMs,
+                inputJumps,
+                writerWatermark);
+    }
+
+    public UpdateHistory replaceLiveStart(@Nullable Long newLiveFromMs, long newBackfillEndMs) {
+        return new UpdateHistory(
+                outOfOrderness,
+                retentions,
+                newLiveFromMs,
+                newBackfillEndMs,
+                replayedBackfillEndMs,
+                inputJumps,
+                writerWatermark);
+    }
+
+    public UpdateHistory replaceInputJumps(List<WatermarkJump> newInputJumps) {
+        return new UpdateHistory(
+                outOfOrderness,
+                retentions,
+                liveFromMs,
+                backfillEndMs,
+                replayedBackfillEndMs,
+                newInputJumps,
+                writerWatermark);
+    }
+
+    public UpdateHistory replaceWriterWatermark(long watermark) {
+        return new UpdateHistory(
+                outOfOrderness, retentions, liveFromMs, backfillEndMs, replayedBackfillEndMs, inputJumps, watermark);
+    }
+
+    public List<WatermarkJump> listInputJumps() {
+        return inputJumps == null ? List.of() : inputJumps;
     }
 
     /** Records the values of {@code old} that {@code update} changes. */
     public UpdateHistory addChanges(JobSpec old, JobSpec update) {
-        return new UpdateHistory(
+        return replaceFormerValues(
                 addValue(
                         outOfOrderness,
                         old.source().maxOutOfOrdernessMs(),
@@ -57,10 +108,7 @@ public record UpdateHistory(
                 addValue(
                         retentions,
                         old.buildRetention().currentMs(),
-                        update.buildRetention().currentMs()),
-                liveFromMs,
-                backfillEndMs,
-                replayedBackfillEndMs);
+                        update.buildRetention().currentMs()));
     }
 
     /** A value that is replaced before its switch has ended never applies. */
@@ -76,18 +124,21 @@ public record UpdateHistory(
      * no reader has seen a clock beyond {@code timeMs}.
      */
     UpdateHistory completeSwitch(long watermark, long timeMs, long retentionEndMs) {
-        return new UpdateHistory(
-                endPendingValue(outOfOrderness, durationMs -> findOutOfOrdernessEnd(durationMs, watermark, timeMs)),
-                endPendingValue(retentions, durationMs -> retentionEndMs),
-                awaitsLiveStart() ? Long.valueOf(watermark) : liveFromMs,
-                backfillEndMs,
-                replayedBackfillEndMs);
+        return replaceFormerValues(
+                        endPendingValue(
+                                outOfOrderness, durationMs -> findOutOfOrdernessEnd(durationMs, watermark, timeMs)),
+                        endPendingValue(retentions, durationMs -> retentionEndMs))
+                .replaceLiveStart(awaitsLiveStart() ? Long.valueOf(watermark) : liveFromMs, backfillEndMs);
     }
 
-    /** The first clock at which the former values reach {@code watermark}. After an increase, they have reached it already. */
+    /**
+     * The first clock at which the former values reach {@code watermark}. After an increase, they have reached it already. A
+     * watermark up to {@code liveFromMs} is the continuation's, and results from no former value.
+     */
     private long findOutOfOrdernessEnd(long durationMs, long watermark, long timeMs) {
         long minEndMs = timeMs + CLOCK_MARGIN_MS;
         return new UpdatedDuration(durationMs, outOfOrderness).subtractFrom(minEndMs) >= watermark
+                        || (liveFromMs != null && watermark <= liveFromMs)
                 ? minEndMs
                 : Math.max(minEndMs, watermark + durationMs);
     }
@@ -109,7 +160,7 @@ public record UpdateHistory(
                 new FormerValue(new UpdatedDuration(retentionMs, retentions).findValueAt(startMs), startMs);
         values.add(suspended);
         values.add(createSuspension(suspended, liveFromMs));
-        return new UpdateHistory(outOfOrderness, List.copyOf(values), liveFromMs, backfillEndMs, replayedBackfillEndMs);
+        return replaceRetentions(List.copyOf(values));
     }
 
     /**
@@ -117,9 +168,14 @@ public record UpdateHistory(
      * selects the canonical copies below {@code liveFromMs}, which the backfill has emitted.
      */
     public @Nullable FormerValue findSuspendedRetention() {
-        for (int index = 1; liveFromMs != null && index < retentions.size(); index++) {
-            FormerValue previous = retentions.get(index - 1);
-            if (retentions.get(index).equals(createSuspension(previous, liveFromMs))) {
+        return findSuspendedValue(retentions);
+    }
+
+    /** The entry of {@code values} that precedes their suspension until {@code liveFromMs}; null without one. */
+    public @Nullable FormerValue findSuspendedValue(List<FormerValue> values) {
+        for (int index = 1; liveFromMs != null && index < values.size(); index++) {
+            FormerValue previous = values.get(index - 1);
+            if (values.get(index).equals(createSuspension(previous, liveFromMs))) {
                 return previous;
             }
         }

@@ -1,5 +1,6 @@
 package dev.gangway.protocol.job;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -27,6 +28,32 @@ public record UpdatedDuration(long currentMs, List<FormerValue> formerValues) {
             }
         }
         return Math.max(resultMs, timeMs - currentMs);
+    }
+
+    /** Within each of {@code jumps}, {@link #subtractFrom} then has its result at the start of that jump. Other results stay. */
+    UpdatedDuration suspendWithin(List<WatermarkJump> jumps) {
+        UpdatedDuration result = this;
+        for (WatermarkJump jump : jumps) {
+            result = result.suspendWithin(jump);
+        }
+        return result;
+    }
+
+    private UpdatedDuration suspendWithin(WatermarkJump jump) {
+        List<FormerValue> values = new ArrayList<>(formerValues);
+        values.removeIf(value -> value.untilMs > jump.fromMs());
+        FormerValue suspended = new FormerValue(findValueAt(jump.fromMs()), jump.fromMs());
+        FormerValue suspension = UpdateHistory.createSuspension(suspended, jump.toMs());
+        values.add(suspended);
+        values.add(suspension);
+        for (FormerValue value : formerValues) {
+            if (value.untilMs > jump.fromMs()) {
+                // A value that ends within the jump still bounds the later results.
+                long extensionMs = Math.max(0, suspension.untilMs - value.untilMs);
+                values.add(new FormerValue(value.durationMs + extensionMs, value.untilMs + extensionMs));
+            }
+        }
+        return new UpdatedDuration(currentMs, List.copyOf(values));
     }
 
     public long findValueAt(long timeMs) {

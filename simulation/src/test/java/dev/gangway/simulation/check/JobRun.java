@@ -58,7 +58,8 @@ public record JobRun(
                         Map.of(),
                         null,
                         List.of(),
-                        spec.source().decoding().rules().version8FromMs()),
+                        spec.source().decoding().rules().version8FromMs(),
+                        null),
                 null,
                 false,
                 spec.corrections(),
@@ -122,7 +123,9 @@ public record JobRun(
                         : new Corrections(
                                 corrections.outputTopic(),
                                 new DurationHistory(
-                                        corrections.maxLatenessMs(), convertValues(corrections.formerMaxLateness())),
+                                        corrections.maxLatenessMs(),
+                                        convertValues(corrections.formerMaxLateness()),
+                                        convertHistory().inputJumps()),
                                 committedWatermark),
                 convertHistory());
     }
@@ -164,7 +167,11 @@ public record JobRun(
                 convertValues(updates.retention()),
                 Objects.requireNonNullElse(updates.liveFromMs(), Long.MIN_VALUE),
                 updates.readsOutput(),
-                Objects.requireNonNullElse(updates.version8FromMs(), Long.MAX_VALUE));
+                Objects.requireNonNullElse(updates.version8FromMs(), Long.MAX_VALUE),
+                Stream.ofNullable(updates.inputJumps())
+                        .flatMap(List::stream)
+                        .map(jump -> new DurationHistory.Jump(jump.fromMs(), jump.toMs()))
+                        .toList());
     }
 
     private static List<DurationHistory.FormerValue> convertValues(List<UpdatedDuration.FormerValue> values) {

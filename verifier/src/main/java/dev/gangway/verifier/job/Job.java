@@ -188,7 +188,8 @@ public record Job(
     public DurationHistory buildRetention() {
         return new DurationHistory(
                 deduplicate == null ? EXPIRY_WITHOUT_DEDUPLICATION_MS : deduplicate.retentionMs(),
-                history.retentions());
+                history.retentions(),
+                history.inputJumps());
     }
 
     /** Returns how far the watermark is at least behind the append time. */

@@ -116,7 +116,8 @@ public final class JobReader {
                                 corrections.path("output_topic").asText(),
                                 new DurationHistory(
                                         corrections.path("max_lateness_ms").asLong(),
-                                        readFormerValues(corrections.path("former_max_lateness"))),
+                                        readFormerValues(corrections.path("former_max_lateness")),
+                                        readInputJumps(status.path("history"))),
                                 hasStopped ? status.path("committed_watermark").asLong() : Long.MAX_VALUE));
     }
 
@@ -142,7 +143,16 @@ public final class JobReader {
                         readFormerValues(history.path("retention")),
                         history.path("live_from_ms").asLong(Long.MIN_VALUE),
                         history.path("reads_output").asBoolean(),
-                        history.path("version8_from_ms").asLong(Long.MAX_VALUE)));
+                        history.path("version8_from_ms").asLong(Long.MAX_VALUE),
+                        readInputJumps(history)));
+    }
+
+    private static List<DurationHistory.Jump> readInputJumps(JsonNode history) {
+        return history.path("input_jumps")
+                .valueStream()
+                .map(jump -> new DurationHistory.Jump(
+                        jump.path("from_ms").asLong(), jump.path("to_ms").asLong()))
+                .toList();
     }
 
     /** The former definitions of the topics of {@code job}, from the {@code history} of its status. */

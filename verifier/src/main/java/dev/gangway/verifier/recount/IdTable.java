@@ -26,12 +26,14 @@ final class IdTable {
     private final Segment[] segments =
             Stream.generate(Segment::new).limit(SEGMENT_COUNT).toArray(Segment[]::new);
     private final DurationHistory retention;
+    private final DurationHistory ownRetention;
     private final DurationHistory backfillRetention;
     private final long liveFromMs;
 
     IdTable(DurationHistory retention, long liveFromMs) {
         this.liveFromMs = liveFromMs;
-        backfillRetention = retention.removeSuspension(liveFromMs);
+        ownRetention = retention.removeJumps();
+        backfillRetention = ownRetention.removeSuspension(liveFromMs);
         this.retention = retention;
     }
 
@@ -44,7 +46,9 @@ final class IdTable {
     /** Whether the id has a canonical copy at most the retention before {@code timeMs}. */
     boolean isRetained(long idHigh, long idLow, long timeMs) {
         long[] words = selectSegment(idLow).words;
-        long oldestMs = (timeMs < liveFromMs ? backfillRetention : retention).subtractFrom(timeMs);
+        DurationHistory selected =
+                retention.isJumpEnd(timeMs) ? retention : timeMs < liveFromMs ? backfillRetention : ownRetention;
+        long oldestMs = selected.subtractFrom(timeMs);
         return isLive(words[findIndex(words, idHigh, idLow) + 1], biasTime(oldestMs));
     }
 
