@@ -132,6 +132,7 @@ The [manual](../README.md) describes the present.
 - [missing-window-keys](decisions/missing-window-keys.md): A missing window key concerns only its stage.
 - [operand-types](decisions/operand-types.md): An expression knows which operands are uuids, previous keys or times.
 - [unusable-values](decisions/unusable-values.md): A value that a rule cannot read becomes an `invalid_value` row.
+- [watermark-jumps](decisions/watermark-jumps.md): A continued backfill and its readers keep the limits of a job that was live all along.
 - [updated-settings](decisions/updated-settings.md): A job keeps the former values of updated settings; continued backfills and chained jobs.
 
 ### Bridges, commands and deployment

@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.execution;
 
+import dev.gangway.coordinator.lifecycle.ContinuationLimits;
 import dev.gangway.coordinator.lifecycle.JobSwitches;
 import dev.gangway.coordinator.lifecycle.LookupWindows;
 import dev.gangway.coordinator.membership.Membership;
@@ -179,11 +180,14 @@ public final class LookupRoutePublisher {
     private List<Integer> listInexactStageIds(Job copy) {
         JobDefinition definition = copy.findRunningDefinition();
         long missingThroughMs = InputRange.findRange(store.getCommitted(), copy).missingThroughMs();
+        long jumpEndMs = ContinuationLimits.findLastInputJumpEndMs(store.getCommitted(), copy);
         long watermark = copy.findRowWatermark() - LookupRoute.MAX_LEAD_MS;
         return definition.stages().stream()
                 .flatMap(stage -> Stream.ofNullable(definition.findWindow(stage)))
                 .filter(window -> !JobSwitches.hasStarted(copy)
                         || (copy.checksStart() && definition.needsLookupWindow(window))
+                        || (jumpEndMs != Watermarks.MIN
+                                && Watermarks.roundDown(watermark, window.slideMs()) <= jumpEndMs)
                         || (missingThroughMs != Watermarks.MIN
                                 && definition.findReadFromMs(
                                                 window, Watermarks.roundDown(watermark, window.slideMs()) - 1)
@@ -194,6 +198,10 @@ public final class LookupRoutePublisher {
 
     private String describeMissingInput(Job job, JobSpec.Window window) {
         long untilMs = InputRange.findRange(store.getCommitted(), job).findFirstExactRowMs(window);
+        long jumpEndMs = ContinuationLimits.findLastInputJumpEndMs(store.getCommitted(), job);
+        if (jumpEndMs > untilMs) {
+            return "waiting for the rows of a continued backfill, which end at " + Instant.ofEpochMilli(jumpEndMs);
+        }
         return untilMs == Watermarks.MIN
                 ? job.state().name()
                 : "missing input of its windows up to window_end " + Instant.ofEpochMilli(untilMs)

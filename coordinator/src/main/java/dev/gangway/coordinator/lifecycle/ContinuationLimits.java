@@ -76,6 +76,13 @@ public final class ContinuationLimits {
         return adoptJumps(metadata, spec, jumps);
     }
 
+    /** The windows of {@code job} up to the result may lack the events that its writers' continuations make late; or {@link Watermarks#MIN}. */
+    public static long findLastInputJumpEndMs(Metadata metadata, Job job) {
+        return listInputJumps(metadata, job.definition().inputTopicId(), job.spec()).stream()
+                .mapToLong(WatermarkJump::toMs)
+                .reduce(Watermarks.MIN, Math::max);
+    }
+
     private static JobSpec suspendMaxLateness(JobSpec spec, long fromMs, long liveFromMs) {
         Corrections corrections = spec.corrections();
         return corrections == null ? spec : spec.replaceCorrections(corrections.suspendLimit(fromMs, liveFromMs));
