@@ -16,7 +16,7 @@ With the tests written first, 16 of the 30 cases of `ContinuationRecountTest` fa
 ## Cost
 
 - A continuation whose rows end less than `max_out_of_orderness` plus 87 s before its submission, or later, reads that much more input. It corrects records that a live job would find that much too late.
-- A reader answers no lookup until it has passed its writers' jumps, also while it is far behind them.
+- A job answers no lookup until 5 s after it has passed its own and its writers' jumps, also while it is far behind them.
 
 ## What remains
 

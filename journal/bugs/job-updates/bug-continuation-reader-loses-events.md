@@ -6,6 +6,6 @@
 
 **Fix.** A reader adopts the [watermark jumps](../../decisions/watermark-jumps.md) of its writers, at its submission or its own continuation.
 
-**Found on the way.** With a continued writer, `RandomRangesTest` showed that the reader answered lookups during the wait: a count of 0 at a future `window_end`. It now has no route until it has passed the jump.
+**Found on the way.** With a continued writer, `RandomRangesTest` showed that the reader answered lookups during the wait: a count of 0 at a future `window_end`. The writer could answer from within its own jump too. Neither has a route now until it has passed the jump.
 
 **Tests.** `ContinuationRecountTest.eventsWithinTheDisorderAreCountedInEveryReader` and `readerKeepsRecurringIdsOfTheBackfill`; `RandomRangesTest`, seed 7.

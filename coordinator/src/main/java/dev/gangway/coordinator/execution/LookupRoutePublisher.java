@@ -180,7 +180,7 @@ public final class LookupRoutePublisher {
     private List<Integer> listInexactStageIds(Job copy) {
         JobDefinition definition = copy.findRunningDefinition();
         long missingThroughMs = InputRange.findRange(store.getCommitted(), copy).missingThroughMs();
-        long jumpEndMs = ContinuationLimits.findLastInputJumpEndMs(store.getCommitted(), copy);
+        long jumpEndMs = ContinuationLimits.findLastJumpEndMs(store.getCommitted(), copy);
         long watermark = copy.findRowWatermark() - LookupRoute.MAX_LEAD_MS;
         return definition.stages().stream()
                 .flatMap(stage -> Stream.ofNullable(definition.findWindow(stage)))
@@ -198,7 +198,7 @@ public final class LookupRoutePublisher {
 
     private String describeMissingInput(Job job, JobSpec.Window window) {
         long untilMs = InputRange.findRange(store.getCommitted(), job).findFirstExactRowMs(window);
-        long jumpEndMs = ContinuationLimits.findLastInputJumpEndMs(store.getCommitted(), job);
+        long jumpEndMs = ContinuationLimits.findLastJumpEndMs(store.getCommitted(), job);
         if (jumpEndMs > untilMs) {
             return "waiting for the rows of a continued backfill, which end at " + Instant.ofEpochMilli(jumpEndMs);
         }

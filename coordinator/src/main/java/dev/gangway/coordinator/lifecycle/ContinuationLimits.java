@@ -76,11 +76,9 @@ public final class ContinuationLimits {
         return adoptJumps(metadata, spec, jumps);
     }
 
-    /** The windows of {@code job} up to the result may lack the events that its writers' continuations make late; or {@link Watermarks#MIN}. */
-    public static long findLastInputJumpEndMs(Metadata metadata, Job job) {
-        return listInputJumps(metadata, job.definition().inputTopicId(), job.spec()).stream()
-                .mapToLong(WatermarkJump::toMs)
-                .reduce(Watermarks.MIN, Math::max);
+    /** The windows of {@code job} up to the result may lack the events that its own or a writer's continuation makes late; or {@link Watermarks#MIN}. */
+    public static long findLastJumpEndMs(Metadata metadata, Job job) {
+        return listJumps(metadata, job).stream().mapToLong(WatermarkJump::toMs).reduce(Watermarks.MIN, Math::max);
     }
 
     private static JobSpec suspendMaxLateness(JobSpec spec, long fromMs, long liveFromMs) {
@@ -144,9 +142,20 @@ public final class ContinuationLimits {
             // No row is late by its own timestamp.
             return List.of();
         }
-        JobSpec spec = writer.spec();
+        // The watermark of a count row is the start of its last slide.
+        long slideMs = Math.max(1, reader.source().decoding().rules().inputDelayMs());
+        return listJumps(metadata, writer).stream()
+                .map(jump -> new WatermarkJump(
+                        Watermarks.roundDown(jump.fromMs(), slideMs), Watermarks.roundDown(jump.toMs(), slideMs)))
+                .filter(jump -> jump.fromMs() < jump.toMs())
+                .toList();
+    }
+
+    /** The own jump of {@code job}, if it has one, and those of its input. */
+    private static List<WatermarkJump> listJumps(Metadata metadata, Job job) {
+        JobSpec spec = job.spec();
         List<WatermarkJump> jumps =
-                new ArrayList<>(listInputJumps(metadata, writer.definition().inputTopicId(), spec));
+                new ArrayList<>(listInputJumps(metadata, job.definition().inputTopicId(), spec));
         Stream.of(getUpdates(spec).findSuspendedRetention(), findSuspendedMaxLateness(spec))
                 .filter(Objects::nonNull)
                 .map(FormerValue::untilMs)
@@ -155,13 +164,7 @@ public final class ContinuationLimits {
                         0,
                         new WatermarkJump(
                                 fromMs, Objects.requireNonNull(getUpdates(spec).liveFromMs()))));
-        // The watermark of a count row is the start of its last slide.
-        long slideMs = Math.max(1, reader.source().decoding().rules().inputDelayMs());
-        return jumps.stream()
-                .map(jump -> new WatermarkJump(
-                        Watermarks.roundDown(jump.fromMs(), slideMs), Watermarks.roundDown(jump.toMs(), slideMs)))
-                .filter(jump -> jump.fromMs() < jump.toMs())
-                .toList();
+        return jumps;
     }
 
     private static @Nullable FormerValue findSuspendedMaxLateness(JobSpec spec) {
