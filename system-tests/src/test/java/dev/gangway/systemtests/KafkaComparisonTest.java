@@ -27,8 +27,7 @@ class KafkaComparisonTest {
             "create-replication/.*",
             "create-validate/topics/d/topicId: .*",
             ".*[aA]uthorizedOperations: .*",
-            ".*/leaderEpoch: .*",
-            ".*/clientHost: .*");
+            ".*/leaderEpoch: .*");
 
     @RegisterExtension
     static final TestCluster cluster = new TestCluster("--workers=1 --slots=1 --log-nodes=1 --coordinators=1");

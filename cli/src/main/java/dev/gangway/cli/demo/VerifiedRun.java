@@ -118,8 +118,9 @@ public final class VerifiedRun implements AutoCloseable {
         }
         JobStatus job =
                 client.submitJob(new AdminRequest.SubmitJob(createRequestId(), JobFileParser.parseJobFile(jobFile)));
+        String correctionsTopic = requireNonNull(job.corrections()).outputTopic();
         for (TopicStatus topic : client.listTopics()) {
-            if (topic.kind() == TopicKind.OUTPUT) {
+            if (topic.kind() == TopicKind.OUTPUT && !topic.name().equals(correctionsTopic)) {
                 client.alterTopic(
                         new AdminRequest.AlterTopic(createRequestId(), topic.name(), null, retentionBytes, null));
             }

@@ -77,10 +77,14 @@ final class InputGate extends ChannelDuplexHandler {
         }
     }
 
-    /** Netty would close a connection whose input has ended, and drop its pending responses. */
+    /**
+     * Netty would close a connection whose input has ended, and drop its pending responses. Its decoders also request a read while
+     * reading is paused, unless they have passed a message on.
+     */
     @Override
     public void read(ChannelHandlerContext context) {
-        if (!(context.channel() instanceof DuplexChannel socket && socket.isInputShutdown())) {
+        if (context.channel().config().isAutoRead()
+                && !(context.channel() instanceof DuplexChannel socket && socket.isInputShutdown())) {
             context.read();
         }
     }

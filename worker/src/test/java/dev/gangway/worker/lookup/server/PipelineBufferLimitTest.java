@@ -7,8 +7,11 @@ import dev.gangway.simulatedruntime.Simulator;
 import dev.gangway.worker.lookup.LookupRouter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** The commands behind a waiting lookup are bounded by their bytes. */
@@ -40,6 +43,33 @@ class PipelineBufferLimitTest {
         channel.finishAndReleaseAll();
 
         assertThat(unansweredBytes).as("bytes of unanswered commands").isLessThanOrEqualTo(MAX_BUFFERED_BYTES);
+    }
+
+    /** A socket reads whenever a handler has requested it, also without auto-read. */
+    @Test
+    void serverRequestsNoReadAboveItsLimitOfCommands() {
+        Simulator simulator = new Simulator(1);
+        LookupRouter router = new LookupRouter(
+                simulator.addHost("worker").start().createEnvironment(), subscriber -> {}, counts -> {});
+        AtomicBoolean isReadRequested = new AtomicBoolean(true);
+        EmbeddedChannel channel = new EmbeddedChannel(new ChannelOutboundHandlerAdapter() {
+            @Override
+            public void read(ChannelHandlerContext context) {
+                isReadRequested.set(true);
+            }
+        });
+        new LookupServer(router, null).serveChannel(channel);
+        channel.writeInbound(Unpooled.copiedBuffer("GANGWAY.GET counts:1 0 10000\r\n", US_ASCII));
+
+        int commandCount = 0;
+        for (; commandCount < 2_000 && isReadRequested.getAndSet(false); commandCount += 100) {
+            channel.writeInbound(Unpooled.copiedBuffer("PING\r\n".repeat(100), US_ASCII));
+        }
+        assertThat(commandCount).isEqualTo(600);
+
+        simulator.runFor(Duration.ofSeconds(11));
+        assertThat(isReadRequested).isTrue();
+        channel.finishAndReleaseAll();
     }
 
     /** Returns the number of bytes that the server has sent since the last call. */
