@@ -14,3 +14,13 @@ benchmarks/run --workers 8 --rate 1000000 --seconds 36 --warm-up 16 --ramp 6 --d
 
 All five finished runs were exact, with no late record. The host withheld many cores during the first pair. In the other two, the difference is smaller than that between pairs.
 So two usable pairs show no cost; they say nothing about a log on disk, recovery times or 150 workers.
+
+## The workers' budgets, holds and exclusions
+
+The same command on a VM with at most 0.1 cores of steal, for `4d68ed0c` and `a610fd33`. The latter adds the loop's spill budget, the snapshots' buffers, the holds by node, the path checks and the producers' hold credit. All six runs were exact, with no late record.
+
+| pair | P99 in ms, before | after | worker µs per event, before | after |
+|---|---|---|---|---|
+| 1 | 137 | 116 | 3.73 | 3.08 |
+| 2 | 117 | 117 | 3.30 | 3.22 |
+| 3 | 114 | 117 | 3.02 | 3.20 |
