@@ -281,7 +281,7 @@ class WorkerFailureTest {
                 cluster.waitUntilRunning("job", status -> !status.workers().contains("worker-1"), 25);
         assertThat(job.recentRestarts())
                 .extracting(JobStatus.Restart::cause)
-                .containsExactly("worker worker-1 is far slower than its peers");
+                .containsExactly("worker-1 is far slower than its peers");
     }
 
     @Test
@@ -311,7 +311,7 @@ class WorkerFailureTest {
         SimulatedCluster cluster = startJob(5, 4);
         cluster.getHost("worker-1").killProcess();
         cluster.runForMs(3_000);
-        assertThat(cluster.getJob("job").timeliness().cause()).startsWith("the job has restarted: worker worker-1");
+        assertThat(cluster.getJob("job").timeliness().cause()).startsWith("the job has restarted: worker-1");
 
         cluster.runForMs(3_000);
         assertThat(cluster.getJob("job").timeliness().cause())

@@ -13,7 +13,6 @@ import dev.gangway.protocol.admin.Timeliness.State;
 import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.simulatedruntime.SimulatedHost;
-import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
@@ -89,12 +88,8 @@ class JobStatusTest {
                 .findFirst()
                 .orElseThrow()
                 .detail();
-        KnownIssue.expectFailure(
-                "S6",
-                "incident with 4 causes",
-                () -> assertThat(detail)
-                        .as("incident with %d causes", detail.split("; then ", -1).length)
-                        .contains("SUSPENDED"));
+        assertThat(detail).contains("SUSPENDED").endsWith(job.timeliness().cause());
+        assertThat(detail).startsWith("shards of the log are unavailable");
     }
 
     @Test
@@ -159,7 +154,9 @@ class JobStatusTest {
                         Kind.COORDINATOR_FAILOVER);
         for (Incident incident : job.incidents()) {
             if (incident.kind() == Kind.COORDINATOR_FAILOVER) {
-                assertThat(incident.detail()).endsWith("took over from " + formerLeader.getName());
+                assertThat(incident.detail())
+                        .matches(".* took over from " + formerLeader.getName()
+                                + ", \\d+ s after the last commit of a job");
             } else {
                 assertThat(incident.endMs() - incident.startMs())
                         .as("%s", incident)

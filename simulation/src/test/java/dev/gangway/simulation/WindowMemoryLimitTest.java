@@ -55,7 +55,7 @@ class WindowMemoryLimitTest {
 
         fixture.importLateEvent(formatFields(7, 0), 10_000);
 
-        KnownIssue.expectFailure("replay-copies-key-totals", "after the late event: worker worker-0: state of", () -> {
+        KnownIssue.expectFailure("replay-copies-key-totals", "after the late event: worker-0: state of", () -> {
             for (int round = 0; round < 3; round++) {
                 fixture.assertJobCatchesUp("after the late event");
             }

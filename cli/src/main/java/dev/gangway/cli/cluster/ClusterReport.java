@@ -100,6 +100,7 @@ public record ClusterReport(
             summary.addRow("Waiting:", status.waitingFor());
         }
         status.warnings().forEach(warning -> summary.addRow("Warning:", warning));
+        status.degradations().forEach(degradation -> summary.addRow("Degraded:", degradation.formatDetail()));
         return summary.addRow("Web page:", (usesTls ? "https://" : "http://") + leaderAddress + "/")
                 .addRow("Slots:", status.freeSlots() + " free of " + status.totalSlots())
                 .addRow(

@@ -6,6 +6,7 @@ import dev.gangway.cli.command.Table;
 import dev.gangway.operators.plan.StateEstimate;
 import dev.gangway.protocol.admin.JobMetrics;
 import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.admin.StatusText;
 import dev.gangway.protocol.admin.Succession;
 import dev.gangway.protocol.admin.Timeliness;
 import dev.gangway.protocol.admin.UpdatePlan;
@@ -108,33 +109,38 @@ final class JobText {
             table.addRow(
                     job.name(),
                     job.state(),
-                    job.timeliness().formatSummary(),
+                    formatVerdict(job),
                     job.runningTasks(),
                     job.restartCount(),
                     formatWatermark(job.committedWatermark()),
                     job.timeliness().state() == Timeliness.State.DELAYED
                             ? job.timeliness().cause()
-                            : job.reason());
+                            : job.warnings().isEmpty()
+                                    ? job.reason()
+                                    : job.warnings().get(0));
         }
         return table.toString();
     }
 
     static String formatStatus(JobStatus job) {
-        Table summary = new Table()
-                .addRow("Results:", formatTimeliness(job.timeliness()))
-                .addRow("Job:", job.name())
+        Table summary = new Table().addRow("Results:", formatTimeliness(job));
+        job.warnings().forEach(warning -> summary.addRow("Warning:", warning));
+        summary.addRow("Job:", job.name())
                 .addRow("State:", formatState(job))
                 .addRow("Input topic:", job.inputTopic())
                 .addRow(
                         "Tasks:",
-                        job.runningTasks() + " on " + job.workers().size()
-                                + (job.workers().size() == 1 ? " worker" : " workers"))
+                        job.runningTasks() + " on "
+                                + StatusText.formatCount(job.workers().size(), "worker"))
                 .addRow("Parallelism:", job.parallelism() + " of " + job.requestedParallelism())
                 .addRow("Attempt:", job.attempt())
                 .addRow("Committed epoch:", job.committedEpoch())
                 .addRow("Committed watermark:", formatWatermark(job.committedWatermark()));
         if (job.corrections() != null) {
             summary.addRow("Corrections topic:", job.corrections().outputTopic());
+            if (job.metrics() != null) {
+                summary.addRow("Corrections:", formatMeasurement("%,d in this attempt", job.correctionCount()));
+            }
         }
         if (job.startMs() != null) {
             summary.addRow("Rows from:", formatWatermark(job.startMs()));
@@ -166,6 +172,12 @@ final class JobText {
         if (job.metrics() != null) {
             addMetrics(summary, job.metrics());
         }
+        Double backfillRatio = job.backfillRatio() == null && job.metrics() != null
+                ? job.metrics().backfillRatio()
+                : job.backfillRatio();
+        if (backfillRatio != null) {
+            summary.addRow("Backfill:", (int) (100 * backfillRatio) + "% of the records have their rows");
+        }
         Table stages = new Table("STAGE", "KEY", "OUTPUT TOPIC", "ROWS IN THIS ATTEMPT");
         job.stages()
                 .forEach(stage -> stages.addRow(stage.kind(), stage.keyField(), stage.outputTopic(), stage.rowCount()));
@@ -174,9 +186,19 @@ final class JobText {
                 + IncidentText.formatIncidents(job.incidents());
     }
 
-    private static String formatTimeliness(Timeliness timeliness) {
+    /** Coverage and absent fields have their own rows, but also qualify the verdict. */
+    private static String formatVerdict(JobStatus job) {
+        int warningCount = job.warnings().size()
+                + job.coverage().size()
+                + job.absentFields().size();
+        return job.timeliness().formatSummary()
+                + (warningCount == 0 ? "" : " with " + StatusText.formatCount(warningCount, "warning"));
+    }
+
+    private static String formatTimeliness(JobStatus job) {
+        Timeliness timeliness = job.timeliness();
         Long lagMs = timeliness.lagMs();
-        return timeliness.formatSummary()
+        return formatVerdict(job)
                 + (lagMs == null ? "" : ", " + Durations.formatApproximately(lagMs) + " behind the log's clock")
                 + (timeliness.cause().isEmpty() ? "" : ": " + timeliness.cause());
     }
@@ -212,10 +234,6 @@ final class JobText {
                                         Locale.ROOT, "P50 %.0f ms, P99 %.0f ms", latency.p50Ms(), latency.p99Ms()))
                 .addRow("Steps, P50/P99 ms:", metrics.stepLatencies().isEmpty() ? UNKNOWN : formatSteps(metrics))
                 .addRow("State size:", stateBytes == null ? UNKNOWN : ByteSize.formatBytes(stateBytes));
-        Double backfillRatio = metrics.backfillRatio();
-        if (backfillRatio != null) {
-            summary.addRow("Backfill:", (int) (100 * backfillRatio) + "% of the records have their rows");
-        }
         if (metrics.coveringOutOfOrdernessMs() != null) {
             summary.addRow(
                     "Late events:",

@@ -553,7 +553,10 @@ final class JobOperations {
                         + " are free (the cluster has "
                         + WorkerSlots.countSlots(workers) + " slots, and admitted jobs need "
                         + SlotAllocator.countNeededSlots(metadata.getJobs())
-                        + (unusableCount > 0 ? "; " + unusableCount + " workers are down, drained or excluded)" : ")"));
+                        + (unusableCount > 0
+                                ? "; " + unusableCount + (unusableCount == 1 ? " worker is" : " workers are")
+                                        + " down, drained or excluded)"
+                                : ")"));
     }
 
     private void requireCompleteMembership() {

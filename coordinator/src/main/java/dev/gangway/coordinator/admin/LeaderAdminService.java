@@ -105,7 +105,7 @@ public final class LeaderAdminService implements AdminService {
         new IncidentRecorder(clock, store, membership, jobReader).start();
         new ReadBackSupervisor(clock, store, executor, scheduler).start();
         new JobUpgrades(store, membership).start(clock);
-        clusterReader = new ClusterStatusReader(store, membership, executor, coordinators);
+        clusterReader = new ClusterStatusReader(store, membership, executor, coordinators, jobReader);
         requests = new RequestExecutor(clock, store, membership, dataLossOperations, topicLimit);
         clock.schedulePeriodicTask(TRANSFER_INTERVAL_MS, this::transferIfDraining);
     }

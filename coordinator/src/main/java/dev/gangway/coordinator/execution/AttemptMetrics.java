@@ -141,6 +141,15 @@ public final class AttemptMetrics {
         return sumMetric(metrics -> metrics.rowCountByStageId().getOrDefault(stageId, 0L));
     }
 
+    /** Null while a member runs release 0.6.0. */
+    public @Nullable Long countCorrections() {
+        return samples.values().stream()
+                        .allMatch(sample ->
+                                sample.metrics().rowCountByStageId().containsKey(MemberMetrics.CORRECTIONS_KEY))
+                ? countRows(MemberMetrics.CORRECTIONS_KEY)
+                : null;
+    }
+
     public @Nullable Double computeRowsPerSecond(int stageId) {
         return combineRates(sample -> sample.rowsPerSecond().getOrDefault(stageId, 0.0), Double::sum);
     }

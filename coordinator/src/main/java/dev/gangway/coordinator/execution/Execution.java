@@ -11,6 +11,7 @@ import dev.gangway.coordinator.membership.SlowNodeDetector;
 import dev.gangway.coordinator.membership.WorkerSession;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.MetadataStore;
+import dev.gangway.protocol.admin.StatusText;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
@@ -116,7 +117,8 @@ public final class Execution {
         for (String workerId : driver.getWorkerIds()) {
             WorkerSession session = membership.findLiveWorker(workerId);
             if (session == null ? !membership.isAwaited(workerId) : !driver.hasWorker(session)) {
-                failAttempt(new AttemptFailure(workerId, "worker " + workerId + " was lost during deployment", false));
+                failAttempt(new AttemptFailure(
+                        workerId, StatusText.formatWorker(workerId) + " was lost during deployment", false));
                 return;
             }
         }
@@ -171,9 +173,10 @@ public final class Execution {
             return;
         }
         if (!driver.hasWorker(session)) {
-            failAttempt(new AttemptFailure(workerId, "worker " + workerId + " restarted", false));
+            failAttempt(new AttemptFailure(workerId, StatusText.formatWorker(workerId) + " restarted", false));
         } else if (driver.isStarted() && !session.getAssignedAttempts().containsKey(driver.getAttempt())) {
-            failAttempt(new AttemptFailure(workerId, "worker " + workerId + " no longer has its tasks", false));
+            failAttempt(new AttemptFailure(
+                    workerId, StatusText.formatWorker(workerId) + " no longer has its tasks", false));
         } else {
             driver.instructWorkers(List.of(session));
         }
@@ -185,7 +188,8 @@ public final class Execution {
         if (lost.isEmpty() || failure != null) {
             return;
         }
-        String subject = "worker " + lost.get(0) + (lost.size() > 1 ? ", like " + (lost.size() - 1) + " others," : "");
+        String subject = StatusText.formatWorker(lost.get(0))
+                + (lost.size() > 1 ? ", like " + StatusText.formatCount(lost.size() - 1, "other") + "," : "");
         // The loss of many workers at once says nothing about each of them.
         if (lost.size() == 1 || 4 * lost.size() <= driver.getWorkerIds().size()) {
             lost.forEach(
@@ -199,8 +203,8 @@ public final class Execution {
         workerIds.stream()
                 .filter(driver.getWorkerIds()::contains)
                 .findFirst()
-                .ifPresent(id ->
-                        failAttempt(new AttemptFailure(id, "worker " + id + " " + SlowNodeDetector.CAUSE, false)));
+                .ifPresent(id -> failAttempt(
+                        new AttemptFailure(id, StatusText.formatWorker(id) + " " + SlowNodeDetector.CAUSE, false)));
     }
 
     void handleProgress(WorkerSession session, NodeMessage.MemberProgress progress) {
@@ -255,7 +259,7 @@ public final class Execution {
 
     private static String describeCause(WorkerSession session, String reason) {
         // A cut within a surrogate pair would leave a string that cannot be stored.
-        return "worker " + session.getNodeId() + ": "
+        return StatusText.formatWorker(session.getNodeId()) + ": "
                 + reason.codePoints()
                         .limit(MAX_REASON_LENGTH)
                         .mapToObj(Character::toString)
@@ -299,8 +303,8 @@ public final class Execution {
     }
 
     private void handleStalledPaths(List<NetworkPath> paths) {
-        reportedError = "worker " + paths.get(0).workerId() + " receives no frames from worker "
-                + paths.get(0).targetId();
+        reportedError = StatusText.formatWorker(paths.get(0).workerId()) + " receives no frames from "
+                + StatusText.formatWorker(paths.get(0).targetId());
         failAfterDiagnosis(paths, reportedError);
     }
 

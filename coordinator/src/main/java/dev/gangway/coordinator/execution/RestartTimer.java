@@ -56,16 +56,36 @@ final class RestartTimer {
                 && commitMs - firstCommitMs < MAX_WINDOW_RESTORE_MS) {
             return null;
         }
-        // The old attempt may have committed once more while a planned move was proposed.
-        long decidedMs = Math.max(lastCommitMs, restart.timeMs());
+        long decidedMs = restart.timeMs();
         restart = null;
+        return computePhases(
+                lastCommitMs, decidedMs, plannedMs, preparedMs, restoredMs, firstCommitMs, fencedMs, commitMs);
+    }
+
+    /**
+     * The times need not ascend. The old attempt may commit once more while a planned move is proposed, a member may report
+     * its restore after the first commit, and the wall clock may step. A phase ends at the first commit at the latest.
+     */
+    static RestartPhases computePhases(
+            long lastCommitMs,
+            long decidedMs,
+            long plannedMs,
+            long preparedMs,
+            long restoredMs,
+            long firstCommitMs,
+            long fencedMs,
+            long commitMs) {
+        long[] timesMs = {lastCommitMs, decidedMs, plannedMs, preparedMs, restoredMs, firstCommitMs};
+        for (int index = 1; index < timesMs.length; index++) {
+            timesMs[index] = Math.max(timesMs[index - 1], Math.min(timesMs[index], firstCommitMs));
+        }
         return new RestartPhases(
-                decidedMs - lastCommitMs,
-                plannedMs - decidedMs,
-                preparedMs - plannedMs,
-                restoredMs - preparedMs,
-                firstCommitMs - restoredMs,
-                fencedMs - plannedMs,
-                commitMs - firstCommitMs);
+                timesMs[1] - timesMs[0],
+                timesMs[2] - timesMs[1],
+                timesMs[3] - timesMs[2],
+                timesMs[4] - timesMs[3],
+                timesMs[5] - timesMs[4],
+                Math.max(0, fencedMs - plannedMs),
+                Math.max(0, commitMs - firstCommitMs));
     }
 }

@@ -11,6 +11,7 @@ import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.shard.ShardHealth;
+import dev.gangway.protocol.admin.StatusText;
 import dev.gangway.protocol.control.NodeMessage.MemberProgress;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.Arrays;
@@ -144,7 +145,7 @@ final class StallDetector {
     }
 
     static AttemptFailure describeBlame(BrokenPaths.Blame blame) {
-        return new AttemptFailure(blame.nodeId(), "worker " + blame.nodeId() + " " + blame.cause(), false);
+        return new AttemptFailure(blame.nodeId(), StatusText.formatWorker(blame.nodeId()) + " " + blame.cause(), false);
     }
 
     private @Nullable AttemptFailure findBlockingNode(long stallMs) {
@@ -315,8 +316,10 @@ final class StallDetector {
     private AttemptFailure excludeWorker(String workerId, String cause) {
         membership.getExclusions().recordFault(workerId, Exclusions.Fault.BLOCKING, cause, timerStartMs);
         // The node that most members wait for may be a log node.
-        String role = driver.getWorkerIds().contains(workerId) || !isLogNode(workerId) ? "worker " : "log node ";
-        return new AttemptFailure(workerId, role + workerId + " " + cause, false);
+        String subject = driver.getWorkerIds().contains(workerId) || !isLogNode(workerId)
+                ? StatusText.formatWorker(workerId)
+                : "log node " + workerId;
+        return new AttemptFailure(workerId, subject + " " + cause, false);
     }
 
     private String getWorkerId(MemberProgress member) {

@@ -26,6 +26,7 @@ import dev.gangway.protocol.wire.Since;
 import dev.gangway.protocol.wire.VersionRange;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,7 +72,14 @@ public sealed interface Change {
     record RecordLeader(String nodeId, long timeMs) implements Change {
         @Override
         public void applyTo(Metadata metadata) {
-            metadata.setIncidents(metadata.getIncidents().recordLeader(nodeId, timeMs));
+            // A replica of release 0.6.0 must compute the same metadata.
+            OptionalLong lastCommitMs = metadata.getClusterVersion() < VersionRange.VERSION_8
+                    ? OptionalLong.empty()
+                    : metadata.getCopies().stream()
+                            .filter(job -> job.state() == JobState.RUNNING)
+                            .mapToLong(job -> job.progress().commitTimeMs())
+                            .max();
+            metadata.setIncidents(metadata.getIncidents().recordLeader(nodeId, timeMs, lastCommitMs));
         }
     }
 

@@ -1,8 +1,10 @@
 package dev.gangway.coordinator.metadata;
 
 import dev.gangway.protocol.admin.Incident;
+import dev.gangway.protocol.job.Durations;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,12 +45,17 @@ public record IncidentHistory(@Nullable String leaderId, List<Incident> incident
         return new IncidentHistory(leaderId, List.copyOf(updated));
     }
 
-    IncidentHistory recordLeader(String nodeId, long timeMs) {
+    /** {@code lastCommitMs} is that of any running job, and so bounds the time without an active coordinator. */
+    IncidentHistory recordLeader(String nodeId, long timeMs, OptionalLong lastCommitMs) {
         IncidentHistory history = new IncidentHistory(nodeId, incidents);
         if (leaderId == null) {
             return history;
         }
         String detail = nodeId + (nodeId.equals(leaderId) ? " became active again" : " took over from " + leaderId);
+        if (lastCommitMs.isPresent() && lastCommitMs.getAsLong() < timeMs) {
+            detail += ", " + Durations.formatApproximately(timeMs - lastCommitMs.getAsLong())
+                    + " after the last commit of a job";
+        }
         return history.putIncident(new Incident(Incident.Kind.COORDINATOR_FAILOVER, nodeId, timeMs, timeMs, detail));
     }
 }

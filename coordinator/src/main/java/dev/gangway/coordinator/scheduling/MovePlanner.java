@@ -20,6 +20,7 @@ import dev.gangway.coordinator.metadata.TaskGroup;
 import dev.gangway.coordinator.placement.GroupPlanner;
 import dev.gangway.coordinator.placement.WorkerSlots;
 import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.admin.StatusText;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.job.JobSpec;
@@ -299,7 +300,8 @@ public final class MovePlanner {
         StarvedRelays.Move move = starvedRelays.findMove(execution.getDriver());
         if (move != null) {
             optionalMoveTimesMs.put(job.id(), clock.getTimeMs());
-            String cause = "planned move: worker " + move.workerId() + " is a relay, and its host loses CPU time";
+            String cause = "planned move: " + StatusText.formatWorker(move.workerId())
+                    + " is a relay, and its host loses CPU time";
             Scheduler.Trigger trigger = new Scheduler.Trigger(move.workerId(), cause, true);
             store.proposeChanges(List.of(Scheduler.buildAttempt(job, move.group(), trigger, clock.getWallClockMs())));
         }
@@ -453,7 +455,7 @@ public final class MovePlanner {
         String cause;
         if (workerId != null) {
             Exclusions.Exclusion exclusion = membership.getExclusions().findExclusion(workerId);
-            cause = "worker " + workerId + " " + (exclusion == null ? "is drained" : exclusion.cause());
+            cause = StatusText.formatWorker(workerId) + " " + (exclusion == null ? "is drained" : exclusion.cause());
         } else if (parallelism != current.parallelism()) {
             cause = "parallelism from " + current.parallelism() + " to " + parallelism;
         } else {

@@ -3,6 +3,7 @@ package dev.gangway.coordinator.shard;
 import dev.gangway.coordinator.membership.LogSession;
 import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.protocol.cluster.DiskForecast;
 import dev.gangway.protocol.cluster.RecoveryReport;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.ShardReport;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -112,12 +114,16 @@ public final class ShardHealth {
 
     /** Whether the leader of a job's shard refuses appends, because no majority of the replicas has disk space. */
     public boolean lacksSpace(ShardInfo shard) {
+        return lacksSpace(shard, disk -> disk.refusedJobIds().contains(shard.jobId()));
+    }
+
+    /** Whether some replica's disk {@code refuses}, and no majority of the replicas accepts. */
+    public boolean lacksSpace(ShardInfo shard, Predicate<DiskForecast> refuses) {
         Map<Boolean, Long> countsByRefusal = shard.replicas().stream()
                 .map(membership::findLiveLogNode)
                 .filter(Objects::nonNull)
                 .collect(Collectors.partitioningBy(
-                        session -> session.getHeartbeat().disk().refusedJobIds().contains(shard.jobId()),
-                        Collectors.counting()));
+                        session -> refuses.test(session.getHeartbeat().disk()), Collectors.counting()));
         return countsByRefusal.getOrDefault(true, 0L) > 0
                 && countsByRefusal.getOrDefault(false, 0L) < shard.countMajority();
     }

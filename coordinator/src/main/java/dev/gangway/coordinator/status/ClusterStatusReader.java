@@ -49,12 +49,18 @@ public final class ClusterStatusReader {
     private final Membership membership;
     private final JobExecutor executor;
     private final CoordinatorGroup coordinators;
+    private final JobStatusReader jobReader;
     private final ShardHealth health;
     private final ShardWaits waits;
     private final WorkerPool pool;
 
     public ClusterStatusReader(
-            MetadataStore store, Membership membership, JobExecutor executor, CoordinatorGroup coordinators) {
+            MetadataStore store,
+            Membership membership,
+            JobExecutor executor,
+            CoordinatorGroup coordinators,
+            JobStatusReader jobReader) {
+        this.jobReader = jobReader;
         this.store = store;
         this.membership = membership;
         this.executor = executor;
@@ -68,6 +74,7 @@ public final class ClusterStatusReader {
         Metadata metadata = store.getCommitted();
         List<ShardStatus> shards =
                 metadata.getShards().stream().map(this::describeShard).toList();
+        List<NodeStatus> nodes = describeNodes();
         return new ClusterStatus(
                 Objects.toString(metadata.getClusterId(), ""),
                 metadata.getClusterVersion(),
@@ -89,7 +96,7 @@ public final class ClusterStatusReader {
                                 < shard.replicas().size())
                         .count(),
                 (int) shards.stream().filter(shard -> !shard.available()).count(),
-                describeNodes(),
+                nodes,
                 shards,
                 metadata.getLossRecords().getRollback() == null
                         ? null
@@ -98,7 +105,13 @@ public final class ClusterStatusReader {
                 metadata.getLossRecords().getLastReport(),
                 metadata.getIncidents().incidents().stream()
                         .filter(incident -> incident.kind() != Incident.Kind.DELAYED_RESULTS)
-                        .toList());
+                        .toList(),
+                Degradations.listDegradations(
+                        nodes.stream()
+                                .filter(node -> !membership.isAwaited(node.id()))
+                                .toList(),
+                        shards,
+                        jobReader.describeActiveJobs().values()));
     }
 
     private List<String> listWarnings(Metadata metadata) {

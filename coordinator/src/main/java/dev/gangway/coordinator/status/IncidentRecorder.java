@@ -3,21 +3,20 @@ package dev.gangway.coordinator.status;
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.metadata.Change;
-import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.LogNodeRecord;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.NodeMode;
 import dev.gangway.protocol.admin.Incident;
 import dev.gangway.protocol.admin.Incident.Kind;
-import dev.gangway.protocol.admin.Timeliness;
+import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.cluster.ShardInfo;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,13 +28,15 @@ public final class IncidentRecorder {
     private static final Logger LOG = LoggerFactory.getLogger(IncidentRecorder.class);
 
     private static final long CHECK_INTERVAL_MS = 250;
-    /** A planned change of a shard's leader is shorter. */
-    private static final long MIN_OUTAGE_MS = 1_000;
+    /** Of an outage or a delay. A planned change of a shard's leader is shorter. */
+    private static final long MIN_DURATION_MS = 1_000;
     /** A condition that returns sooner continues its incident. */
     private static final long MIN_GAP_MS = 1_000;
 
-    private static final String CAUSE_SEPARATOR = "; then ";
-    private static final int MAX_CAUSE_COUNT = 4;
+    /** Bounds the commands and log lines of an incident whose cause alternates. */
+    private static final long MIN_CAUSE_INTERVAL_MS = 1_000;
+
+    private record Delay(long startMs, long lastSeenMs) {}
 
     private final LeaderClock clock;
     private final MetadataStore store;
@@ -47,6 +48,9 @@ public final class IncidentRecorder {
 
     /** By shard id, so that the first elections of successive new shards do not add up to an outage. */
     private Map<Integer, Long> outageStartsMs = Map.of();
+
+    private final Map<String, Delay> delaysByJobName = new HashMap<>();
+    private long nextCauseUpdateMs;
 
     public IncidentRecorder(LeaderClock clock, MetadataStore store, Membership membership, JobStatusReader jobReader) {
         this.clock = clock;
@@ -61,11 +65,13 @@ public final class IncidentRecorder {
     }
 
     private void recordIncidents() {
+        Collection<JobStatus> jobs = jobReader.sampleJobs();
         if (membership.getRollbackDetector().findRollback() != null || store.isBacklogged()) {
             return;
         }
         long nowMs = clock.getWallClockMs();
-        List<Incident> conditions = listConditions(nowMs);
+        List<Incident> conditions = listConditions(jobs, nowMs);
+        boolean updatesCauses = clock.getTimeMs() >= nextCauseUpdateMs;
         List<Incident> updates = new ArrayList<>();
         List<Incident> absent =
                 new ArrayList<>(store.getProposed().getIncidents().incidents());
@@ -73,9 +79,14 @@ public final class IncidentRecorder {
         for (Incident condition : conditions) {
             Incident open = store.getProposed().getIncidents().findOpenIncident(condition.kind(), condition.subject());
             absent.remove(open);
-            Incident updated = open == null ? condition : addCause(open, condition.detail());
-            if (!updated.equals(open)) {
-                updates.add(updated);
+            if (open == null) {
+                updates.add(condition);
+            } else if (updatesCauses) {
+                String detail = IncidentCauses.addCause(open.detail(), condition.detail());
+                if (!detail.equals(open.detail())) {
+                    updates.add(open.withDetail(detail));
+                    nextCauseUpdateMs = clock.getTimeMs() + MIN_CAUSE_INTERVAL_MS;
+                }
             }
         }
         Map<Incident, Long> startsMs = new HashMap<>();
@@ -83,7 +94,7 @@ public final class IncidentRecorder {
             long startMs = absenceStartsMs.getOrDefault(incident, nowMs);
             startsMs.put(incident, startMs);
             if (Math.abs(nowMs - startMs) >= MIN_GAP_MS) {
-                updates.add(incident.withEnd(startMs));
+                updates.add(incident.withEnd(startMs).withDetail(IncidentCauses.removeCatchUp(incident.detail())));
             }
         }
         absenceStartsMs = startsMs;
@@ -107,7 +118,7 @@ public final class IncidentRecorder {
     }
 
     /** What holds now, each as an incident that has not ended. */
-    private List<Incident> listConditions(long nowMs) {
+    private List<Incident> listConditions(Collection<JobStatus> jobs, long nowMs) {
         List<Incident> conditions = new ArrayList<>();
         for (LogNodeRecord node : store.getCommitted().getLogNodes()) {
             if (!node.info().alive() && node.hasRegistered() && node.mode() == NodeMode.ACTIVE) {
@@ -123,45 +134,36 @@ public final class IncidentRecorder {
         String outage = outages.describeOutage(affected);
         if (outage != null
                 && outageStartMs < nowMs
-                && (nowMs - outageStartMs >= MIN_OUTAGE_MS
+                && (nowMs - outageStartMs >= MIN_DURATION_MS
                         || store.getProposed().getIncidents().findOpenIncident(Kind.LOG_OUTAGE, "") != null)) {
             conditions.add(new Incident(Kind.LOG_OUTAGE, "", outageStartMs, null, outage));
         }
-        for (Job job : store.getCommitted().getJobs()) {
-            Timeliness timeliness = job.state().hasEnded() ? null : findTimeliness(job);
-            if (timeliness != null && timeliness.delayedForMs() != null) {
-                conditions.add(new Incident(
-                        Kind.DELAYED_RESULTS,
-                        job.spec().name(),
-                        nowMs - timeliness.delayedForMs(),
-                        null,
-                        timeliness.cause()));
-            }
-        }
+        conditions.addAll(listDelays(jobs, nowMs));
         return conditions;
     }
 
-    /** Reading a status changes nothing, so a failure affects only this job's incidents. */
-    private @Nullable Timeliness findTimeliness(Job job) {
-        try {
-            return jobReader.describeJob(job).timeliness();
-        } catch (RuntimeException e) {
-            LOG.error("Cannot describe job {}", job.spec().name(), e);
-            return null;
+    /** Those that have lasted for {@link #MIN_DURATION_MS}, so that brief ones displace no other from the history. */
+    private List<Incident> listDelays(Collection<JobStatus> jobs, long nowMs) {
+        List<Incident> conditions = new ArrayList<>();
+        delaysByJobName.values().removeIf(delay -> Math.abs(nowMs - delay.lastSeenMs()) >= MIN_GAP_MS);
+        for (JobStatus job : jobs) {
+            Long delayedForMs = job.timeliness().delayedForMs();
+            if (delayedForMs == null) {
+                continue;
+            }
+            Delay known = delaysByJobName.get(job.name());
+            long startMs = known == null ? nowMs - delayedForMs : known.startMs();
+            delaysByJobName.put(job.name(), new Delay(startMs, nowMs));
+            if (nowMs - startMs >= MIN_DURATION_MS
+                    || store.getProposed().getIncidents().findOpenIncident(Kind.DELAYED_RESULTS, job.name()) != null) {
+                conditions.add(new Incident(
+                        Kind.DELAYED_RESULTS,
+                        job.name(),
+                        startMs,
+                        null,
+                        job.timeliness().cause()));
+            }
         }
-    }
-
-    /** The detail lists the first causes in their order. Causes that are equal up to their first comma or colon count as one.
-     * Every delay ends with a catch-up, so that is omitted. */
-    private static Incident addCause(Incident incident, String cause) {
-        if (incident.detail().contains(cause.split("[,:]", 2)[0])
-                || cause.startsWith(TimelinessReader.CATCHING_UP)
-                || incident.detail().split(CAUSE_SEPARATOR, -1).length >= MAX_CAUSE_COUNT) {
-            return incident;
-        }
-        return incident.withDetail(
-                TimelinessReader.isUnexplained(incident.detail())
-                        ? cause
-                        : incident.detail() + CAUSE_SEPARATOR + cause);
+        return conditions;
     }
 }

@@ -9,6 +9,7 @@ import dev.gangway.coordinator.lifecycle.StageBootstraps;
 import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.membership.MetadataRollbackDetector;
 import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.TaskGroup;
 import dev.gangway.coordinator.placement.SlotAllocator;
@@ -16,25 +17,40 @@ import dev.gangway.coordinator.scheduling.CopyLags;
 import dev.gangway.coordinator.scheduling.MovePlanner;
 import dev.gangway.coordinator.shard.ShardHealth;
 import dev.gangway.protocol.admin.Incident;
+import dev.gangway.protocol.admin.JobMetrics;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.admin.StatusText;
+import dev.gangway.protocol.admin.Timeliness;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Describes jobs, from the committed metadata and their executions. */
 public final class JobStatusReader {
+    private static final Logger LOG = LoggerFactory.getLogger(JobStatusReader.class);
+
+    private final LeaderClock clock;
     private final MetadataStore store;
     private final JobExecutor executor;
     private final MovePlanner movePlanner;
     private final MetadataRollbackDetector rollbackDetector;
     private final TimelinessReader timelinessReader;
     private final ShardHealth health;
+    private final JobWarnings warnings;
+    private final Map<Long, JobTrend> trendsByJobId = new HashMap<>();
 
     public JobStatusReader(
             LeaderClock clock,
@@ -42,12 +58,40 @@ public final class JobStatusReader {
             Membership membership,
             JobExecutor executor,
             MovePlanner movePlanner) {
+        this.clock = clock;
         this.store = store;
+        warnings = new JobWarnings(membership);
         rollbackDetector = membership.getRollbackDetector();
         timelinessReader = new TimelinessReader(clock, store, membership, executor);
         health = new ShardHealth(membership);
         this.executor = executor;
         this.movePlanner = movePlanner;
+    }
+
+    /** The jobs that have not ended, by id. A job whose status cannot be read affects no other. */
+    Map<Long, JobStatus> describeActiveJobs() {
+        Map<Long, JobStatus> statuses = new LinkedHashMap<>();
+        for (Job job : store.getCommitted().getJobs()) {
+            try {
+                if (!job.state().hasEnded()) {
+                    statuses.put(job.id(), describeJob(job));
+                }
+            } catch (RuntimeException e) {
+                LOG.error("Cannot describe job {}", job.spec().name(), e);
+            }
+        }
+        return statuses;
+    }
+
+    /** Adds the current status of each job that has not ended to its trend, and returns those statuses. */
+    Collection<JobStatus> sampleJobs() {
+        Metadata metadata = store.getCommitted();
+        Map<Long, JobStatus> statuses = describeActiveJobs();
+        trendsByJobId.keySet().removeIf(jobId -> metadata.findJob(jobId) == null);
+        statuses.forEach((jobId, status) -> trendsByJobId
+                .computeIfAbsent(jobId, id -> new JobTrend())
+                .recordStatus(clock.getTimeMs(), metadata.findNewestCopy(metadata.getJob(jobId)), status));
+        return statuses.values();
     }
 
     public JobStatus describeJob(Job firstCopy) {
@@ -68,9 +112,13 @@ public final class JobStatusReader {
         JobSpec spec = group == null || group.hasStages(job.definition())
                 ? job.spec()
                 : job.findRunningDefinition().spec();
+        JobTrend trend = Objects.requireNonNullElseGet(trendsByJobId.get(firstCopy.id()), JobTrend::new);
+        Timeliness timeliness = timelinessReader.assessJob(job, leading, metrics, trend);
+        JobMetrics summary =
+                metrics == null ? null : metrics.summarizeMetrics(job, timelinessReader.isInputAvailable(job));
         return new JobStatus(
                 spec.name(),
-                timelinessReader.assessJob(job, leading, metrics),
+                timeliness,
                 leading.state(),
                 copies.size() > 1 && job.needsSlots() ? joinReasons(copyStatuses) : leading.reason(),
                 copies.stream()
@@ -105,10 +153,26 @@ public final class JobStatusReader {
                 store.getCommitted().findNewestCopy(job).progress().counts(),
                 store.getCommitted().findNewestCopy(job).listAbsentFields(),
                 metrics == null ? null : metrics.findWatermarkHolder(),
-                metrics == null ? null : metrics.summarizeMetrics(job, timelinessReader.isInputAvailable(job)),
+                summary,
                 copyStatuses,
                 job.lineage().predecessor(),
-                job.lineage().successor());
+                job.lineage().successor(),
+                warnings.listWarnings(
+                        store.getCommitted(),
+                        job,
+                        copyStatuses,
+                        timeliness,
+                        timelinessReader.findRowWatermark(job),
+                        trend),
+                metrics == null || job.spec().corrections() == null ? null : metrics.countCorrections(),
+                findBackfillRatio(job, summary, trend));
+    }
+
+    private static @Nullable Double findBackfillRatio(Job job, @Nullable JobMetrics summary, JobTrend trend) {
+        if (job.spec().source().mode() != JobSpec.Mode.BACKFILL || job.state() == JobState.FINISHED) {
+            return null;
+        }
+        return summary == null || summary.backfillRatio() == null ? trend.getBackfillRatio() : summary.backfillRatio();
     }
 
     private List<Incident> listIncidents(Job job) {
@@ -199,10 +263,12 @@ public final class JobStatusReader {
                             ? "waiting for the fence of its shards"
                             : "registering the schemas of its rows");
         } else if (!driver.isStarted()) {
-            reasons.add("waiting for " + driver.getUnpreparedWorkers().size() + " workers to prepare");
+            reasons.add("waiting for "
+                    + StatusText.formatCount(driver.getUnpreparedWorkers().size(), "worker") + " to prepare");
         }
         if (execution.countRestoringMembers() > 0) {
-            reasons.add(execution.countRestoringMembers() + " members are restoring state");
+            reasons.add(execution.countRestoringMembers()
+                    + (execution.countRestoringMembers() == 1 ? " member is" : " members are") + " restoring state");
         }
         if (driver.getGroup().parallelism() > job.spec().parallelism()) {
             reasons.add("waiting to shrink to parallelism " + job.spec().parallelism());

@@ -1,9 +1,13 @@
 package dev.gangway.coordinator.status;
 
 import dev.gangway.coordinator.membership.Membership;
+import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.shard.ShardHealth;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.ShardReport;
+import dev.gangway.protocol.job.JobSpec;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +55,27 @@ final class LogOutages {
                 if (detail != null && detail.startsWith(ShardReport.LACK_OF_MEMORY_PREFIX)) {
                     return "on log node " + nodeId + ", " + detail;
                 }
+            }
+        }
+        return null;
+    }
+
+    /** Null unless a shard of the job's input refuses producers, because no majority of its replicas has disk space. */
+    @Nullable
+    String describeRefusedProducers(Metadata metadata, Job job) {
+        Topic input = metadata.findTopic(job.definition().inputTopicId());
+        if (input == null || job.spec().source().mode() == JobSpec.Mode.BACKFILL) {
+            return null;
+        }
+        for (int shardId : input.info().shardIds()) {
+            ShardInfo shard = metadata.findShard(shardId);
+            if (shard != null
+                    && health.lacksSpace(
+                            shard,
+                            disk -> disk.refusedTopicIds().contains(input.info().id()))) {
+                return "the log has no disk space for producers of "
+                        + input.info().name()
+                        + "; lower a retention, delete a topic, or resume or cancel a job that pins input";
             }
         }
         return null;

@@ -15,6 +15,7 @@ import dev.gangway.coordinator.shard.ShardHealth;
 import dev.gangway.protocol.admin.Incident;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.admin.StatusText;
 import dev.gangway.protocol.admin.Timeliness;
 import dev.gangway.protocol.admin.Timeliness.State;
 import dev.gangway.protocol.cluster.ShardInfo;
@@ -44,6 +45,9 @@ final class TimelinessReader {
     /** A new job must first commit. Rows flow without a coordinator, so a new one must first collect the missed commits. */
     private static final long STARTUP_MS = 2_000;
 
+    /** Cold workers on few cores need several seconds for their first rows. */
+    private static final long MAX_COLD_START_MS = 10_000;
+
     private static final long RECENT_RESTART_MS = 5_000;
 
     private final LeaderClock clock;
@@ -64,18 +68,14 @@ final class TimelinessReader {
     }
 
     /** {@code job}, {@code copy} and {@code metrics} belong to the copy that delivers the rows. */
-    Timeliness assessJob(Job job, JobStatus.Copy copy, @Nullable AttemptMetrics metrics) {
+    Timeliness assessJob(Job job, JobStatus.Copy copy, @Nullable AttemptMetrics metrics, JobTrend trend) {
         long allowedLagMs = computeAllowedLagMs(job, metrics);
         if (job.state().hasEnded()) {
             return new Timeliness(State.NO_DEADLINE, null, allowedLagMs, null, "the job is " + job.state());
         }
         long nowMs = clock.getWallClockMs();
         boolean live = job.spec().source().mode() != JobSpec.Mode.BACKFILL;
-        boolean bootstrapFailed = StageBootstraps.describeFailure(store.getCommitted(), job) != null;
-        long watermark = store.getCommitted().listCopies(job).stream()
-                .filter(other -> !bootstrapFailed)
-                .mapToLong(this::findEmittedWatermark)
-                .reduce(job.progress().visibleWatermark(), Math::max);
+        long watermark = findRowWatermark(job);
         Long lagMs = live && Watermarks.toReported(watermark) != Watermarks.MIN
                 ? Math.max(0, nowMs + estimateLogClockOffsetMs() - watermark)
                 : null;
@@ -104,10 +104,10 @@ final class TimelinessReader {
                 // A wrong clock may have put the submission into the future.
                 submittedAtMs > nowMs + STARTUP_MS ? 0 : submittedAtMs + STARTUP_MS,
                 lagMs == null ? progressTimeMs + MAX_PROCESSING_LAG_MS : nowMs - lagMs + allowedLagMs);
-        if (!live && (fault.isEmpty() || nowMs < deadlineMs)) {
+        if (!live && (fault.isEmpty() || nowMs < deadlineMs || isColdStart(job, copy, trend, nowMs - submittedAtMs))) {
             return new Timeliness(State.NO_DEADLINE, null, allowedLagMs, null, "the job is a backfill");
         }
-        if (open == null && nowMs < deadlineMs) {
+        if (open == null && (nowMs < deadlineMs || isColdStart(job, copy, trend, nowMs - submittedAtMs))) {
             return new Timeliness(State.UNKNOWN, lagMs, allowedLagMs, null, "the job is starting");
         } else if (open == null && clock.getTimeMs() < STARTUP_MS) {
             return new Timeliness(State.UNKNOWN, null, allowedLagMs, null, "a coordinator is taking over");
@@ -118,6 +118,28 @@ final class TimelinessReader {
                 allowedLagMs,
                 Math.max(0, nowMs - (open == null ? deadlineMs : open.startMs())),
                 fault.isEmpty() ? describeRunningJob(job, metrics) : fault);
+    }
+
+    /** Whether a new job has yet to catch up for the first time, and no fault explains that. */
+    private boolean isColdStart(Job job, JobStatus.Copy copy, JobTrend trend, long ageMs) {
+        Execution execution = executor.findExecution(job);
+        return Math.abs(ageMs) < MAX_COLD_START_MS
+                && !trend.isStartupComplete()
+                && copy.restartCount() == 0
+                && execution != null
+                && execution.findError() == null
+                && execution.getDriver().getRegistryFailure() == null
+                && isInputAvailable(job)
+                && describeLackOfSpace(job) == null;
+    }
+
+    /** Some copy has written the rows up to this watermark. */
+    long findRowWatermark(Job job) {
+        boolean bootstrapFailed = StageBootstraps.describeFailure(store.getCommitted(), job) != null;
+        return store.getCommitted().listCopies(job).stream()
+                .filter(other -> !bootstrapFailed)
+                .mapToLong(this::findEmittedWatermark)
+                .reduce(job.progress().visibleWatermark(), Math::max);
     }
 
     private long findEmittedWatermark(Job copy) {
@@ -228,13 +250,20 @@ final class TimelinessReader {
                         < clock.getWallClockMs() + logClockOffsetMs - computeWriterLagMs(writer)) {
             return "the watermark waits for job " + writer.spec().name() + ", which writes the input";
         }
+        // A refused producer may hold the watermark as a steady one.
+        String refusal = outages.describeRefusedProducers(store.getCommitted(), job);
+        if (refusal != null) {
+            return refusal;
+        }
         if (metrics == null) {
             return CATCHING_UP;
         }
         List<String> silentIds = metrics.listSilentWorkers();
         if (!silentIds.isEmpty()) {
-            return "worker " + silentIds.get(0)
-                    + (silentIds.size() > 1 ? ", like " + (silentIds.size() - 1) + " others," : "")
+            return StatusText.formatWorker(silentIds.get(0))
+                    + (silentIds.size() > 1
+                            ? ", like " + StatusText.formatCount(silentIds.size() - 1, "other") + ","
+                            : "")
                     + " sends no measurements";
         }
         WatermarkHold hold = findHold(metrics);
@@ -257,7 +286,7 @@ final class TimelinessReader {
         }
         String slowestId = metrics.findSlowestWorker();
         if (slowestId != null) {
-            return CATCHING_UP + ", and worker " + slowestId + " is the slowest";
+            return CATCHING_UP + ", and " + StatusText.formatWorker(slowestId) + " is the slowest";
         }
         String step = metrics.findSlowestStep();
         return step == null ? CATCHING_UP : SLOWEST_STEP_PREFIX + step;

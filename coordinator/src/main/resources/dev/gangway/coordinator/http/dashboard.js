@@ -4,7 +4,7 @@ import {createChart} from './chart.js';
 import {createCoordinatorLinks, probeOtherCoordinators} from './coordinators.js';
 import {
   createElement, createHeading, createRow, createTable, createText,
-  formatBytes, formatCount, formatDuration, formatPercent, formatTime, updateContent,
+  formatBytes, formatCount, formatDuration, formatExactCount, formatPercent, formatQuantity, formatTime, updateContent,
 } from './elements.js';
 import {renderHistory} from './history.js';
 import {renderNodes} from './nodes.js';
@@ -12,6 +12,7 @@ import {createStageGraph} from './stages.js';
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 2500;
+const MAX_TILE_LENGTH = 10;
 const SEVERITY_BY_STATE = {RECOVERING: 'warning', WAITING_FOR_SLOTS: 'warning', FAILED: 'bad'};
 const SEVERITY_BY_TIMELINESS = {ON_TIME: 'good', DELAYED: 'bad', UNKNOWN: 'warning', NO_DEADLINE: 'muted'};
 const UNKNOWN_HEADLINE = 'It is unknown whether results are on time';
@@ -27,58 +28,78 @@ const CHARTS = [
 ];
 
 let lastModel = null;
+/** The monotonic start time of the first refresh without an active coordinator; null while there is one. */
+let outageStartMs = null;
 
 function formatState(state) {
   return state.replaceAll('_', ' ');
+}
+
+/** Measurements change at every refresh, so a screen reader announces only changes of the other text. */
+function createLiveText(text) {
+  return text.split(/(\b(?<![-\w])\d[\d,.]*(?: (?:ms|s|min|h|d)\b)?)/)
+    .map((part, index) => (index % 2 === 0 ? part : createElement('span', {'aria-live': 'off'}, part)));
+}
+
+function createWarning(text) {
+  return createElement('p', {class: 'warning'}, ...createLiveText(text));
 }
 
 /** The first element of the page, and its title. */
 function renderVerdict(severity, headline, detail, ...extras) {
   document.title = `${headline} · Gangway`;
   document.getElementById('verdict').className = `panel ${severity}`;
-  updateContent('verdict', createElement('strong', {}, headline), createElement('p', {}, detail), ...extras);
+  updateContent('verdict',
+    createElement('strong', {}, ...createLiveText(headline)), createElement('p', {}, ...createLiveText(detail)), ...extras);
 }
 
-function renderTimeliness(job, ...warnings) {
-  const {state, lag_ms: lagMs, allowed_lag_ms: allowedLagMs, delayed_for_ms: delayedForMs, cause} = job.timeliness;
-  const verdict = {
-    ON_TIME: 'Results are on time',
-    DELAYED: `Results have been delayed for ${formatDuration(delayedForMs)}`,
-    UNKNOWN: UNKNOWN_HEADLINE,
-    NO_DEADLINE: 'Results have no deadline',
-  }[state];
+function listJobWarnings(job) {
+  return [
+    ...job.warnings.map(warning => `Warning: ${warning}`),
+    ...job.coverage.map(limit => `Coverage: ${limit.detail}.`),
+    ...job.absent_fields.map(field => `No record has had a value in ${field}.`),
+  ];
+}
+
+function selectSeverity(job, warningCount) {
+  const {state} = job.timeliness;
+  return job.state === 'FAILED' ? 'bad' : state !== 'DELAYED' && warningCount > 0 ? 'warning' : SEVERITY_BY_TIMELINESS[state];
+}
+
+function formatHeadline(job, warningCount) {
+  const {state, delayed_for_ms: delayedForMs} = job.timeliness;
+  if (state === 'DELAYED') {
+    return `Results have been delayed for ${formatDuration(delayedForMs)}`;
+  } else if (job.state === 'FAILED') {
+    return 'The job has failed';
+  } else if (job.warnings.length > 0) {
+    return job.warnings[0].split(';')[0];
+  }
+  const verdict = {ON_TIME: 'Results are on time', UNKNOWN: UNKNOWN_HEADLINE, NO_DEADLINE: 'Results have no deadline'}[state];
+  return warningCount === 0 ? verdict : `${verdict}, with ${formatQuantity(warningCount, 'warning')}`;
+}
+
+function renderTimeliness(job, clusterWarnings) {
+  const {lag_ms: lagMs, allowed_lag_ms: allowedLagMs, cause} = job.timeliness;
   const lag = lagMs === null ? '' : `Rows are ${formatDuration(lagMs)} behind the log's clock; `
     + `up to ${formatDuration(allowedLagMs)} is on time.`;
-  const coverage = job.coverage.map(limit => createElement('p', {class: 'warning'}, `Coverage: ${limit.detail}.`));
   // A healthy job has short holds all the time.
   const detail = cause === '' ? lag : `Cause: ${cause}. ${lag} ${describeHold(job.watermark_holder)}`;
-  const absentFields = job.absent_fields.map(field => createElement('p', {class: 'warning'}, `No record has had a value in ${field}.`));
-  const severity = state === 'ON_TIME' && warnings.length > 0 ? 'warning' : SEVERITY_BY_TIMELINESS[state];
-  renderVerdict(severity, `${job.name}: ${verdict}`, detail, ...coverage, ...absentFields, ...warnings);
+  const warnings = [...listJobWarnings(job), ...clusterWarnings];
+  renderVerdict(selectSeverity(job, warnings.length), `${job.name}: ${formatHeadline(job, warnings.length)}`, detail, ...warnings.map(createWarning));
 }
 
-/** What leaves results on time now, but would let the next failure stop them. */
-function listRedundancyLosses(cluster, jobs) {
-  const behindIds = cluster.shards.flatMap(shard => shard.replicas.filter(id => !shard.healthy_replicas.includes(id)));
-  const nodes = cluster.nodes.filter(node => node.role === 'coordinator' ? !node.alive : behindIds.includes(node.id))
-    .map(node => `${node.id} ${node.alive ? 'is catching up' : 'is down'}`
-      + (node.role === 'log' ? `; under-replicated shards: ${behindIds.filter(id => id === node.id).length}` : ''));
-  const copies = jobs.filter(job => job.state === 'RUNNING').flatMap(job => job.copies.filter(copy => copy.state !== 'RUNNING')
-    .map(copy => `copy ${copy.index} of ${job.name} is ${formatState(copy.state)}${copy.reason && `: ${copy.reason}`}`));
-  return [...nodes, ...copies];
-}
-
-/** What is wrong beyond the selected job's results. */
-function createWarnings({cluster, jobs}, selectedJob) {
-  const delays = jobs.filter(job => job !== selectedJob && job.timeliness.state === 'DELAYED')
-    .map(({name, timeliness}) => `the results of ${name} have been delayed for ${formatDuration(timeliness.delayed_for_ms)}`);
-  return [...(cluster.waiting_for === null ? [] : [cluster.waiting_for]), ...cluster.warnings, ...listRedundancyLosses(cluster, jobs), ...delays]
-    .map(warning => createElement('p', {class: 'warning'}, `Warning: ${warning}`));
+/** What is wrong beyond the selected job. */
+function listClusterWarnings(cluster, selectedJob) {
+  const degradations = cluster.degradations.filter(({job}) => job !== selectedJob?.name)
+    .map(({job, detail}) => (job === null ? detail : `job ${job}: ${detail}`));
+  return [...(cluster.waiting_for === null ? [] : [cluster.waiting_for]), ...cluster.warnings, ...degradations]
+    .map(warning => `Warning: ${warning}`);
 }
 
 function createTile(title, value, note, severity = '') {
   return createElement('div', {class: 'panel'},
-    createText('muted', title), createElement('strong', {class: severity}, value), createText('muted', note));
+    createText('muted', title), createElement('strong', {class: value.length > MAX_TILE_LENGTH ? `${severity} long` : severity}, value), createText('muted', note));
 }
 
 function describeHold(holder) {
@@ -101,20 +122,23 @@ function createTiles(job) {
   const {metrics, totals} = job;
   const exceptions = ['late', 'expired', 'future', 'malformed'].filter(name => totals[name] > 0);
   const {label, severity} = describeState(job);
-  const stateTile = createTile('State', label, job.reason || `attempt ${job.attempt}, ${job.running_tasks} tasks`, severity);
+  const stateTile = createTile('State', label, job.reason || `attempt ${job.attempt}, ${formatQuantity(job.running_tasks, 'task')}`, severity);
   const totalTiles = [
-    createTile('Total records', formatCount(totals.valid + totals.expired + totals.future + totals.malformed),
-      `${formatCount(totals.duplicate)} duplicates dropped`),
-    createTile('Total not on time', formatCount(exceptions.reduce((sum, name) => sum + totals[name], 0)),
-      exceptions.map(name => `${formatCount(totals[name])} ${name}`).join(', ')),
+    createTile('Total records', formatExactCount(totals.valid + totals.expired + totals.future + totals.malformed),
+      `${formatQuantity(totals.duplicate, 'duplicate')} dropped`),
+    createTile('Total not on time', formatExactCount(exceptions.reduce((sum, name) => sum + totals[name], 0)),
+      exceptions.map(name => `${formatExactCount(totals[name])} ${name}`).join(', ')),
+    ...(job.corrections === null ? [] : [createTile('Corrections', formatExactCount(job.correction_count),
+      `in this attempt, to topic ${job.corrections.output_topic}`)]),
   ];
+  const backfillTile = job.backfill_ratio === null ? null
+    : createTile('Backfill', formatPercent(Math.min(job.backfill_ratio, 0.99)), 'of the records have their rows');
   if (metrics === null) {
-    return [stateTile, ...totalTiles];
+    return [stateTile, backfillTile ?? '', ...totalTiles];
   }
   return [
     stateTile,
-    metrics.backfill_ratio !== null ? createTile('Backfill', formatPercent(Math.min(metrics.backfill_ratio, 0.99)), 'of the records have their rows')
-    : createTile('Output latency, P99', formatDuration(metrics.output_latency?.p99_ms),
+    backfillTile ?? createTile('Output latency, P99', formatDuration(metrics.output_latency?.p99_ms),
       metrics.commit_latency === null ? 'no rows became durable recently'
         : `commit ${formatDuration(metrics.commit_latency.p99_ms)}, epoch ${formatDuration(metrics.epoch_interval_ms)}`),
     createTile('Records per second', formatCount(metrics.records_per_second), `unread: ${formatCount(metrics.input_lag)}`),
@@ -157,7 +181,7 @@ function renderJob(job, model) {
 function renderCluster(model) {
   const {cluster, jobs} = model.view;
   const selectedJob = jobs.findLast(job => job.name === model.selected_job);
-  const warnings = createWarnings(model.view, selectedJob);
+  const warnings = listClusterWarnings(cluster, selectedJob);
   updateContent('cluster', `${cluster.leader_id} · ${formatTime(model.time_ms)}`);
   updateContent('jobs', ...jobs.map(job => createElement('a',
     {
@@ -166,16 +190,16 @@ function renderCluster(model) {
       title: formatState(job.timeliness.state).toLowerCase(),
       ...(job === selectedJob ? {'aria-current': 'page'} : {}),
     },
-    createText(SEVERITY_BY_TIMELINESS[job.timeliness.state], '● '), job.name)));
+    createText(selectSeverity(job, listJobWarnings(job).length), '● '), job.name)));
   document.getElementById('job').hidden = !selectedJob;
   const requestedName = new URLSearchParams(location.search).get('job');
   if (selectedJob) {
-    renderTimeliness(selectedJob, ...warnings);
+    renderTimeliness(selectedJob, warnings);
     renderJob(selectedJob, model);
   } else if (requestedName) {
-    renderVerdict('warning', 'No such job', `The cluster has no job named ${requestedName}.`, ...warnings);
+    renderVerdict('warning', 'No such job', `The cluster has no job named ${requestedName}.`, ...warnings.map(createWarning));
   } else {
-    renderVerdict('muted', 'No job has been submitted', '', ...warnings);
+    renderVerdict(warnings.length > 0 ? 'warning' : 'muted', 'No job has been submitted', '', ...warnings.map(createWarning));
   }
   renderHistory(cluster, selectedJob);
   renderNodes(cluster);
@@ -193,6 +217,7 @@ async function handleMissingStatus(model) {
   } else if (model !== null) {
     detail = `There is no active coordinator. ${coordinator.node_id}: ${coordinator.recovery_status ?? 'waiting for an election'}.`;
   }
+  detail += ` This page has had no status for ${formatDuration(performance.now() - outageStartMs)}.`;
   renderVerdict('bad', UNKNOWN_HEADLINE, detail, createElement('p', {class: 'links'}, ...createCoordinatorLinks(others)));
   if (target) {
     location.replace(target.url);
@@ -212,9 +237,11 @@ async function fetchModel() {
 
 async function refreshPage() {
   try {
+    const requestStartMs = performance.now();
     const model = await fetchModel();
     const current = model?.view.coordinator.leader ?? false;
     lastModel = model ?? lastModel;
+    outageStartMs = current ? null : outageStartMs ?? requestStartMs;
     document.body.classList.toggle('stale', !current);
     if (current) {
       renderCluster(model);

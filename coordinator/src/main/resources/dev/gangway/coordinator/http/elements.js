@@ -26,10 +26,12 @@ export function createHeading(title, subtitle) {
 
 /** `key` identifies the row among its siblings across updates. */
 export function createRow(key, cells, tag = 'td') {
-  return createElement('tr', {'data-key': key}, ...cells.map(cell => createElement(tag, {}, cell)));
+  return createElement('tr', {'data-key': key}, ...cells.map(cell => createElement(tag, {}, ...(cell === '' ? [] : [cell]))));
 }
 
+/** On a narrow screen, each cell is a line that begins with its heading. */
 export function createTable(headings, rows) {
+  rows.forEach(row => [...row.children].forEach((cell, index) => cell.setAttribute('data-label', headings[index])));
   return createElement('table', {}, createRow('', headings, 'th'), ...rows);
 }
 
@@ -104,6 +106,13 @@ function allowUnknown(formatValue) {
 const COUNT_FORMAT = new Intl.NumberFormat('en', {notation: 'compact', maximumSignificantDigits: 3});
 
 export const formatCount = allowUnknown(count => COUNT_FORMAT.format(Math.round(count)));
+
+export const formatExactCount = allowUnknown(count => count.toLocaleString('en'));
+
+/** `noun` is the singular of a regular noun. */
+export function formatQuantity(count, noun) {
+  return `${formatExactCount(count)} ${noun}${count === 1 ? '' : 's'}`;
+}
 
 export const formatBytes = allowUnknown(bytes => {
   const exponent = Math.min(4, Math.floor(Math.log2(Math.max(1, bytes)) / 10));

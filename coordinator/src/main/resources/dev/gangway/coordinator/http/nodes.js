@@ -51,6 +51,17 @@ function renderWorkers(cluster) {
     problems.length > 0 ? createTable(['Worker', 'State', 'Detail'], problemRows) : '');
 }
 
+// As the cluster's warning.
+const DISK_WARNING_MS = 24 * 3600e3;
+
+/** A log node refuses producers well before its disk is full, and then reports no remaining time. */
+function createDiskCells({total_disk_bytes: totalBytes, free_disk_bytes: freeBytes, disk_remaining_ms: remainingMs}) {
+  const severity = remainingMs === 0 ? 'bad' : remainingMs !== null && remainingMs < DISK_WARNING_MS ? 'warning' : '';
+  const usage = createBytesText(totalBytes - freeBytes, totalBytes);
+  usage.className ||= severity;
+  return [usage, createText(severity, remainingMs === null ? 'no growth' : remainingMs === 0 ? 'refuses producers' : formatDuration(remainingMs))];
+}
+
 function createServerRow(node) {
   const formatLogValue = text => (node.role !== 'log' ? '' : node.alive ? text : 'unknown');
   const coordinatorRole = node.leader ? 'active' : node.alive ? 'standby' : '';
@@ -60,8 +71,7 @@ function createServerRow(node) {
     node.role === 'log' ? `leads ${node.led_shard_count} of ${node.replica_count}` : coordinatorRole,
     createCpuText(node),
     node.usage === null ? '' : `${formatBytes(node.usage.heap_bytes)} of ${formatBytes(node.usage.heap_limit_bytes)}`,
-    formatLogValue(createBytesText(node.total_disk_bytes - node.free_disk_bytes, node.total_disk_bytes)),
-    formatLogValue(node.disk_remaining_ms === null ? 'no growth' : formatDuration(node.disk_remaining_ms)),
+    ...createDiskCells(node).map(formatLogValue),
     formatLogValue(formatDuration(node.clock_offset_ms)),
     node.detail ?? '',
   ]);

@@ -1,5 +1,5 @@
 // The stage graph: input topic, source, deduplicate, windows and output topics, from left to right.
-import {createSvgElement, formatCount, formatPercent} from './elements.js';
+import {createSvgElement, formatCount, formatPercent, formatQuantity} from './elements.js';
 
 const BOX_WIDTH = 200;
 const BOX_PADDING = 12;
@@ -75,7 +75,7 @@ export function createStageGraph(job) {
     return box;
   };
 
-  const source = graph.addBox(1, 0, 'stage', 'source', `${job.parallelism} tasks per stage`);
+  const source = graph.addBox(1, 0, 'stage', 'source', `${formatQuantity(job.parallelism, 'task')} per stage`);
   graph.addEdge(graph.addBox(0, 0, 'topic', job.input_topic, 'input topic'), source, inputRate);
   const deduplicateBox = deduplicate && addStage(deduplicate, 2, 0);
   if (deduplicateBox) {

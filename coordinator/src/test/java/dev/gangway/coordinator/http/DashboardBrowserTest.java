@@ -57,7 +57,9 @@ class DashboardBrowserTest {
                             "connection closed");
             assertThat(page).contains("class=\"restart\"");
             assertThat(page)
-                    .contains("&lt;img src=x", "<title>card-velocity: Results are on time · Gangway</title>")
+                    .contains(
+                            "&lt;img src=x",
+                            "<title>card-velocity: Results are on time, with 1 warning · Gangway</title>")
                     .doesNotContain("<img", "slowest");
         }
     }
@@ -68,7 +70,7 @@ class DashboardBrowserTest {
             openPage(coordinator, "");
 
             assertThat(browser.waitForValue(VERDICT, "card-velocity: Results are on time"))
-                    .contains("Warning: log-1 is catching up; under-replicated shards: 1");
+                    .contains("Warning: log-1 is catching up");
             assertThat(browser.evaluateScript("document.getElementById('verdict').className"))
                     .isEqualTo("panel warning");
         }
@@ -160,6 +162,73 @@ class DashboardBrowserTest {
             openPage(coordinator, "");
 
             browser.waitForValue(VERDICT, "There is no active coordinator. coordinator-0: waiting for coordinator-2");
+            browser.waitForValue("/no status for [\\d.]+ s/.test(" + VERDICT + ")", "true");
+        }
+    }
+
+    @Test
+    void warningOfTheJobReplacesTheGreenVerdict() throws Exception {
+        try (FakeCoordinator coordinator = new FakeCoordinator("coordinator-0", true, null)) {
+            coordinator.clusterEditor = cluster -> cluster.putArray("degradations");
+            openPage(coordinator, "");
+            browser.waitForValue("document.getElementById('verdict').className", "good");
+
+            coordinator.jobEditor = job -> {
+                job.putArray("warnings").add("3,391 late of 3,500 records in the last minute; rows can lack them");
+                job.put("correction_count", 14_812).putObject("corrections").put("output_topic", "card-corrections");
+                job.withObjectProperty("totals").put("valid", 1_234_564);
+            };
+
+            assertThat(browser.waitForValue("document.title", "3,391 late of 3,500 records"))
+                    .doesNotContain("on time");
+            assertThat(browser.evaluateScript(
+                            "document.querySelectorAll('#verdict.good, nav [aria-current] .good').length"))
+                    .isEqualTo("0");
+            assertThat(browser.evaluateScript(TEXT)).contains("Corrections\n14,812", "card-corrections", "1,234,567");
+            assertThat(browser.evaluateScript("document.getElementById('verdict').ariaLive"))
+                    .isEqualTo("polite");
+        }
+    }
+
+    @Test
+    void failedBackfillIsRedAndKeepsItsPercentage() throws Exception {
+        try (FakeCoordinator coordinator = new FakeCoordinator("coordinator-0", true, null)) {
+            coordinator.jobEditor = job ->
+                    job.put("state", "FAILED").put("backfill_ratio", 0.43).putNull("metrics");
+            openPage(coordinator, "");
+
+            assertThat(browser.waitForValue(TEXT, "The job has failed")).contains("Backfill\n43%");
+            assertThat(browser.evaluateScript("document.getElementById('verdict').className"))
+                    .isEqualTo("panel bad");
+        }
+    }
+
+    @Test
+    void diskThatRefusesProducersIsRedAtAnyUse() throws Exception {
+        try (FakeCoordinator coordinator = new FakeCoordinator("coordinator-0", true, null)) {
+            coordinator.clusterEditor =
+                    cluster -> cluster.withObject("/nodes/3").put("disk_remaining_ms", 0);
+            openPage(coordinator, "");
+
+            assertThat(browser.waitForValue("document.getElementById('servers').innerHTML", "refuses producers"))
+                    .containsOnlyOnce("<span class=\"bad\">60 GiB of 100 GiB</span>");
+        }
+    }
+
+    @Test
+    void tablesFitAPhone() throws Exception {
+        try (FakeCoordinator coordinator = new FakeCoordinator("coordinator-0", true, null)) {
+            browser.callMethod(
+                    "Emulation.setDeviceMetricsOverride",
+                    Map.of("width", 360, "height", 800, "deviceScaleFactor", 1, "mobile", true));
+            openPage(coordinator, "");
+            browser.waitForValue(TEXT, "connection closed");
+
+            assertThat(browser.evaluateScript("Math.max(...[...document.querySelectorAll('td')]"
+                            + ".map(cell => cell.getBoundingClientRect().left + cell.scrollWidth)) <= 360"))
+                    .isEqualTo("true");
+        } finally {
+            browser.callMethod("Emulation.clearDeviceMetricsOverride", Map.of());
         }
     }
 

@@ -1,11 +1,16 @@
 package dev.gangway.coordinator.http;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.gangway.coordinator.consensus.DataLossApproval;
 import dev.gangway.coordinator.consensus.RecoveryControl;
 import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminException;
+import dev.gangway.protocol.admin.AdminJson;
 import dev.gangway.protocol.admin.AdminService;
+import dev.gangway.protocol.admin.ClusterStatus;
 import dev.gangway.protocol.admin.DataLossReport;
+import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.protocol.admin.TopicSchema;
 import dev.gangway.protocol.admin.TopicStatus;
@@ -24,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +41,8 @@ final class FakeCoordinator implements RecoveryControl, AutoCloseable {
             new TopicStatus("topic", TopicKind.INPUT, 4, 1000, -1, -1, null, List.of(), List.of());
     static final TopicSchema SCHEMA = new TopicSchema(JobSpec.Format.JSON, null);
     static final NodeStatus NODE = StatusFixtures.createCluster().nodes().get(0);
+
+    private static final ObjectMapper MAPPER = AdminJson.createMapper();
 
     final List<Call> calls = new CopyOnWriteArrayList<>();
     /** The version of each conditional command. */
@@ -49,6 +57,11 @@ final class FakeCoordinator implements RecoveryControl, AutoCloseable {
 
     /** Returns the result of a call with an argument, or null for the fixture. */
     volatile Function<Call, CompletableFuture<?>> interceptor = call -> null;
+
+    /** Changes the JSON form of the cluster's status, and of the first job's. */
+    volatile Consumer<ObjectNode> clusterEditor = cluster -> {};
+
+    volatile Consumer<ObjectNode> jobEditor = job -> {};
 
     private final long startMs = System.currentTimeMillis();
     private final AdminHttpServer server;
@@ -96,10 +109,14 @@ final class FakeCoordinator implements RecoveryControl, AutoCloseable {
         long elapsedS = (System.currentTimeMillis() - startMs) / 1000;
         return CompletableFuture.completedFuture(
                 switch (methodName) {
-                    case "getClusterStatus", "finalizeUpgrade" -> StatusFixtures.createCluster();
+                    case "getClusterStatus", "finalizeUpgrade" ->
+                        editStatus(StatusFixtures.createCluster(), ClusterStatus.class, clusterEditor);
                     case "listJobs" ->
                         List.of(
-                                StatusFixtures.createJob(jobName, startMs, elapsedS, outage),
+                                editStatus(
+                                        StatusFixtures.createJob(jobName, startMs, elapsedS, outage),
+                                        JobStatus.class,
+                                        jobEditor),
                                 StatusFixtures.createJob(StatusFixtures.MARKUP, startMs, 0));
                     case "listTopics" -> List.of(TOPIC);
                     case "createTopic", "alterTopic", "describeTopic" -> TOPIC;
@@ -109,6 +126,12 @@ final class FakeCoordinator implements RecoveryControl, AutoCloseable {
                     case "drainNode", "undrainNode", "removeNode", "abandonReplicas" -> NODE;
                     default -> StatusFixtures.createJob("job", 0, 0);
                 });
+    }
+
+    private static <T> T editStatus(T status, Class<T> type, Consumer<ObjectNode> editor) {
+        ObjectNode tree = MAPPER.valueToTree(status);
+        editor.accept(tree);
+        return MAPPER.convertValue(tree, type);
     }
 
     @Override

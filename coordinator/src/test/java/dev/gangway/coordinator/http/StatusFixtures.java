@@ -70,7 +70,8 @@ final class StatusFixtures {
                 null,
                 List.of(),
                 null,
-                List.of());
+                List.of(),
+                List.of(new ClusterStatus.Degradation(null, "log-1 is catching up")));
     }
 
     static NodeStatus createNode(
@@ -204,6 +205,9 @@ final class StatusFixtures {
                 metrics,
                 List.of(new JobStatus.Copy(
                         0, JobState.RUNNING, "", true, 1_800_000_000_000L, 576, 576, 144, List.of("worker-0"), 1)),
+                null,
+                null,
+                List.of(),
                 null,
                 null);
     }

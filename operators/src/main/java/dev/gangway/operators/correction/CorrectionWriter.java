@@ -13,10 +13,13 @@ final class CorrectionWriter {
     private final Key key = new Key();
     private final ByteWriter keyText = new ByteWriter(0);
     private final ByteWriter value = new ByteWriter(0);
+    private final Runnable onCorrection;
     private long rowTime;
     private int rowCount;
 
-    CorrectionWriter(CorrectionRules rules, int keyGroup, OutputPosition position, BatchSink sink) {
+    CorrectionWriter(
+            CorrectionRules rules, int keyGroup, OutputPosition position, BatchSink sink, Runnable onCorrection) {
+        this.onCorrection = onCorrection;
         this.rules = rules;
         rowTime = position.time();
         rowCount = position.rowCount();
@@ -33,6 +36,7 @@ final class CorrectionWriter {
         rules.writeValue(newRow, isDeletion, value);
         batches.setTimestampMs(lateKey.roundEnd());
         batches.appendKeyedRow(keyText, value.getArray(), 0, value.getLength());
+        onCorrection.run();
     }
 
     /** Passes all corrections to the sink, and returns the position after the last. */

@@ -52,6 +52,7 @@ public final class KeyGroupCorrector {
     private @Nullable LateKey correctedKey;
 
     private @Nullable Run run;
+    private long correctionCount;
 
     /**
      * @param correctedThrough the corrections below this row time exist, or must not be written
@@ -82,6 +83,10 @@ public final class KeyGroupCorrector {
         position = OutputPosition.atTime(rules.findRoundEnd(correctedThrough) - 1);
         boolean hasEarlierEntries = observedFrom > Watermarks.MIN && correctedThrough < Watermarks.MAX;
         lastLateTime = hasEarlierEntries ? observedFrom - 1 : Long.MIN_VALUE;
+    }
+
+    public long getCorrectionCount() {
+        return correctionCount;
     }
 
     /** Gets each batch that the attempt writes to the changelog. */
@@ -157,7 +162,8 @@ public final class KeyGroupCorrector {
 
     private final class Run {
         final MemoryAccount memory = parentMemory.createChild();
-        final CorrectionWriter corrections = new CorrectionWriter(rules, keyGroup, position, sink);
+        final CorrectionWriter corrections =
+                new CorrectionWriter(rules, keyGroup, position, sink, () -> correctionCount++);
 
         /** The round of the next correction is at least this one. */
         long nextRoundEnd = getRoundEnd();

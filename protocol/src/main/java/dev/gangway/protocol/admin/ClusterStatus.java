@@ -1,6 +1,7 @@
 package dev.gangway.protocol.admin;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param warnings conditions that an operator should end, such as a refused node
  * @param lastDataLoss the report of the last {@code --accept-data-loss}
  * @param incidents the recent ones, without the jobs' delays
+ * @param degradations the nodes that are down, behind or excluded, and the jobs' delays and warnings
  */
 public record ClusterStatus(
         String clusterId,
@@ -32,4 +34,17 @@ public record ClusterStatus(
         @Nullable String waitingFor,
         List<String> warnings,
         @Nullable DataLossReport lastDataLoss,
-        List<Incident> incidents) {}
+        List<Incident> incidents,
+        List<Degradation> degradations) {
+    /** A coordinator of release 0.6.0 omits {@code degradations}. */
+    public ClusterStatus {
+        degradations = Objects.requireNonNullElse(degradations, List.of());
+    }
+
+    /** {@code job} is null if {@code detail} describes nodes. */
+    public record Degradation(@Nullable String job, String detail) {
+        public String formatDetail() {
+            return job == null ? detail : "job " + job + ": " + detail;
+        }
+    }
+}

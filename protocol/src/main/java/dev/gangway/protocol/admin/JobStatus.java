@@ -9,6 +9,7 @@ import dev.gangway.protocol.wire.Since;
 import dev.gangway.protocol.wire.VersionRange;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * @param copies as many as {@code replicas}
  * @param predecessor how this job replaced another
  * @param successor how another job replaced this one
+ * @param warnings what is wrong with the job besides a delay of its rows; the text before the first semicolon is a summary
+ * @param correctionCount corrections written in the current attempt; null unless every member reports it
+ * @param backfillRatio the last known {@link JobMetrics#backfillRatio} of an unfinished backfill, also while it has no tasks
  */
 public record JobStatus(
         String name,
@@ -62,7 +66,15 @@ public record JobStatus(
         @Nullable JobMetrics metrics,
         List<Copy> copies,
         @Nullable Succession predecessor,
-        @Nullable Succession successor) {
+        @Nullable Succession successor,
+        List<String> warnings,
+        @Nullable Long correctionCount,
+        @Nullable Double backfillRatio) {
+    /** A coordinator of release 0.6.0 omits {@code warnings}. */
+    public JobStatus {
+        warnings = Objects.requireNonNullElse(warnings, List.of());
+    }
+
     /**
      * One copy of the task group.
      *

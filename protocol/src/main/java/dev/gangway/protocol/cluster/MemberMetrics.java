@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Measurements of one member in one attempt. Counters start at 0 with the attempt.
  *
  * @param recordCount the records that the source has pushed
+ * @param rowCountByStageId also has {@link #CORRECTIONS_KEY}, except from a worker of release 0.6.0
  * @param inputLag records in the member's partitions that it has not read, or has left in the log
  * @param slowestPartition the member's partition with the smallest watermark, or -1
  * @param hold what holds that partition's watermark, if anything does
@@ -33,6 +34,9 @@ public record MemberMetrics(
         long busyNs,
         List<Load> loads,
         boolean movableRelay) {
+    /** The key of the corrections of all stages. No stage has this id. */
+    public static final int CORRECTIONS_KEY = -1;
+
     /**
      * The recent events of one input partition, or of one key group of a window stage.
      *

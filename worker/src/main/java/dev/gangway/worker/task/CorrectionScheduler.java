@@ -44,6 +44,7 @@ final class CorrectionScheduler {
     /** The tasks with pending rounds, in the order in which they get their next run. */
     private final Set<CorrectionTask> waitingTasks = new LinkedHashSet<>();
 
+    private final List<CorrectionTask> allTasks = new ArrayList<>();
     private final List<CorrectionTask> runningTasks = new ArrayList<>();
 
     /** The tasks whose corrections may not be durable yet. */
@@ -88,6 +89,7 @@ final class CorrectionScheduler {
                 budget.computeCorrectionBytes() / MAX_RUNNING_COUNT,
                 (WindowKeyGroup) state,
                 cacheMemory);
+        allTasks.add(task);
         queueTask(task);
         return batch -> {
             task.getCorrector().observeBatch(batch);
@@ -139,6 +141,12 @@ final class CorrectionScheduler {
     /** Whether {@link #runSlice} precedes the next barrier. */
     boolean hasGrantedTime() {
         return grantedNs > 0;
+    }
+
+    long countCorrections() {
+        return allTasks.stream()
+                .mapToLong(task -> task.getCorrector().getCorrectionCount())
+                .sum();
     }
 
     boolean hasTasks() {

@@ -12,6 +12,7 @@ import dev.gangway.operators.state.PendingRecords;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.EmitPosition;
 import dev.gangway.protocol.cluster.EpochStep;
+import dev.gangway.protocol.cluster.MemberMetrics;
 import dev.gangway.protocol.job.CanonicalPosition;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
@@ -403,6 +404,7 @@ final class PlanTasks {
         rowCounts.remove(JobSpec.EXCEPTIONS_STAGE_ID);
         deferredTasks.forEach(
                 task -> rowCounts.merge(task.getId().stageId(), task.getState().getRowCount(), Long::sum));
+        rowCounts.put(MemberMetrics.CORRECTIONS_KEY, corrections.countCorrections());
         return rowCounts;
     }
 
