@@ -52,7 +52,11 @@ public final class Coordinator {
     private long transferBackoffNs;
 
     public Coordinator(CoordinatorConfig config, Environment environment, MetadataLog log) {
-        this(config, environment, log, new SchemaRegistryClient());
+        this(
+                config,
+                environment,
+                log,
+                SchemaRegistryClient.createConcealingClient(System.getenv(SchemaRegistryClient.CREDENTIALS_VARIABLE)));
     }
 
     public Coordinator(

@@ -177,6 +177,19 @@ class JobLifecycleTest {
     }
 
     @Test
+    void statusNamesTheCorrectionsThatHoldTheCommittedWatermark() {
+        cluster.behavior.emitLagMs = 34_000;
+        cluster.behavior.correctionsLag = true;
+        cluster.submitJob("job", 4);
+
+        cluster.runForMs(2_000);
+
+        assertThat(cluster.getJob("job").warnings())
+                .containsExactly(
+                        "the committed watermark is 34 s behind the rows; it waits for the corrections of late records");
+    }
+
+    @Test
     void fatalErrorFailsTheJobUntilItIsResumed() {
         String workerId = cluster.submitJob("job", 2).workers().get(0);
         cluster.workers.get(workerId).exceedMemoryLimit();

@@ -33,6 +33,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -49,6 +50,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each line of the credentials file is a registry's URL, a space and {@code user:password}. So a job file contains no
  * secret, and cannot direct one to another server. The file is read for each request.
+ *
+ * <p>Whoever submits a job chooses the URL. So a coordinator's client discloses the cause and the time of a failure only if
+ * the file lists the URL, or if that server has answered as a registry.
  */
 public final class SchemaRegistryClient implements SchemaRegistryService {
     public static final String CREDENTIALS_VARIABLE = "GANGWAY_SCHEMA_REGISTRY_CREDENTIALS";
@@ -72,6 +76,9 @@ public final class SchemaRegistryClient implements SchemaRegistryService {
     private static final int THREAD_COUNT = 8;
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
+    /** Exceeds {@link #TIMEOUT}, so that a silent port fails at the same time as a closed one. */
+    private static final Duration CONCEALED_FAILURE_DELAY = TIMEOUT.plusSeconds(1);
+
     /** {@code schema} is as in {@link WriterSchema#schema}. */
     public record SubjectVersion(int id, String schema) {}
 
@@ -89,6 +96,11 @@ public final class SchemaRegistryClient implements SchemaRegistryService {
     }
 
     private final HostResolver resolver;
+    private final boolean concealsFailures;
+
+    /** Those that are listed, or have answered as a registry. */
+    private final Set<String> registryUrls = ConcurrentHashMap.newKeySet();
+
     private final ObjectMapper mapper = new ObjectMapper(JsonFactory.builder()
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxTokenCount(MAX_TOKEN_COUNT)
@@ -108,10 +120,16 @@ public final class SchemaRegistryClient implements SchemaRegistryService {
     }
 
     public SchemaRegistryClient(@Nullable String credentialsFile) {
-        this(credentialsFile, InetAddress::getAllByName);
+        this(credentialsFile, InetAddress::getAllByName, false);
     }
 
-    SchemaRegistryClient(@Nullable String credentialsFile, HostResolver resolver) {
+    /** For URLs that another user has chosen. */
+    public static SchemaRegistryClient createConcealingClient(@Nullable String credentialsFile) {
+        return new SchemaRegistryClient(credentialsFile, InetAddress::getAllByName, true);
+    }
+
+    SchemaRegistryClient(@Nullable String credentialsFile, HostResolver resolver, boolean concealsFailures) {
+        this.concealsFailures = concealsFailures;
         this.credentialsFile = credentialsFile;
         this.resolver = resolver;
     }
@@ -193,14 +211,25 @@ public final class SchemaRegistryClient implements SchemaRegistryService {
     private <T> CompletableFuture<T> submitCall(String url, Callable<T> call) {
         CompletableFuture<T> result = new CompletableFuture<>();
         executor.execute(() -> {
+            long startNs = System.nanoTime();
+            String prefix = "schema registry " + url + ": ";
             try {
-                result.complete(call.call());
-            } catch (RegistryRefusalException e) {
-                result.completeExceptionally(
-                        new RegistryRefusalException("schema registry " + url + ": " + e.getMessage()));
+                T value = call.call();
+                registryUrls.add(url);
+                result.complete(value);
             } catch (Exception e) {
-                String detail = e.getClass() == IOException.class ? e.getMessage() : e.toString();
-                result.completeExceptionally(new IOException("schema registry " + url + ": " + detail));
+                if (concealsFailures && !registryUrls.contains(url)) {
+                    long delayNs = CONCEALED_FAILURE_DELAY.toNanos() - (System.nanoTime() - startNs);
+                    CompletableFuture.delayedExecutor(delayNs, TimeUnit.NANOSECONDS, Runnable::run)
+                            .execute(() -> result.completeExceptionally(new IOException(prefix
+                                    + "no registry has answered; for the cause, or for a link-local address, list the URL in the file that "
+                                    + CREDENTIALS_VARIABLE + " names")));
+                } else if (e instanceof RegistryRefusalException) {
+                    result.completeExceptionally(new RegistryRefusalException(prefix + e.getMessage()));
+                } else {
+                    String detail = e.getClass() == IOException.class ? e.getMessage() : e.toString();
+                    result.completeExceptionally(new IOException(prefix + detail));
+                }
             }
         });
         return result;
@@ -280,6 +309,9 @@ public final class SchemaRegistryClient implements SchemaRegistryService {
             request.header("Content-Type", CONTENT_TYPE).POST(HttpRequest.BodyPublishers.ofString(body));
         }
         Optional<String> userInfo = readUserInfo(url);
+        if (userInfo.isPresent()) {
+            registryUrls.add(url);
+        }
         if (userInfo.isPresent() && !userInfo.get().isEmpty()) {
             request.header(
                     "Authorization",
@@ -290,15 +322,21 @@ public final class SchemaRegistryClient implements SchemaRegistryService {
         }
         HttpResponse<Optional<byte[]>> response = awaitResponse(request.build());
         int status = response.statusCode();
+        boolean hasRegistryType =
+                response.headers().firstValue("Content-Type").orElse("").startsWith(CONTENT_TYPE);
+        if (hasRegistryType) {
+            registryUrls.add(url);
+        }
         if (response.body().isEmpty()) {
             String message = "the answer for " + path + " exceeds " + MAX_BODY_BYTES + " bytes";
-            String contentType = response.headers().firstValue("Content-Type").orElse("");
-            throw status == 200 && contentType.startsWith(CONTENT_TYPE)
-                    ? new OversizedAnswerException(message)
-                    : new IOException(message);
+            throw status == 200 && hasRegistryType ? new OversizedAnswerException(message) : new IOException(message);
         }
         JsonNode answer = parseAnswer(response.body().get());
         int errorCode = answer.path("error_code").asInt();
+        // A registry's error code is the status, with up to two more digits.
+        if (errorCode == status || errorCode / 100 == status) {
+            registryUrls.add(url);
+        }
         if (status == 200) {
             return answer;
         } else if (status == 404 && Arrays.stream(notFoundCodes).anyMatch(code -> code == errorCode)) {

@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -172,13 +173,57 @@ class RegistryRequestsTest {
         try {
             String url = "http://localhost:" + server.getAddress().getPort();
             Path credentialsFile = Files.createFile(directory.resolve("credentials"));
-            SchemaRegistryClient client = new SchemaRegistryClient(credentialsFile.toString(), resolver);
+            SchemaRegistryClient client = new SchemaRegistryClient(credentialsFile.toString(), resolver, false);
             assertThatThrownBy(() -> client.fetchSchema(url, "input-value", 1).get())
                     .hasMessageContaining("link-local");
 
             Files.writeString(credentialsFile, url);
             assertThatThrownBy(() -> client.fetchSchema(url, "input-value", 1).get())
                     .hasMessageContaining("status=404");
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    /** Every URL is that of a mock on loopback: a closed port, a silent one, and paths that answer with various statuses. */
+    @Test
+    void coordinatorDisclosesAFailureOnlyOfARegistryOrAListedUrl(@TempDir Path directory) throws Exception {
+        HttpServer server = HttpServer.create(new InetSocketAddress("localhost", 0), 0);
+        server.createContext("/", exchange -> {
+            String prefix = exchange.getRequestURI().getPath().split("/", -1)[1];
+            byte[] body = (prefix.equals("registry") ? "{\"error_code\":40101}" : "{}").getBytes(UTF_8);
+            exchange.sendResponseHeaders(prefix.matches("\\d+") ? Integer.parseInt(prefix) : 401, body.length);
+            exchange.getResponseBody().write(body);
+            exchange.close();
+        });
+        server.start();
+        try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                Socket unlistening = new Socket()) {
+            unlistening.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+            String url = "http://localhost:" + server.getAddress().getPort();
+            Path credentialsFile = Files.writeString(directory.resolve("credentials"), url + "/listed");
+            SchemaRegistryClient client = SchemaRegistryClient.createConcealingClient(credentialsFile.toString());
+            List<String> otherUrls = List.of(
+                    "http://localhost:" + unlistening.getLocalPort(),
+                    "http://localhost:" + silent.getLocalPort(),
+                    url + "/200",
+                    url + "/401",
+                    url + "/404");
+            var failures = otherUrls.stream()
+                    .map(other -> client.fetchSchema(other, "input-value", 1)
+                            .handle((schema, error) -> error.toString().replace(other, "URL")))
+                    .toList();
+
+            for (String path : List.of("/registry", "/listed")) {
+                assertThatThrownBy(() ->
+                                client.fetchSchema(url + path, "input-value", 1).get())
+                        .hasCauseInstanceOf(RegistryRefusalException.class)
+                        .hasMessageContaining("status=401");
+            }
+            assertThat(failures.stream().map(CompletableFuture::join).distinct())
+                    .singleElement()
+                    .asString()
+                    .contains("no registry has answered");
         } finally {
             server.stop(0);
         }
