@@ -65,6 +65,7 @@ The [manual](../README.md) describes the present.
 - [saturation-and-failure](decisions/saturation-and-failure.md): Handshakes and throughput tell a failed node or path from a saturated one, where a delay cannot.
 - [restart-critical-path](decisions/restart-critical-path.md): A trace of each member in a restart, and the steps that left its path.
 - [timeliness](decisions/timeliness.md): Status derives a verdict from the watermark's lag, and stores delays and outages.
+- [status-warnings](decisions/status-warnings.md): What is wrong besides a delay goes into new lists, so the verdict keeps its meaning.
 
 ### Watermarks and late records
 

@@ -1,6 +1,6 @@
 # K37: a job's registry URL directs the coordinators' requests (open in part)
 
-**Status.** What stays open is [specified behaviour](../../../docs/schema-registry.md#credentials-and-tls).
+**Status.** [A48](bug-A48-registry-port-disclosure.md) has since concealed which ports answer. What stays open is [specified behaviour](../../../docs/schema-registry.md#credentials-and-tls).
 
 **Found by** models that read the code. The first review called the default harmless: only `admin` submits jobs, and "a failure discloses no body". That was a wrong guess, since it tried only a valid HTTP server.
 Mocks on loopback showed four holes.

@@ -237,6 +237,22 @@ class StatusWarningsTest {
         assertThat(getJob().timeliness().state()).isEqualTo(State.DELAYED);
     }
 
+    /** The producer sends 43 records/s. */
+    @Test
+    void queuedReportsGiveNoFalseRate() {
+        startJob(createJob(null, null));
+        SimulatedHost coordinator = base.simulator.getHost(base.getStatus().leaderId());
+
+        base.simulator
+                .getNetwork()
+                .stallConnections(base.cluster.getWorkers().get(0), coordinator, Duration.ofMillis(2_100));
+
+        for (int index = 0; index < 30; index++) {
+            base.simulator.runFor(Duration.ofMillis(100));
+            assertThat(getJob().metrics().recordsPerSecond()).matches(rate -> rate == null || rate < 500);
+        }
+    }
+
     @Test
     void briefDelayLeavesNoIncident() {
         startJob(createJob(null, null));

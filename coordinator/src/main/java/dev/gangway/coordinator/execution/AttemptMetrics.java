@@ -35,6 +35,9 @@ public final class AttemptMetrics {
     /** A member is slow if a barrier spends this much longer in its operators than in those of the median member. */
     private static final long MIN_SLOW_MEMBER_EXCESS_US = 50_000;
 
+    /** Reports that a stall has queued arrive together, so their distance does not measure a rate. */
+    private static final long MIN_RATE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private static final int NO_MEMBER = -1;
 
     /** A member's last measurements, and their rates since the ones before, if {@code hasRates}. */
@@ -45,7 +48,12 @@ public final class AttemptMetrics {
             double recordsPerSecond,
             double backpressureRatio,
             double busyRatio,
-            Map<Integer, Double> rowsPerSecond) {}
+            Map<Integer, Double> rowsPerSecond) {
+        Sample replaceMetrics(MemberMetrics newMetrics, long newTimeNs) {
+            return new Sample(
+                    newMetrics, newTimeNs, hasRates, recordsPerSecond, backpressureRatio, busyRatio, rowsPerSecond);
+        }
+    }
 
     private final LeaderClock clock;
     private final Deployment deployment;
@@ -55,6 +63,8 @@ public final class AttemptMetrics {
     private final StepLatencies steps;
 
     private final Map<Integer, Sample> samples = new TreeMap<>();
+    /** The samples from which the next rates are computed. */
+    private final Map<Integer, Sample> rateBases = new TreeMap<>();
 
     private final RecentSamples commitLatenciesUs;
     private final RecentSamples outputLatenciesMs;
@@ -186,12 +196,16 @@ public final class AttemptMetrics {
 
     void recordMetrics(int memberIndex, MemberMetrics metrics) {
         long nowNs = clock.getNanoTime();
-        Sample previous = samples.get(memberIndex);
+        Sample previous = rateBases.get(memberIndex);
         if (previous == null) {
             samples.put(memberIndex, new Sample(metrics, nowNs, false, 0, 0, 0, Map.of()));
+            rateBases.put(memberIndex, requireNonNull(samples.get(memberIndex)));
+            return;
+        } else if (nowNs - previous.timeNs() < MIN_RATE_INTERVAL_NS) {
+            samples.put(memberIndex, previous.replaceMetrics(metrics, nowNs));
             return;
         }
-        double elapsedNs = (double) Math.max(1, nowNs - previous.timeNs());
+        double elapsedNs = (double) (nowNs - previous.timeNs());
         MemberMetrics old = previous.metrics();
         Map<Integer, Double> rowsPerSecond = new TreeMap<>();
         metrics.rowCountByStageId()
@@ -208,6 +222,7 @@ public final class AttemptMetrics {
                         Math.min(1, (double) (metrics.backpressureNs() - old.backpressureNs()) / elapsedNs),
                         Math.min(1, (double) (metrics.busyNs() - old.busyNs()) / elapsedNs),
                         rowsPerSecond));
+        rateBases.put(memberIndex, requireNonNull(samples.get(memberIndex)));
         Double recordsPerSecond = memberIndex == 0 ? combineRates(Sample::recordsPerSecond, Double::sum) : null;
         if (recordsPerSecond != null) {
             barrierInterval.recordRate(recordsPerSecond);

@@ -12,9 +12,10 @@ import {createStageGraph} from './stages.js';
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 2500;
+const MIN_INCIDENT_MS = 1000;
 const MAX_TILE_LENGTH = 10;
 const SEVERITY_BY_STATE = {RECOVERING: 'warning', WAITING_FOR_SLOTS: 'warning', FAILED: 'bad'};
-const SEVERITY_BY_TIMELINESS = {ON_TIME: 'good', DELAYED: 'bad', UNKNOWN: 'warning', NO_DEADLINE: 'muted'};
+const SEVERITY_BY_TIMELINESS = {ON_TIME: 'good', DELAYED: 'warning', UNKNOWN: 'warning', NO_DEADLINE: 'muted'};
 const UNKNOWN_HEADLINE = 'It is unknown whether results are on time';
 const CHARTS = [
   {title: 'Results lag', series: [{field: 'results_lag_ms', label: ''}], formatValue: formatDuration},
@@ -62,8 +63,11 @@ function listJobWarnings(job) {
 }
 
 function selectSeverity(job, warningCount) {
-  const {state} = job.timeliness;
-  return job.state === 'FAILED' ? 'bad' : state !== 'DELAYED' && warningCount > 0 ? 'warning' : SEVERITY_BY_TIMELINESS[state];
+  const {state, delayed_for_ms: delayedForMs} = job.timeliness;
+  if (job.state === 'FAILED' || delayedForMs >= MIN_INCIDENT_MS) {
+    return 'bad';
+  }
+  return warningCount > 0 ? 'warning' : SEVERITY_BY_TIMELINESS[state];
 }
 
 function formatHeadline(job, warningCount) {
