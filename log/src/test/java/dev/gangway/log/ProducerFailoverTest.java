@@ -132,6 +132,12 @@ class ProducerFailoverTest {
         return isSilenceReported;
     }
 
+    /** The same, while {@code producer} sends a batch to {@code partition} every 100 ms. */
+    private boolean isSilentAt(long elapsedMs, Producer producer, int partition) {
+        sendSteadily(List.of(producer), failureMs + elapsedMs - getTimeMs() - 210, partition);
+        return isSilentAt(elapsedMs);
+    }
+
     @Test
     void silenceEndsOnceEveryIdempotentRedirectedProducerHasReturned() {
         Producer first = startProducer(1, REDIRECTED, true, LIVE_PARTITION, MOVED_PARTITION);
@@ -273,8 +279,56 @@ class ProducerFailoverTest {
         assertThat(isSilentAt(5_000)).isTrue();
         producer.sendBatch(MOVED_PARTITION + 1);
 
-        assertThat(isSilentAt(32_900)).isTrue();
-        assertThat(isSilentAt(33_400)).isFalse();
+        assertThat(isSilentAt(32_900, producer, LIVE_PARTITION)).isTrue();
+        assertThat(isSilentAt(33_400, producer, LIVE_PARTITION)).isFalse();
+    }
+
+    /** The refusal is at 3 s, so a request is overdue at 33 s. log2 gets the last batch, and log0 learns of it from its roster. */
+    @ParameterizedTest(name = "lastBatchMs={0}")
+    @CsvSource({"32000, 63000", "40000, 40000"})
+    void javaProducerNoticesItsTimeoutAtItsNextBatchOrAfterASecondTimeout(long lastBatchMs, long expectedEndMs) {
+        Producer producer = startProducer(1, JAVA, true, LIVE_PARTITION, MOVED_PARTITION);
+        cutPower();
+        assertThat(producer.sendBatch(LIVE_PARTITION)).isEqualTo(Status.NOT_LEADER);
+        assertThat(isSilentAt(lastBatchMs)).isTrue();
+        producer.sendBatch(MOVED_PARTITION + 1);
+
+        assertThat(isSilentAt(expectedEndMs - 100)).isTrue();
+        assertThat(isSilentAt(expectedEndMs + 700)).isFalse();
+    }
+
+    /** The nodes receive the same requests as from a producer that sends to log1 at 10 s and 39 s, and retries at 69 s. */
+    @Test
+    void sporadicJavaProducerIsAwaitedWithinThePromisedCatchUp() throws Exception {
+        startProducer(1, JAVA, true, MOVED_PARTITION);
+        cutPower();
+        boolean isSilent = isSilentAt(60_000);
+
+        KnownIssue.expectFailure(
+                "F78",
+                "silence 60 s after the power loss",
+                () -> assertThat(isSilent)
+                        .as("silence 60 s after the power loss")
+                        .isFalse());
+    }
+
+    /** The restart wait is 45 s. The closed producer's successor is in no roster. */
+    @ParameterizedTest(name = "hasClosedProducer={0}")
+    @ValueSource(booleans = {false, true})
+    void rebootEndsNoWaitOfAKnownJavaProducer(boolean hasClosedProducer) {
+        cluster.runForMs(80_000);
+        Producer producer = startProducer(1, JAVA, true, LIVE_PARTITION, MOVED_PARTITION);
+        if (hasClosedProducer) {
+            startProducer(2, JAVA, true, LIVE_PARTITION);
+            cluster.callService("log0", service -> service.closeProducerConnection(2, true));
+        }
+        cutPower();
+        cluster.getHost("log1").restartProcess();
+        assertThat(isSilentAt(29_000)).isTrue();
+        producer.sendBatch(MOVED_PARTITION + 1);
+
+        assertThat(isSilentAt(58_500, producer, MOVED_PARTITION + 1)).isTrue();
+        assertThat(isSilentAt(76_000, producer, MOVED_PARTITION + 1)).isFalse();
     }
 
     @Test
@@ -336,8 +390,8 @@ class ProducerFailoverTest {
             cluster.runForMs(1);
         }
 
-        assertThat(isSilentAt(expectedEndMs - 200)).isTrue();
-        assertThat(isSilentAt(expectedEndMs + 700)).isFalse();
+        assertThat(isSilentAt(expectedEndMs - 200, producer, partition)).isTrue();
+        assertThat(isSilentAt(expectedEndMs + 700, producer, partition)).isFalse();
     }
 
     @Test
@@ -388,13 +442,16 @@ class ProducerFailoverTest {
         assertThat(isSilentAt(requestMs)).isTrue();
         producer.sendBatch(MOVED_PARTITION + 1, getTimeMs() + timestampOffsetMs);
 
-        assertThat(isSilentAt(requestMs + JAVA.requestTimeoutMs() - 100)).isTrue();
-        assertThat(isSilentAt(requestMs + JAVA.requestTimeoutMs() + 1_000)).isFalse();
+        assertThat(isSilentAt(requestMs + JAVA.requestTimeoutMs() - 100, producer, LIVE_PARTITION))
+                .isTrue();
+        assertThat(isSilentAt(requestMs + JAVA.requestTimeoutMs() + 1_000, producer, LIVE_PARTITION))
+                .isFalse();
     }
 
     @Test
     void idleJavaProducerIsAwaitedWithinThePromisedCatchUp() {
         startProducer(1, JAVA, true, MOVED_PARTITION);
+        cluster.runForMs(60_000);
         cutPower();
 
         assertThat(isSilentAt(54_500)).isTrue();
@@ -410,8 +467,8 @@ class ProducerFailoverTest {
         assertThat(isSilentAt(29_000)).isTrue();
         producer.sendBatch(LIVE_PARTITION);
 
-        assertThat(isSilentAt(57_500)).isTrue();
-        assertThat(isSilentAt(60_000)).isFalse();
+        assertThat(isSilentAt(57_500, producer, LIVE_PARTITION)).isTrue();
+        assertThat(isSilentAt(60_000, producer, LIVE_PARTITION)).isFalse();
     }
 
     /** The next Java producer may bootstrap from the silent host, which no node can see. */
@@ -444,7 +501,7 @@ class ProducerFailoverTest {
 
     /** No client gets a reset, and librdkafka's timeout is 60 s. {@code bootMs} is that of the last host. */
     @ParameterizedTest(name = "hasLibrdkafka={0} bootMs={1}")
-    @CsvSource({"false, 4000, 45000", "false, 40000, 55000", "true, 4000, 0"})
+    @CsvSource({"false, 4000, 45000", "false, 25000, 50000", "false, 40000, 70000", "true, 4000, 0"})
     void silenceOfAllHostsEndsAfterTheRequestTimeoutOfJava(boolean hasLibrdkafka, long bootMs, long expectedEndMs)
             throws Exception {
         startProducer(1, JAVA, true, LIVE_PARTITION);

@@ -17,10 +17,13 @@ import dev.gangway.simulation.client.FailoverProducer.Pattern;
 import dev.gangway.simulation.client.History;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -94,7 +97,12 @@ class RandomSilencesTest {
         injectFault(fault, random.nextInt(3));
         fixture.runForSeconds(3);
         boolean hasNewLeader = !formerLeaderIds.containsAll(findLeaderIds());
-        long limitMs = computeLimitMs(fault, clients, formerLeaderIds.size(), hasNewLeader);
+        boolean hasLostSeveralLeaders = formerLeaderIds.stream()
+                                .filter(nodeId -> !findLeaderIds().contains(nodeId))
+                                .count()
+                        > 1
+                && fault == Fault.ZONE_LOSS;
+        long limitMs = computeLimitMs(fault, clients, formerLeaderIds.size(), hasNewLeader, hasLostSeveralLeaders);
         long catchUpMs = 0;
         long maxLagMs = 0;
         while (simulator.getCurrentTimeMs() < faultMs + Math.max(limitMs, CATCH_UP_LIMIT_MS) + 3_000) {
@@ -118,7 +126,61 @@ class RandomSilencesTest {
         assertThat(catchUpMs).as("catchUpMs with " + description).isLessThan(limitMs);
     }
 
-    private long computeLimitMs(Fault fault, Clients clients, int leaderCount, boolean hasNewLeader) {
+    static LongStream listSporadicSeeds() {
+        long firstSeed = Long.getLong("gangway.silenceFirstSeed", 0);
+        return LongStream.range(firstSeed, firstSeed + Long.getLong("gangway.silenceSeedCount", 6));
+    }
+
+    /** The producer's last record precedes {@code failover_timeout} by a request timeout, so each retry precedes it too. */
+    @ParameterizedTest
+    @MethodSource("listSporadicSeeds")
+    void noRecordOfASporadicJavaProducerIsLate(long seed) {
+        simulator = new Simulator(seed);
+        random = new SplittableRandom(seed);
+        Fault fault = List.of(Fault.POWER_LOSS, Fault.ZONE_LOSS, Fault.REBOOT).get((int) (seed % 3));
+        int partitionCount = 12;
+        startJob(fault == Fault.ZONE_LOSS ? 6 : 3, partitionCount, false);
+        var settings = new FailoverProducer.Settings(1, true, true, 30_000, Pattern.SPORADIC, 0, 0);
+        var producer = new FailoverProducer(fixture.cluster, TOPIC, settings, unreachableHosts);
+        for (int round = 0; round < 2; round++) {
+            IntStream.range(0, partitionCount).forEach(producer::sendRecord);
+            fixture.runForSeconds(random.nextInt(2, 20));
+        }
+
+        int index = random.nextInt(3);
+        TopicInfo topic = fixture.cluster.getTopic(TOPIC);
+        List<String> failedIds = List.of(
+                fixture.getLogNode(index).getName(),
+                fixture.getLogNode(fault == Fault.ZONE_LOSS ? index + 3 : index).getName());
+        int[] movedPartitions = IntStream.range(0, partitionCount)
+                .filter(partition -> failedIds.contains(
+                        fixture.cluster.getShard(topic, partition).leader()))
+                .toArray();
+        Map<Long, Integer> partitionsBySendTimeMs = new TreeMap<>();
+        for (long timeMs = random.nextLong(1_000, 15_000); timeMs < 44_000; timeMs += random.nextLong(1_000, 30_000)) {
+            boolean isMoved = partitionsBySendTimeMs.isEmpty() || random.nextInt(3) == 0;
+            int partition =
+                    isMoved ? movedPartitions[random.nextInt(movedPartitions.length)] : random.nextInt(partitionCount);
+            partitionsBySendTimeMs.put(timeMs, partition);
+            scheduleAction(timeMs, () -> producer.sendRecord(partition));
+        }
+        if (fault == Fault.REBOOT) {
+            // The host acknowledges the requests to its paused process, so they get no reset after the reboot.
+            fixture.getLogNode(index).pauseProcess();
+            scheduleAction(15_000, () -> injectFault(fault, index));
+        } else {
+            injectFault(fault, index);
+        }
+        fixture.runForSeconds(82);
+
+        String description = "fault=%s movedPartitions=%s partitionsBySendTimeMs=%s"
+                .formatted(fault, Arrays.toString(movedPartitions), partitionsBySendTimeMs);
+        assertThat(producer.findWaitMs()).as(description).isZero();
+        assertThat(listLateRecords()).as(description).isEmpty();
+    }
+
+    private long computeLimitMs(
+            Fault fault, Clients clients, int leaderCount, boolean hasNewLeader, boolean hasLostSeveralLeaders) {
         boolean isUnmatched = clients == Clients.DEFAULT_LIBRDKAFKA && hasNewLeader;
         // A redirect needs a response from a live node, which a producer that waits for the silent one may never
         // request.
@@ -126,6 +188,12 @@ class RandomSilencesTest {
                 .anyMatch(settings -> !settings.isJava() && (settings.pattern() != Pattern.KEYED || leaderCount == 1));
         if (isUnmatched || mayMissRedirect || (fault == Fault.ALL_HOSTS_REBOOT && clients != Clients.JAVA)) {
             return FAILOVER_TIMEOUT_MS + outageMs + 2 * MAX_PROMPT_LAG_MS;
+        }
+        // Until its retry from one leader, such a producer may have sent a request to the other.
+        if (hasLostSeveralLeaders
+                && producerSettings.stream()
+                        .anyMatch(settings -> settings.isJava() && settings.pattern() != Pattern.KEYED)) {
+            return CATCH_UP_LIMIT_MS + 2 * MAX_PROMPT_LAG_MS;
         }
         return producerSettings.stream().anyMatch(FailoverProducer.Settings::isJava)
                 ? CATCH_UP_LIMIT_MS

@@ -196,7 +196,7 @@ public final class FailoverMonitor {
         return reports;
     }
 
-    void addReports(PeerPresence peer, List<NodeReport.TopicProducers> reports) {
+    void addReports(PeerPresence peer, List<NodeReport.TopicProducers> reports, long pingSentMs) {
         long nowMs = clockMs.getAsLong();
         peer.rosterTimeMs = nowMs;
         peer.rostersByTopicId.clear();
@@ -204,9 +204,13 @@ public final class FailoverMonitor {
             peer.rostersByTopicId.put(report.topicId(), report.roster());
             restartWaits.recordWait(report.topicId(), report.restartWaitMs(), nowMs);
             Topic topic = topicsById.get(report.topicId());
-            if (topic != null && report.evidenceByNode() != null) {
+            if (topic == null) {
+                continue;
+            }
+            topic.silences.recordBatchTimes(report.roster(), pingSentMs);
+            if (report.evidenceByNode() != null) {
                 report.evidenceByNode().forEach(evidence -> topic.silences.addEvidence(evidence, nowMs));
-            } else if (topic != null && report.evidence() != null) {
+            } else if (report.evidence() != null) {
                 String nodeId = topic.silences.findOnlyNodeId(nowMs - report.silenceMs());
                 if (nodeId != null) {
                     topic.silences.addEvidence(
@@ -260,6 +264,11 @@ public final class FailoverMonitor {
         return topic != null && topic.silences.hasEnded(startMs);
     }
 
+    boolean isAwaitingJavaProducer(int topicId, long startMs) {
+        Topic topic = topicsById.get(topicId);
+        return topic != null && topic.silences.isAwaitingJavaProducer(startMs, clockMs.getAsLong());
+    }
+
     /** Whether this node has observed a peer's silence that began at {@code startMs}. */
     boolean isTracked(int topicId, long startMs) {
         Topic topic = topicsById.get(topicId);
@@ -298,11 +307,25 @@ public final class FailoverMonitor {
         if (nowMs >= nextRestartWaitMs && node.getTopology().supportsVersion(VersionRange.VERSION_8)) {
             nextRestartWaitMs = nowMs + RESTART_WAIT_INTERVAL_MS;
             topicsById.forEach((topicId, topic) -> {
-                topic.restartWaitMs = topic.roster.pollRestartWaitMs(nowMs);
+                topic.restartWaitMs = topic.roster.pollRestartWaitMs(nowMs, id -> findPeerIdleMs(topicId, id, nowMs));
                 restartWaits.recordWait(topicId, topic.restartWaitMs, nowMs);
             });
             restartWaits.storeWaits(topicsById.keySet(), nowMs);
         }
+    }
+
+    /** The time since the producer's last batch on any peer, or {@link Long#MAX_VALUE}. */
+    private long findPeerIdleMs(int topicId, long producerId, long nowMs) {
+        long shortestMs = Long.MAX_VALUE;
+        for (PeerPresence peer : peersById.values()) {
+            NodeReport.Roster roster = peer.rostersByTopicId.get(topicId);
+            Map<Long, Long> idleTimesMs = roster == null ? null : roster.idleTimesByProducerIdMs();
+            Long idleMs = idleTimesMs == null ? null : idleTimesMs.get(producerId);
+            if (idleMs != null) {
+                shortestMs = Math.min(shortestMs, idleMs + nowMs - peer.rosterTimeMs);
+            }
+        }
+        return shortestMs;
     }
 
     /** @param canBegin whether every shard of the topic is available, and its rosters can be complete */
@@ -347,7 +370,7 @@ public final class FailoverMonitor {
         if (silentPeer == null || (inherited == null && !(silence.isOngoing && isRedirected(silence.nodeId)))) {
             return;
         }
-        List<NodeReport.Roster> rosters = new ArrayList<>();
+        List<Map.Entry<NodeReport.Roster, Long>> rosters = new ArrayList<>();
         long rosterTimeMs = silence.startMs;
         for (Map.Entry<String, PeerPresence> entry : peersById.entrySet()) {
             PeerPresence peer = entry.getValue();
@@ -367,15 +390,17 @@ public final class FailoverMonitor {
             }
             NodeReport.Roster roster = peer.rostersByTopicId.get(topic.info.id());
             if (roster != null) {
-                rosters.add(roster);
+                rosters.add(Map.entry(roster, peer.rosterTimeMs));
                 rosterTimeMs = Math.min(rosterTimeMs, peer.rosterTimeMs);
             }
         }
         ProducerFailover failover =
                 inherited != null ? inherited : createFailover(topic, silence, silentPeer, rosterTimeMs);
         failover.restartWaits(silence.startMs);
-        failover.addRoster(topic.roster.createReport(clockMs.getAsLong(), true));
-        rosters.forEach(failover::addRoster);
+        long nowMs = clockMs.getAsLong();
+        boolean isVersion8 = node.getTopology().supportsVersion(VersionRange.VERSION_8);
+        failover.addRoster(topic.roster.createReport(nowMs, isVersion8), nowMs);
+        rosters.forEach(entry -> failover.addRoster(entry.getKey(), entry.getValue()));
         silence.failover = failover;
         silence.isInherited = false;
         silence.hasLedSince = false;

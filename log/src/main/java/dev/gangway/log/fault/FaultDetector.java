@@ -251,8 +251,8 @@ public final class FaultDetector {
                     .entrySet()
                     .removeIf(entry -> nowMs - entry.getKey() > UNREACHABLE_HISTORY_MS
                             || failovers.hasEnded(topicId, entry.getKey())
-                            || haveRequestsTimedOut(
-                                    restartWaits.findWaitMs(topicId, entry.getKey()), entry.getValue()));
+                            || (haveRequestsTimedOut(restartWaits.findWaitMs(topicId, entry.getKey()), entry.getValue())
+                                    && !failovers.isAwaitingJavaProducer(topicId, entry.getKey())));
             // The producers that wait for an unknown process are in no roster.
             long unknownMs = findAnyFormerSilenceMs(topic, startMs -> !failovers.isTracked(topicId, startMs));
             failovers.updateTopic(topicId, !blockedTopicIds.contains(topicId) && unknownMs > FAILOVER_TIMEOUT_MS);
@@ -261,14 +261,15 @@ public final class FaultDetector {
 
     /**
      * A request that a former process has acknowledged times out. Any other is reset at its first retransmission after the host's
-     * return. TCP doubles their interval, so that or the timeout follows within half a timeout.
+     * return. TCP doubles their interval, so that follows within the outage's duration. A client notices the timeout of such a
+     * request within two timeouts, so one of the two follows within one.
      */
     private boolean haveRequestsTimedOut(long waitMs, long waitOriginMs) {
         long nowMs = getTimeMs();
         if (nowMs - waitOriginMs < waitMs || hasSilentPeer() || formerAddresses.findSilenceMs() != NO_SILENCE) {
             return false;
         }
-        long latestReturnMs = nowMs - (waitMs - ProducerRoster.NEXT_SEND_WAIT_MS) / 2;
+        long latestReturnMs = nowMs - Math.min(waitMs - ProducerRoster.NEXT_SEND_WAIT_MS, (nowMs - waitOriginMs) / 2);
         return startTimeMs <= latestReturnMs
                 && peersById.values().stream().allMatch(peer -> peer.hostUpSinceMs <= latestReturnMs);
     }
@@ -386,7 +387,7 @@ public final class FaultDetector {
         peer.hostUpSinceMs = getTimeMs() - report.ageMs();
         peer.recordAnswer(report, pauses.getRunningTimeMs());
         if (report.producers() != null) {
-            failovers.addReports(peer, report.producers());
+            failovers.addReports(peer, report.producers(), pingSentMs);
         }
         report.peers().forEach(state -> addPeerState(state, pingSentMs));
         // The stored topology may be of any age. A peer that started earlier reports the silences that still matter.

@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -23,9 +22,9 @@ import java.util.function.Function;
  *       connection counts only if its producer is among those that the silent node reported: it wrote steadily to this
  *       node before the silence, and now writes steadily to that node's shards. If others are not idle, all
  *       connections of the silent node are counted, and one also matches if it has long spread its batches over this node.
- *   <li>A Java producer has left one request timeout after a refusal, or after the arrival of a batch for a moved shard. It
- *       has refreshed its metadata by then, and later closed any connection with an unanswered request. It has also left once it
- *       has continued its sequence in every moved partition, or with a {@linkplain #recordRetry retry}.
+ *   <li>A Java producer's requests to the node are overdue one request timeout after a refusal, or after the arrival of a batch for a
+ *       moved shard, since it has refreshed its metadata by then. They are also overdue once it has continued its sequence in every
+ *       moved partition, or after a {@linkplain #recordRetry retry}. It has left once it has {@linkplain #hasProducerLeft noticed that}.
  *   <li>Nothing shows that another client has left, or that no client is bootstrapping from a silent node. So a new
  *       producer that follows no redirect prevents the end, like its unseen successors.
  * </ul>
@@ -57,6 +56,9 @@ final class ProducerFailover {
     /** The Java producers that were not idle before the silence. */
     private final Set<Long> activeProducerIds = new HashSet<>();
 
+    /** The monotonic time of each Java producer's last batch on any node. Empty before cluster version 8. */
+    private final Map<Long, Long> lastBatchTimesMs = new HashMap<>();
+
     private final Map<Long, Retry> retriesByProducerId = new HashMap<>();
     /** The batches for moved shards, of each connection that was steady before the silence and is not yet counted. */
     private final Map<Long, ActivityHistory> movedBatchesByConnectionId = new HashMap<>();
@@ -78,7 +80,7 @@ final class ProducerFailover {
         private final int partition;
         private final long arrivalMs;
         private final long requestTimeoutMs;
-        /** When the producer has left; {@link #NEVER} until the batch is appended. */
+        /** When the producer's requests are overdue; {@link #NEVER} until the batch is appended. */
         private long endMs = NEVER;
 
         private Retry(long producerId, int partition, long arrivalMs, long requestTimeoutMs) {
@@ -132,10 +134,29 @@ final class ProducerFailover {
         spreadConnectionIds.add(connectionId);
     }
 
-    void addRoster(NodeReport.Roster roster) {
+    /** {@code reportMs} is the monotonic time of the roster. */
+    void addRoster(NodeReport.Roster roster, long reportMs) {
         roster.waitsByProducerIdMs().forEach((id, waitMs) -> expectedWaitsMs.merge(id, waitMs, Math::max));
-        activeProducerIds.addAll(Objects.requireNonNullElse(roster.activeProducerIds(), List.of()));
+        if (roster.idleTimesByProducerIdMs() != null) {
+            roster.idleTimesByProducerIdMs().forEach((id, idleMs) -> {
+                lastBatchTimesMs.merge(id, reportMs - idleMs, Math::max);
+                if (idleMs < ProducerRoster.NEXT_SEND_WAIT_MS) {
+                    activeProducerIds.add(id);
+                }
+            });
+        }
         hasOtherAnonymousProducers |= roster.totalAnonymousCount() > 0;
+    }
+
+    /** {@code roster} is a peer's current one, from no earlier than {@code reportMs}. */
+    void recordBatchTimes(NodeReport.Roster roster, long reportMs) {
+        if (roster.idleTimesByProducerIdMs() != null) {
+            roster.idleTimesByProducerIdMs().forEach((id, idleMs) -> recordBatchTime(id, reportMs - idleMs));
+        }
+    }
+
+    private void recordBatchTime(long producerId, long timeMs) {
+        lastBatchTimesMs.computeIfPresent(producerId, (unused, lastMs) -> Math.max(lastMs, timeMs));
     }
 
     /** {@code roster} is that of the silent node. */
@@ -147,6 +168,7 @@ final class ProducerFailover {
     /** {@code isRefreshed} is whether the response has a redirect, or makes another client refresh its metadata. */
     void recordBatch(
             long connectionId, ProducerClient client, long producerId, int partition, boolean isRefreshed, long nowMs) {
+        recordBatchTime(producerId, nowMs);
         if (client.kind() == Kind.REDIRECTED) {
             if (isRefreshed && producerId != ANONYMOUS) {
                 recordWait(producerId, 0);
@@ -174,6 +196,7 @@ final class ProducerFailover {
                 || !expectedWaitsMs.containsKey(producerId)) {
             return;
         }
+        recordBatchTime(producerId, nowMs);
         recordRetry(batch, nowMs);
         if (batch.isDuplicate()) {
             return;
@@ -204,7 +227,7 @@ final class ProducerFailover {
         retry.endMs = Math.max(nowMs + EVIDENCE_DELAY_MS, nowMs - batch.ageMs() + retry.requestTimeoutMs);
     }
 
-    /** Removes the retries whose producers have left. */
+    /** Removes the retries that no peer has contradicted in time. */
     List<Retry> pollRetries(long nowMs) {
         List<Retry> retries = retriesByProducerId.values().stream()
                 .filter(retry -> retry.endMs <= nowMs)
@@ -213,12 +236,16 @@ final class ProducerFailover {
         return retries;
     }
 
-    /** {@code retry} may be from the failover of another node. */
+    /** {@code retry} may be from the failover of another node, unless this one {@link #hasMovedPartitions}. */
     void acceptRetry(Retry retry) {
         if (retry.arrivalMs >= startMs) {
             long endMs = Math.max(retry.endMs, startMs + ProducerRoster.NEXT_SEND_WAIT_MS + retry.requestTimeoutMs);
             recordWait(retry.producerId, endMs - startMs);
         }
+    }
+
+    boolean hasMovedPartitions() {
+        return !movedPartitions.isEmpty();
     }
 
     private void recordMovedBatch(long connectionId, long nowMs) {
@@ -273,6 +300,13 @@ final class ProducerFailover {
         return hasLeft(nowMs, Map.Entry::getValue);
     }
 
+    /** Whether a known Java producer may still wait for a request, even if the node's host accepts connections again. */
+    boolean isAwaitingJavaProducer(long nowMs) {
+        return expectedWaitsMs.entrySet().stream()
+                .anyMatch(entry ->
+                        entry.getValue() != NEVER && !hasProducerLeft(entry.getKey(), entry.getValue(), nowMs));
+    }
+
     /** Whether every producer has been observed to leave. */
     boolean isConfirmed(long nowMs) {
         return hasLeft(nowMs, unused -> NEVER);
@@ -288,7 +322,25 @@ final class ProducerFailover {
         return hasKnownProducer
                 && (returnedAnonymousCount >= expectedAnonymousCount || isTotalComplete)
                 && expectedWaitsMs.entrySet().stream()
-                        .allMatch(entry -> observedWaitsMs.getOrDefault(entry.getKey(), defaultWaitMs.apply(entry))
-                                <= nowMs - startMs);
+                        .allMatch(entry -> hasProducerLeft(entry.getKey(), defaultWaitMs.apply(entry), nowMs));
+    }
+
+    /**
+     * Java checks its timeouts only when {@code NetworkClient.poll} returns: at a response or a new batch, or else after a whole
+     * request timeout. So it has closed the connection of an overdue request after its next batch on a live node, or one more timeout.
+     */
+    private boolean hasProducerLeft(long producerId, long defaultWaitMs, long nowMs) {
+        long waitMs = observedWaitsMs.getOrDefault(producerId, defaultWaitMs);
+        if (waitMs > nowMs - startMs) {
+            return false;
+        }
+        Long lastBatchMs = lastBatchTimesMs.get(producerId);
+        if (lastBatchMs == null || lastBatchMs >= startMs + waitMs) {
+            return true;
+        }
+        boolean isLongIdle =
+                !observedWaitsMs.containsKey(producerId) && startMs - lastBatchMs >= ProducerRoster.LONG_IDLE_MS;
+        long requestTimeoutMs = expectedWaitsMs.getOrDefault(producerId, NEVER) - ProducerRoster.FIRST_SEND_WAIT_MS;
+        return isLongIdle || nowMs - startMs - waitMs >= requestTimeoutMs;
     }
 }

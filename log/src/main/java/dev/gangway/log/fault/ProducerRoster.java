@@ -5,12 +5,12 @@ import static dev.gangway.log.fault.ProducerFailover.NEVER;
 import dev.gangway.log.fault.ProducerClient.Kind;
 import dev.gangway.log.replication.NodeReport;
 import dev.gangway.protocol.cluster.TopicInfo;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 
 /**
  * The producers of one topic that are connected to this node. The peers keep a copy, so that they know whom to expect if
@@ -28,6 +28,9 @@ final class ProducerRoster {
 
     /** The same for a Java producer that was not idle. */
     static final long NEXT_SEND_WAIT_MS = 15_000;
+
+    /** A Java producer without a batch for this long is not expected to send several records to a silent node alone. */
+    static final long LONG_IDLE_MS = 60_000;
 
     /** For how long a producer that has ended is expected to be replaced. */
     private static final long REPLACEMENT_WAIT_MS = 60_000;
@@ -111,20 +114,23 @@ final class ProducerRoster {
                 .toList();
     }
 
-    NodeReport.Roster createReport(long nowMs, boolean listsActiveProducers) {
-        if (nowMs < replacementDeadlineMs || producersByConnectionId.size() > MAX_PRODUCER_COUNT) {
+    NodeReport.Roster createReport(long nowMs, boolean includesIdleTimes) {
+        if (producersByConnectionId.size() > MAX_PRODUCER_COUNT) {
             return new NodeReport.Roster(Map.of(ANONYMOUS, NEVER), 0, 0);
         }
         Map<Long, Long> waitsMs = new HashMap<>();
-        List<Long> activeIds = new ArrayList<>();
+        if (nowMs < replacementDeadlineMs) {
+            waitsMs.put(ANONYMOUS, NEVER);
+        }
+        Map<Long, Long> idleTimesMs = new HashMap<>();
         long anonymousCount = 0;
         for (Producer producer : producersByConnectionId.values()) {
             ProducerClient client = producer.client;
             if (client.kind() != Kind.REDIRECTED) {
                 boolean isBounded = client.kind() == Kind.JAVA && producer.id != ANONYMOUS;
                 waitsMs.put(producer.id, isBounded ? FIRST_SEND_WAIT_MS + client.requestTimeoutMs() : NEVER);
-                if (isBounded && nowMs - producer.lastBatchMs < NEXT_SEND_WAIT_MS) {
-                    activeIds.add(producer.id);
+                if (isBounded) {
+                    idleTimesMs.merge(producer.id, nowMs - producer.lastBatchMs, Math::min);
                 }
             } else if (nowMs - producer.lastBatchMs < IDLE_MS || isDedicated(producer)) {
                 if (producer.id != ANONYMOUS) {
@@ -138,15 +144,21 @@ final class ProducerRoster {
                 .filter(producer -> producer.client.kind() == Kind.REDIRECTED && producer.id == ANONYMOUS)
                 .count();
         return new NodeReport.Roster(
-                waitsMs, anonymousCount, totalAnonymousCount, listsActiveProducers ? activeIds : null);
+                waitsMs, anonymousCount, totalAnonymousCount, includesIdleTimes ? idleTimesMs : null);
     }
 
-    /** See {@link RestartWaits}. 0 without a producer. */
-    long pollRestartWaitMs(long nowMs) {
+    /** See {@link RestartWaits}. 0 without a producer. {@code findPeerIdleMs} gives a producer's least idle time on another node. */
+    long pollRestartWaitMs(long nowMs, LongUnaryOperator findPeerIdleMs) {
         long waitMs = closedRestartWaitMs;
         closedRestartWaitMs = 0;
         for (Producer producer : producersByConnectionId.values()) {
             waitMs = Math.max(waitMs, computeRestartWaitMs(producer, nowMs));
+            long idleMs = nowMs - producer.lastBatchMs;
+            idleMs = idleMs < IDLE_MS ? idleMs : Math.min(idleMs, findPeerIdleMs.applyAsLong(producer.id));
+            if (idleMs >= IDLE_MS && idleMs < LONG_IDLE_MS) {
+                // A sporadic producer may notice a timeout only after a second one.
+                waitMs = Math.max(waitMs, NEXT_SEND_WAIT_MS + 2L * producer.client.requestTimeoutMs());
+            }
         }
         return waitMs;
     }

@@ -107,7 +107,7 @@ final class TopicSilences {
         }
     }
 
-    /** A producer that was blocked by one node has not used another silent one meanwhile. */
+    /** Java keeps sending to other nodes while it waits for one, so a retry counts for another node only if that has led no partition. */
     void confirmRetries(long nowMs) {
         for (Silence silence : silences) {
             ProducerFailover failover = silence.findOpenFailover();
@@ -116,9 +116,21 @@ final class TopicSilences {
                         .forEach(retry -> silences.stream()
                                 .map(Silence::findOpenFailover)
                                 .filter(Objects::nonNull)
+                                .filter(other -> other == failover || !other.hasMovedPartitions())
                                 .forEach(other -> other.acceptRetry(retry)));
             }
         }
+    }
+
+    /** Whether the evidence about a node that fell silent at {@code startMs} shows that a Java producer may still wait for it. */
+    boolean isAwaitingJavaProducer(long startMs, long nowMs) {
+        return silences.stream().anyMatch(silence -> {
+            ProducerFailover failover = silence.findOpenFailover();
+            return failover != null
+                    && silence.hasStartAt(startMs)
+                    && silence.isAwaited()
+                    && failover.isAwaitingJavaProducer(nowMs);
+        });
     }
 
     /** Whether a peer fell silent at {@code startMs}, so that this node awaits or has had evidence for it. */
@@ -151,6 +163,14 @@ final class TopicSilences {
         List<Silence> matches =
                 silences.stream().filter(silence -> silence.hasStartAt(startMs)).toList();
         return matches.size() == 1 ? matches.get(0).nodeId : null;
+    }
+
+    void recordBatchTimes(NodeReport.Roster roster, long reportMs) {
+        for (Silence silence : silences) {
+            if (silence.failover != null) {
+                silence.failover.recordBatchTimes(roster, reportMs);
+            }
+        }
     }
 
     void addEvidence(NodeReport.NodeEvidence evidence, long nowMs) {

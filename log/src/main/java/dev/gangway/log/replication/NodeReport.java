@@ -67,13 +67,13 @@ public record NodeReport(
      * @param waitsByProducerIdMs for how long after the start of a silence each may wait for the silent node
      * @param anonymousCount the connections of redirected producers that have no id, and that are not idle
      * @param totalAnonymousCount the same with the idle ones
-     * @param activeProducerIds the Java producers that are not idle
+     * @param idleTimesByProducerIdMs the time since the last batch of each idempotent Java producer
      */
     public record Roster(
             Map<Long, Long> waitsByProducerIdMs,
             long anonymousCount,
             long totalAnonymousCount,
-            @Since(VersionRange.VERSION_8) @Nullable List<Long> activeProducerIds) {
+            @Since(VersionRange.VERSION_8) @Nullable Map<Long, Long> idleTimesByProducerIdMs) {
         public Roster(Map<Long, Long> waitsByProducerIdMs, long anonymousCount, long totalAnonymousCount) {
             this(waitsByProducerIdMs, anonymousCount, totalAnonymousCount, null);
         }

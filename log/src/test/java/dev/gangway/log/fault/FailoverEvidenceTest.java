@@ -16,7 +16,7 @@ class FailoverEvidenceTest {
         successor.addMovedPartition(1, true);
         ProducerFailover peer = new ProducerFailover(0);
         NodeReport.Roster roster = new NodeReport.Roster(Map.of(7L, ProducerFailover.NEVER), 2, 2);
-        peer.addRoster(roster);
+        peer.addRoster(roster, 0);
         peer.expectAnonymousProducers(roster);
 
         recordSteadyProducer(successor, 1, 0);

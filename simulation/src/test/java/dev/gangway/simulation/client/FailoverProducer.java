@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A stock producer with its own metadata and one connection to each log node. It leaves a node only after a close, a redirect or
- * its request timeout. A host that has lost power resets a connection only in response to a new request.
+ * its request timeout. A host that has lost power resets a connection only in response to a new request. Java checks timeouts only
+ * when its poll returns: at a new record, a request, a response or a close, or after a whole timeout without one.
  */
 public final class FailoverProducer {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
@@ -40,7 +41,9 @@ public final class FailoverProducer {
     public enum Pattern {
         KEYED,
         STICKY,
-        BLOCKING
+        BLOCKING,
+        /** Sends only at {@link #sendRecord}. */
+        SPORADIC
     }
 
     /** {@code timestampOffsetMs} is added to each record's timestamp, but not to its event time. */
@@ -63,6 +66,8 @@ public final class FailoverProducer {
     private final int stickyPartition;
     private long connectionCount;
     private long nextEventMs;
+    private long lastPollMs;
+    private boolean isWakeupPending;
 
     private static final class Partition {
         final int index;
@@ -111,6 +116,11 @@ public final class FailoverProducer {
                 .orElse(0);
     }
 
+    public void sendRecord(int partitionIndex) {
+        partitions.get(partitionIndex).eventTimesMs.add(simulator.getCurrentTimeMs());
+        isWakeupPending = true;
+    }
+
     private void refreshMetadata() {
         cluster.refreshTopology();
         partitions.forEach(partition ->
@@ -120,13 +130,18 @@ public final class FailoverProducer {
     private void pollRequests() {
         simulator.scheduleAction(POLL_INTERVAL, this::pollRequests);
         long nowMs = simulator.getCurrentTimeMs();
-        if (nowMs >= nextEventMs && (settings.pattern != Pattern.BLOCKING || findWaitMs() == 0)) {
+        if (nowMs >= nextEventMs
+                && settings.pattern != Pattern.SPORADIC
+                && (settings.pattern != Pattern.BLOCKING || findWaitMs() == 0)) {
             nextEventMs = nowMs + settings.intervalMs;
             int index = settings.pattern == Pattern.STICKY
                     ? stickyPartition
                     : simulator.getRandom().nextInt(partitions.size());
-            partitions.get(index).eventTimesMs.add(nowMs);
+            sendRecord(index);
         }
+        boolean checksTimeouts = !settings.isJava || isWakeupPending || nowMs - lastPollMs >= settings.requestTimeoutMs;
+        lastPollMs = checksTimeouts ? nowMs : lastPollMs;
+        isWakeupPending = false;
         for (Connection connection : List.copyOf(connectionsByNodeId.values())) {
             if (connection.endpoint.process().hasClosedConnections()
                     && isReachable(connection.endpoint.process().getHost())) {
@@ -138,7 +153,7 @@ public final class FailoverProducer {
                 sendBatch(partition);
             }
             Connection connection = partition.connection;
-            if (connection != null && nowMs - partition.sentMs >= settings.requestTimeoutMs) {
+            if (connection != null && checksTimeouts && nowMs - partition.sentMs >= settings.requestTimeoutMs) {
                 closeConnection(connection);
             } else if (connection != null
                     && !partition.isDelivered
@@ -153,6 +168,7 @@ public final class FailoverProducer {
     }
 
     private void sendBatch(Partition partition) {
+        isWakeupPending = true;
         if (partition.batchRecordCount > 0 || partition.leaderId.isEmpty()) {
             refreshMetadata();
         }
@@ -176,6 +192,7 @@ public final class FailoverProducer {
         if (!connectionsByNodeId.remove(connection.nodeId, connection)) {
             return;
         }
+        isWakeupPending = true;
         partitions.stream()
                 .filter(partition -> connection.equals(partition.connection))
                 .forEach(this::scheduleRetry);
@@ -220,8 +237,8 @@ public final class FailoverProducer {
         SimpleRecord[] records = partition.eventTimesMs.subList(0, partition.batchRecordCount).stream()
                 .map(timeMs -> new SimpleRecord(
                         timeMs + settings.timestampOffsetMs,
-                        "{\"id\":\"%d-%d\",\"time\":%d}"
-                                .formatted(settings.index, timeMs, timeMs)
+                        "{\"id\":\"%d-%d-%d\",\"time\":%d}"
+                                .formatted(settings.index, partition.index, timeMs, timeMs)
                                 .getBytes(UTF_8)))
                 .toArray(SimpleRecord[]::new);
         return settings.isIdempotent
@@ -251,6 +268,7 @@ public final class FailoverProducer {
         if (!connection.equals(partition.connection)) {
             return;
         }
+        isWakeupPending = true;
         if (status == Status.OK || status == Status.DUPLICATE_SEQUENCE) {
             partition.eventTimesMs.subList(0, partition.batchRecordCount).clear();
             partition.sequence += partition.batchRecordCount;
