@@ -76,6 +76,7 @@ The [manual](../README.md) describes the present.
 - [read-clock](decisions/read-clock.md): The watermark does not pass the time up to which the leader has read its sockets.
 - [tail-latency](decisions/tail-latency.md): What the slowest 1% of rows wait for, and what was taken off that path.
 - [redirect](decisions/redirect.md): Live log nodes redirect clients away from a silent host.
+- [java-timeout-checks](decisions/java-timeout-checks.md): A Java producer waits until it has noticed its request timeout.
 - [evidence-by-node](decisions/evidence-by-node.md): A hold lasts only while a producer can still be waiting for that node.
 - [monotonic-holds](decisions/monotonic-holds.md): Timestamps and wall clocks cannot shorten a hold, and closed connections hold too.
 - [clock-steps](decisions/clock-steps.md): The log's clock adopts a step only after 10 s, and retention does not count it.

@@ -37,7 +37,7 @@ A retry is the first request to any live node after a whole timeout, by a produc
 Records are late only if the producer pauses for longer right at the failure, refreshes between requests for two partitions, and also sets old timestamps.
 
 **What failed.** The first version took the activity from the shard's producer table, and required a partition that the producer had used. A keyed producer that waits for each send met neither, and stalled for 62 s. Rosters now list the active producers.
-With two silent nodes, the retry counted only for the node that had blocked it.
+With two silent nodes, the retry counted only for the node that had blocked it. Counting it for both [made records late](java-timeout-checks.md).
 
 ## A power loss of all hosts
 
@@ -48,7 +48,7 @@ With two silent nodes, the retry counted only for the node that had blocked it.
 | **a file on each node, with the longest wait that any node has seen in 5 minutes** | chosen |
 | end the silence after 60 s for librdkafka | rejected: still above 60 s, and no request shows `socket.timeout.ms`, so a longer one would make records late |
 
-**What failed.** The first rule waited a whole timeout after the last node's return, and took 74 s on one core after an outage of 14 s. A retransmission reaches the rebooted host within half of it.
+**What failed.** The first rule waited a whole timeout after the last node's return, and took 74 s on one core after an outage of 14 s. A retransmission reaches the rebooted host within the outage's duration.
 The second took 54, 66 and 81 s there. Each short silence restarted its wait, and a peer that started later got the whole wait from its observer's start. Both are fixed, but did not explain those runs.
 
 With the final rule, two Java producers and an outage of 14 s, results caught up after 53 s on two cores (one run). On one core they took 66, 72 and 83 s, where the producers' own backlog arrived only after 45 to 48 s.
@@ -60,4 +60,5 @@ A topic's first librdkafka producer is stored about 0.5 s after its first batch.
 
 - **librdkafka that no live node answers**, as after a power loss of all hosts, or with one shard. It sends nothing for 60 s, so its records arrive no earlier.
 - **librdkafka without an id, if the successor led no shard of the topic.** Counting its old and its new connections on different nodes would let two other producers pass for a waiting one.
+- **Sporadic Java producers**, and blocked ones with two silent leaders: [the conflict](java-timeout-checks.md#the-conflict).
 - **Java producers that start or close** while a host stays silent: [the conflict](redirect.md#java-producers-that-start) is unchanged.

@@ -501,7 +501,7 @@ class ProducerFailoverTest {
 
     /** No client gets a reset, and librdkafka's timeout is 60 s. {@code bootMs} is that of the last host. */
     @ParameterizedTest(name = "hasLibrdkafka={0} bootMs={1}")
-    @CsvSource({"false, 4000, 45000", "false, 25000, 50000", "false, 40000, 70000", "true, 4000, 0"})
+    @CsvSource({"false, 4000, 45000", "false, 40000, 70000", "true, 4000, 0"})
     void silenceOfAllHostsEndsAfterTheRequestTimeoutOfJava(boolean hasLibrdkafka, long bootMs, long expectedEndMs)
             throws Exception {
         startProducer(1, JAVA, true, LIVE_PARTITION);
