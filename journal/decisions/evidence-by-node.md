@@ -48,7 +48,7 @@ With two silent nodes, the retry counted only for the node that had blocked it. 
 | **a file on each node, with the longest wait that any node has seen in 5 minutes** | chosen |
 | end the silence after 60 s for librdkafka | rejected: still above 60 s, and no request shows `socket.timeout.ms`, so a longer one would make records late |
 
-**What failed.** The first rule waited a whole timeout after the last node's return, and took 74 s on one core after an outage of 14 s. A retransmission reaches the rebooted host within the outage's duration.
+**What failed.** The first rule waited a whole timeout after the last node's return, and took 74 s on one core after an outage of 14 s. A retransmission reaches the rebooted host within half of it.
 The second took 54, 66 and 81 s there. Each short silence restarted its wait, and a peer that started later got the whole wait from its observer's start. Both are fixed, but did not explain those runs.
 
 With the final rule, two Java producers and an outage of 14 s, results caught up after 53 s on two cores (one run). On one core they took 66, 72 and 83 s, where the producers' own backlog arrived only after 45 to 48 s.

@@ -33,7 +33,8 @@ With a client model that polls like Java, `RandomSilencesTest.noRecordOfASporadi
 
 ## A power loss of all hosts
 
-No node has evidence then. The stored wait now counts two timeouts if a producer has paused for 10 s on all nodes. After the last host's return, the wait equals the outage, up to one timeout.
-Half a timeout had assumed that a request times out on schedule. Both changes follow from the client's source; no run has shown a late record for them.
+No node has evidence then. The stored wait now counts two timeouts if a producer has paused for 10 s on all nodes. That follows from the client's source; no run has shown a late record for it.
+
+**What failed.** The first version also waited for as long as the outage had lasted after the last host's return, for every producer. A busy one then took 64.5 s after an outage of 26 s, although it notices its timeouts on schedule.
 
 A busy producer keeps 45 s. If its buffer fills between 18 and 30 s while a request that a former process has acknowledged is open, its poll can last until 60 s. That case is untested.

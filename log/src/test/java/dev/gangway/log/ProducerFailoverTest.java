@@ -501,7 +501,7 @@ class ProducerFailoverTest {
 
     /** No client gets a reset, and librdkafka's timeout is 60 s. {@code bootMs} is that of the last host. */
     @ParameterizedTest(name = "hasLibrdkafka={0} bootMs={1}")
-    @CsvSource({"false, 4000, 45000", "false, 40000, 70000", "true, 4000, 0"})
+    @CsvSource({"false, 4000, 45000", "false, 40000, 55000", "true, 4000, 0"})
     void silenceOfAllHostsEndsAfterTheRequestTimeoutOfJava(boolean hasLibrdkafka, long bootMs, long expectedEndMs)
             throws Exception {
         startProducer(1, JAVA, true, LIVE_PARTITION);
@@ -524,6 +524,19 @@ class ProducerFailoverTest {
             assertThat(isSilentAt(expectedEndMs - 500)).isTrue();
             assertThat(isSilentAt(expectedEndMs + 1_000)).isFalse();
         }
+    }
+
+    /** A pause of 12 s shows a producer that may notice its timeout only after 60 s. */
+    @Test
+    void silenceOfAllHostsOutlastsTwoTimeoutsOfASporadicProducer() {
+        startProducer(1, JAVA, true, LIVE_PARTITION);
+        poller.pollEvents(12_000);
+        failureMs = getTimeMs();
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).cutPower());
+        cluster.runForMs(4_000);
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).restartProcess());
+
+        assertThat(isSilentAt(60_000)).isTrue();
     }
 
     /** The others find log2 silent from their start at 20 s. A later pause of it delays no retransmission. */

@@ -261,15 +261,15 @@ public final class FaultDetector {
 
     /**
      * A request that a former process has acknowledged times out. Any other is reset at its first retransmission after the host's
-     * return. TCP doubles their interval, so that follows within the outage's duration. A client notices the timeout of such a
-     * request within two timeouts, so one of the two follows within one.
+     * return. TCP doubles their interval, so that or the timeout follows within half a timeout. {@code waitMs} counts a sporadic
+     * producer's timeout twice.
      */
     private boolean haveRequestsTimedOut(long waitMs, long waitOriginMs) {
         long nowMs = getTimeMs();
         if (nowMs - waitOriginMs < waitMs || hasSilentPeer() || formerAddresses.findSilenceMs() != NO_SILENCE) {
             return false;
         }
-        long latestReturnMs = nowMs - Math.min(waitMs - ProducerRoster.NEXT_SEND_WAIT_MS, (nowMs - waitOriginMs) / 2);
+        long latestReturnMs = nowMs - (waitMs - ProducerRoster.NEXT_SEND_WAIT_MS) / 2;
         return startTimeMs <= latestReturnMs
                 && peersById.values().stream().allMatch(peer -> peer.hostUpSinceMs <= latestReturnMs);
     }
