@@ -835,9 +835,16 @@ class KafkaEndpointFaultTest {
 
     /** The member sends its requests without waiting for the responses, as librdkafka does. */
     @ParameterizedTest
-    @CsvSource({"1, false", "500, false", "3, true"})
-    void requestsThatWaitForACoordinatorStarveNoHeartbeat(int requestCount, boolean fetchesOffsets) {
-        Client client = new Client(findGroupNode(0), ClientKind.LIBRDKAFKA);
+    @CsvSource({
+        "LIBRDKAFKA, 1, false, 5200",
+        "LIBRDKAFKA, 500, false, 5200",
+        "LIBRDKAFKA, 3, true, 2000",
+        "JAVA, 3, false, 2000",
+        "WITHOUT_HANDSHAKE, 500, false, 2000"
+    })
+    void requestsThatWaitForACoordinatorStarveNoHeartbeat(
+            ClientKind kind, int requestCount, boolean fetchesOffsets, long maxDelayMs) {
+        Client client = new Client(findGroupNode(0), kind);
         JoinGroupResponseData joined = joinGroup(client);
         OffsetCommitRequestData commit =
                 createCommit(100).setMemberId(joined.memberId()).setGenerationIdOrMemberEpoch(joined.generationId());
@@ -854,13 +861,36 @@ class KafkaEndpointFaultTest {
             }
             client.sendRequest(heartbeat);
             client.firstParsedCount = expectedCount + 1;
-            fixture.runForSeconds(2);
+            fixture.simulator.runUntil(() -> client.response != null, Duration.ofMillis(maxDelayMs));
             assertThat(client.response).isEqualTo(new HeartbeatResponseData());
         }
 
-        assertThat(sendCommit(client, commit)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+        assertThat(sendCommit(client, commit))
+                .isEqualTo(
+                        kind == ClientKind.LIBRDKAFKA
+                                ? Errors.COORDINATOR_NOT_AVAILABLE
+                                : Errors.COORDINATOR_LOAD_IN_PROGRESS);
         cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
         assertThat(sendCommit(client, commit)).isEqualTo(Errors.NONE);
+    }
+
+    /** librdkafka has few attempts for a commit, and closes its connection at the first error. */
+    @Test
+    void commitsOfLibrdkafkaFailAfterTheFullTimeoutAndTogetherWithTheHeartbeat() {
+        Client client = new Client(findGroupNode(0), ClientKind.LIBRDKAFKA);
+        commitOffset(client, 50);
+        cluster.getCoordinators().forEach(SimulatedHost::killProcess);
+        int responseCount = client.responseCount;
+        client.firstParsedCount = responseCount + 3;
+        client.sendRequest(createCommit(100));
+        client.sendRequest(createCommit(200));
+        client.sendRequest(new HeartbeatRequestData().setGroupId(GROUP));
+
+        fixture.runForSeconds(4);
+        assertThat(client.responseCount).isEqualTo(responseCount);
+        fixture.simulator.runUntil(() -> client.responseCount > responseCount, TIMEOUT);
+        fixture.simulator.runFor(Duration.ofMillis(5));
+        assertThat(client.responseCount).isEqualTo(responseCount + 3);
     }
 
     private long measureCommitMs(OffsetCommitRequestData commit) {

@@ -1,5 +1,6 @@
 package dev.gangway.log.kafka.group;
 
+import dev.gangway.log.kafka.topology.ClientView;
 import dev.gangway.log.kafka.topology.ClusterViewCache;
 import dev.gangway.log.kafka.wire.KafkaRequest;
 import dev.gangway.protocol.cluster.TopicInfo;
@@ -124,8 +125,9 @@ public final class OffsetCommitHandler {
                 (requestId, groupVersion, origin) ->
                         new NodeMessage.CommitOffsets(requestId, groupVersion, origin, groupId, memberId, offsets),
                 reply -> {
-                    acceptedResults.forEach(result -> result.setErrorCode(
-                            convertCommitStatus(reply.status()).code()));
+                    acceptedResults.forEach(
+                            result -> result.setErrorCode(convertCommitStatus(reply.status(), request.getClientView())
+                                    .code()));
                     if (reply.status() == Reply.Status.OK) {
                         onCommitted.run();
                     }
@@ -133,13 +135,14 @@ public final class OffsetCommitHandler {
                 });
     }
 
-    private static Errors convertCommitStatus(Reply.Status status) {
+    private static Errors convertCommitStatus(Reply.Status status, ClientView client) {
         return switch (status) {
             case OK -> Errors.NONE;
             case NOT_FOUND -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
             case INVALID, ALREADY_EXISTS -> Errors.INVALID_COMMIT_OFFSET_SIZE;
-            // After COORDINATOR_NOT_AVAILABLE, librdkafka would close its connection and drop the waiting heartbeat.
-            case UNAVAILABLE -> Errors.COORDINATOR_LOAD_IN_PROGRESS;
+            // librdkafka drops a commit after three COORDINATOR_LOAD_IN_PROGRESS. Others keep their connection with it.
+            case UNAVAILABLE ->
+                client.mayBeLibrdkafka() ? Errors.COORDINATOR_NOT_AVAILABLE : Errors.COORDINATOR_LOAD_IN_PROGRESS;
             case STALE, SUPERSEDED -> Errors.COORDINATOR_NOT_AVAILABLE;
         };
     }

@@ -60,6 +60,10 @@ public final class ClientView {
         matchesLibrdkafka = !isJava && version == LIBRDKAFKA_API_VERSIONS_VERSION && correlationId > 0;
     }
 
+    public boolean mayBeLibrdkafka() {
+        return isLibrdkafka || matchesLibrdkafka;
+    }
+
     /** Follows {@link #recordRequest}. librdkafka sends one partition in each request. */
     @SuppressWarnings("ReferenceEquality") // The set is replaced whenever it changes.
     public void recordProduce(int version, ProduceRequestData request, Set<String> currentUnusableNodeIds) {

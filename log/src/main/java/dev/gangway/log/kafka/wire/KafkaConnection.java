@@ -118,7 +118,9 @@ final class KafkaConnection implements Connection.Listener {
         releaseProducer();
         waitingFrames.add(frame.retain());
         waitingBytes += frame.readableBytes();
-        if (!isApi(frame, ApiKeys.FETCH)) {
+        // librdkafka gives up a commit after six attempts, so each gets its full timeout, unless it waited behind
+        // another.
+        if (endsWait(frame) && !(isCommitting() && clientView.mayBeLibrdkafka() && canRead())) {
             // A client that needs metadata after a failover must not wait for its own long poll.
             interruptRunningRequest();
         }
@@ -343,9 +345,24 @@ final class KafkaConnection implements Connection.Listener {
             clientQueue.recordRequest(runningRequests.size());
         }
         apis.dispatchRequest(key, request);
-        if (!waitingFrames.isEmpty() && !isApi(waitingFrames.element(), ApiKeys.FETCH)) {
+        if (!waitingFrames.isEmpty()
+                && (isCommitting()
+                        ? waitingFrames.stream().anyMatch(this::endsWait)
+                        : endsWait(waitingFrames.element()))) {
             request.interruptWait();
         }
+    }
+
+    private boolean isCommitting() {
+        return !runningRequests.isEmpty() && runningRequests.element().getApiKey() == ApiKeys.OFFSET_COMMIT;
+    }
+
+    /**
+     * Whether the running request should stop waiting for the sake of {@code frame}. librdkafka closes its connection after a
+     * failed commit, so commits fail only together with the response to a heartbeat, or to let the node read one.
+     */
+    private boolean endsWait(ByteBuf frame) {
+        return !isApi(frame, ApiKeys.FETCH) && !(isCommitting() && isApi(frame, ApiKeys.OFFSET_COMMIT) && canRead());
     }
 
     private void interruptRunningRequest() {
