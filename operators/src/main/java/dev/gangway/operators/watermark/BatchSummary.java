@@ -203,15 +203,12 @@ public final class BatchSummary {
         return lateRecords;
     }
 
-    /** The share of the records that are late and before {@code timeMs}, estimated from the last late ones. */
-    double estimateLateShareBefore(long timeMs) {
+    /** The number of records that are on time or from {@code timeMs} on, estimated from the last late ones. */
+    double estimateCountFrom(long timeMs) {
         int sampleCount = lateTimes.getCount();
-        return sampleCount == 0
-                ? 0
-                : (double) lateRecordCount
-                        * (sampleCount - lateTimes.countTimesFrom(timeMs))
-                        / sampleCount
-                        / recordCount;
+        return recordCount
+                - lateRecordCount
+                + (sampleCount == 0 ? 0 : (double) lateRecordCount * lateTimes.countTimesFrom(timeMs) / sampleCount);
     }
 
     int getRecentRecordCount() {

@@ -38,6 +38,7 @@ final class ProducerHold {
     private final JobSpec.Source source;
     private final long producerId;
     private final ProducerCadence cadence;
+    private final HoldCredit credit;
     private final ProducerPosition position = new ProducerPosition();
 
     /** The append time of the last batch that {@link #cadence} has observed. */
@@ -68,11 +69,9 @@ final class ProducerHold {
     /** The age of the backlog at {@code catchUpTimeMs}. */
     private long catchUpLagMs;
 
-    /** See {@link HoldCredit}. */
-    private long creditMs = HoldCredit.INITIAL_CREDIT_MS;
-
     ProducerHold(JobSpec.Source source, BatchSummary firstBatch) {
         this.source = source;
+        credit = new HoldCredit(source);
         producerId = firstBatch.getProducerId();
         cadence = new ProducerCadence(firstBatch.getBaseSequence() == 0);
         lastAppendMs = firstBatch.getAppendTimeMs();
@@ -82,6 +81,7 @@ final class ProducerHold {
     /** Reads the output of {@link #writeState}. */
     ProducerHold(JobSpec.Source source, ByteReader input, int stateVersion, long clockMs) {
         this.source = source;
+        credit = new HoldCredit(source);
         producerId = input.readZigzag();
         cadence = new ProducerCadence(input);
         lastAppendMs = readTime(input, clockMs);
@@ -98,7 +98,9 @@ final class ProducerHold {
             deferredBatchCount = input.readByte();
             int flags = input.readByte();
             knownByConnection = (flags & KNOWN_BY_CONNECTION_FLAG) != 0;
-            creditMs = (flags & HAS_CREDIT_FLAG) != 0 ? input.readZigzag() : creditMs;
+            if ((flags & HAS_CREDIT_FLAG) != 0) {
+                credit.readState(input, clockMs);
+            }
             leaderChangeMs = readTime(input, clockMs);
             position.readState(input, clockMs);
         }
@@ -114,10 +116,10 @@ final class ProducerHold {
         output.writeZigzag(catchUpLagMs);
         output.writeZigzag(estimatedLagMs);
         output.writeByte(deferredBatchCount);
-        boolean hasCredit = creditMs != HoldCredit.INITIAL_CREDIT_MS;
+        boolean hasCredit = credit.hasState();
         output.writeByte((knownByConnection ? KNOWN_BY_CONNECTION_FLAG : 0) | (hasCredit ? HAS_CREDIT_FLAG : 0));
         if (hasCredit) {
-            output.writeZigzag(creditMs);
+            credit.writeState(output, clockMs);
         }
         writeTime(output, leaderChangeMs, clockMs);
         position.writeState(output, clockMs);
@@ -179,7 +181,7 @@ final class ProducerHold {
         long availableUntilMs = findAvailableUntilMs(clockMs, faultStartMs);
         long timeMs = position.getTimeMs();
         return timeMs != NONE
-                && creditMs >= 0
+                && !credit.isExhausted()
                 && ((isSteady() && availableUntilMs - Math.max(timeMs, lastBatchTimeMs) <= source.producerTimeoutMs())
                         || hasBacklog(availableUntilMs, timeMs));
     }
@@ -253,11 +255,8 @@ final class ProducerHold {
         knownByConnection = batch.getBaseSequence() < 0;
         boolean hasVersion8Rules = source.decoding().rules().hasVersion8Rules(appendTimeMs);
         if (hasVersion8Rules) {
-            double unorderedShare = position.isCurrent() || previousMs == NONE
-                    ? 0
-                    : batch.estimateLateShareBefore(previousMs - maxPromptAgeMs);
-            creditMs = HoldCredit.updateCredit(
-                    source, creditMs, appendTimeMs - lastAppendMs, unorderedShare, hadBacklog || duringFault);
+            long heldWatermark = position.isCurrent() || previousMs == NONE ? NONE : previousMs - maxPromptAgeMs;
+            credit.observeBatch(batch, heldWatermark, hadBacklog || duringFault);
         }
         boolean seemsIdle = seemsIdle(batch);
         if (seemsIdle && deferredBatchCount + 1 < EventTimeWindow.MIN_QUORUM_COUNT) {

@@ -137,6 +137,18 @@ class SteadyProducerTest extends PartitionDriver {
         assertThat(lateCount).isZero();
     }
 
+    @Test
+    void resentCopiesDoNotEndTheHoldOfAProducerThatIsBehind() {
+        produceBesidePromptProducer(1_000, () -> LongStream.of(nowMs - 1_000));
+        lateCount = 0;
+        produceBesidePromptProducer(
+                10_000,
+                () -> LongStream.concat(
+                        LongStream.of(nowMs - 1_000), LongStream.range(nowMs - 11_000, nowMs - 10_995)));
+
+        assertThat(lateCount).isEqualTo(5 * 10_000);
+    }
+
     /** Three of four records are resent copies, before the pause and in its backlog. */
     @Test
     void pauseOfAProducerThatResendsMostRecordsIsCovered() {
