@@ -223,7 +223,7 @@ class SourceOperatorTest {
 
     @Test
     void refusesUnknownCheckpointVersion() {
-        assertThatThrownBy(() -> source.restoreReader(new SourceCheckpoint(0, 0, new byte[] {9}), 0))
-                .hasMessageContaining("version=9");
+        assertThatThrownBy(() -> source.restoreReader(new SourceCheckpoint(0, 0, new byte[] {10}), 0))
+                .hasMessageContaining("version=10");
     }
 }
