@@ -596,6 +596,47 @@ class ProducerFailoverTest {
         assertThat(isSilentAt(5_600)).isFalse();
     }
 
+    /** The second silence inherits the evidence, but log1 has returned at the batch, so its response has no redirect. */
+    @ParameterizedTest(name = "isIdempotent={0}")
+    @ValueSource(booleans = {false, true})
+    void responseWithoutARedirectIsNoEvidence(boolean isIdempotent) {
+        Producer producer = new Producer(1, REDIRECTED, isIdempotent);
+        sendSteadily(List.of(producer), 4_000, LIVE_PARTITION, MOVED_PARTITION);
+        failureMs = getTimeMs();
+        cluster.getHost("log1").pauseProcess();
+        cluster.getCoordinator().appointLeader(2, successor);
+        assertThat(isSilentAt(3_000)).isTrue();
+        cluster.getHost("log1").resumeProcess();
+        assertThat(isSilentAt(4_500)).isFalse();
+        assertThat(getUnusableNodeIds()).isEmpty();
+        sendSteadily(List.of(producer), 3_000, LIVE_PARTITION, MOVED_PARTITION);
+
+        cluster.getHost("log1").pauseProcess();
+
+        assertThat(isSilentAt(15_000)).isTrue();
+    }
+
+    /** A peer's connection to the paused process lasts 1.5 s, so the rebooted host may reset it. Its clients get no reset. */
+    @ParameterizedTest(name = "pauseMs={0} isRebooted={1}")
+    @CsvSource({"5000, true", "5500, true", "6000, true", "5000, false"})
+    void resetDuringASilenceEndsItUnlessTheHostHasRebooted(long pauseMs, boolean isRebooted) {
+        cluster.runForMs(80_000);
+        startProducer(1, JAVA, true, LIVE_PARTITION, MOVED_PARTITION);
+        failureMs = getTimeMs();
+        cluster.getHost("log1").pauseProcess();
+        assertThat(isSilentAt(pauseMs)).isTrue();
+
+        if (isRebooted) {
+            cluster.getHost("log1").cutPower();
+            cluster.runForMs(100);
+            cluster.getHost("log1").restartProcess();
+        } else {
+            cluster.getHost("log1").killProcess();
+        }
+
+        assertThat(isSilentAt(pauseMs + 11_000)).isEqualTo(isRebooted);
+    }
+
     private Set<String> getUnusableNodeIds() {
         return cluster.awaitResult(
                 callback -> cluster.callService("log0", service -> callback.accept(service.getUnusableNodeIds())));

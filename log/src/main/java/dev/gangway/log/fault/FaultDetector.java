@@ -245,6 +245,7 @@ public final class FaultDetector {
 
     private void updateSilences() {
         long nowMs = getTimeMs();
+        peersById.values().forEach(this::removeConfirmedEnd);
         failovers.handleTick(isAnyPeerAnswering());
         topicsById.forEach((topicId, topic) -> {
             topic.waitOriginsByStartMs
@@ -488,8 +489,15 @@ public final class FaultDetector {
             peer.hostUpSinceMs = getTimeMs();
         }
         if (!peer.isEndContradicted()) {
-            if (refused) {
+            boolean mayBeRebooted = !refused
+                    && peer.unobservedEnd == null
+                    && peer.silence.isSilent()
+                    && peer.silence.findSilenceMs() > RECONNECT_THRESHOLD_MS;
+            if (refused || mayBeRebooted) {
                 recordUnreachability(peer);
+            }
+            if (mayBeRebooted && peer.unobservedEnd != null) {
+                peer.unobservedEnd.recordReset(getTimeMs());
             }
             recordContact(peer, peer.silence.createEndContact(refused), false);
         }
@@ -525,8 +533,17 @@ public final class FaultDetector {
         }
     }
 
+    private void removeConfirmedEnd(PeerPresence peer) {
+        UnobservedEnd end = peer.unobservedEnd;
+        if (end != null && end.isCloseConfirmed(getTimeMs())) {
+            failovers.recordClose(peer.id, end.getSilenceStartMs());
+            peer.unobservedEnd = null;
+        }
+    }
+
     /** With {@code isFinal}, it awaits no further evidence. */
     private void resolveUnobservedEnd(PeerPresence peer, boolean isFinal) {
+        removeConfirmedEnd(peer);
         UnobservedEnd end = peer.unobservedEnd;
         if (end == null || !(isFinal || end.isDecided(getTimeMs()))) {
             return;
