@@ -245,7 +245,6 @@ public final class FaultDetector {
 
     private void updateSilences() {
         long nowMs = getTimeMs();
-        peersById.values().forEach(this::removeConfirmedEnd);
         failovers.handleTick(isAnyPeerAnswering());
         topicsById.forEach((topicId, topic) -> {
             topic.waitOriginsByStartMs
@@ -489,15 +488,8 @@ public final class FaultDetector {
             peer.hostUpSinceMs = getTimeMs();
         }
         if (!peer.isEndContradicted()) {
-            boolean mayBeRebooted = !refused
-                    && peer.unobservedEnd == null
-                    && peer.silence.isSilent()
-                    && peer.silence.findSilenceMs() > RECONNECT_THRESHOLD_MS;
-            if (refused || mayBeRebooted) {
+            if (refused) {
                 recordUnreachability(peer);
-            }
-            if (mayBeRebooted && peer.unobservedEnd != null) {
-                peer.unobservedEnd.recordReset(getTimeMs());
             }
             recordContact(peer, peer.silence.createEndContact(refused), false);
         }
@@ -533,17 +525,8 @@ public final class FaultDetector {
         }
     }
 
-    private void removeConfirmedEnd(PeerPresence peer) {
-        UnobservedEnd end = peer.unobservedEnd;
-        if (end != null && end.isCloseConfirmed(getTimeMs())) {
-            failovers.recordClose(peer.id, end.getSilenceStartMs());
-            peer.unobservedEnd = null;
-        }
-    }
-
     /** With {@code isFinal}, it awaits no further evidence. */
     private void resolveUnobservedEnd(PeerPresence peer, boolean isFinal) {
-        removeConfirmedEnd(peer);
         UnobservedEnd end = peer.unobservedEnd;
         if (end == null || !(isFinal || end.isDecided(getTimeMs()))) {
             return;

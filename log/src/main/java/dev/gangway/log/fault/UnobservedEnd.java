@@ -9,16 +9,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A host that has kept its TCP state has closed the connections of that process, and retransmits that until each client has
  * it. So the silence ends like a network partition. But for a connection with unread data it sends one reset, which a partition
  * drops. So either a node has seen the close in time, or the process has run after the partition began.
- *
- * <p>A close during a long silence is either the kill of a hung process, which its clients see too, or the reset of a host that has
- * rebooted at once. The next process's answer tells which.
  */
 final class UnobservedEnd {
     /** After a partition, a witness of the close may reconnect this much later than the next process. */
     private static final long WITNESS_TIMEOUT_MS = 5_000;
-
-    /** A host that reboots within the life of a peer's connection is expected to start its process within this time. */
-    private static final long RESTART_TIMEOUT_MS = 10_000;
 
     final long incarnation;
 
@@ -26,7 +20,6 @@ final class UnobservedEnd {
     private long silenceStartMs = Long.MIN_VALUE;
     private long deadlineMs = Long.MAX_VALUE;
     private long recentBootMs = Long.MAX_VALUE;
-    private long resetMs = Long.MAX_VALUE;
     private boolean isSameProcess;
     private boolean isSameNetwork;
     private boolean hasNoLostReset;
@@ -57,21 +50,6 @@ final class UnobservedEnd {
 
     void recordClose(long closedIncarnation) {
         hasNoLostReset |= closedIncarnation != 0 && closedIncarnation == incarnation;
-    }
-
-    void recordReset(long nowMs) {
-        resetMs = Math.min(resetMs, nowMs);
-    }
-
-    /** Whether the host that has closed a connection during the silence counts as the one that the clients were connected to. */
-    boolean isCloseConfirmed(long nowMs) {
-        if (resetMs == Long.MAX_VALUE) {
-            return false;
-        }
-        boolean hasAnswered = deadlineMs != Long.MAX_VALUE;
-        return hasAnswered
-                ? recentBootMs <= silenceStartMs || recentBootMs == Long.MAX_VALUE
-                : nowMs - resetMs >= RESTART_TIMEOUT_MS;
     }
 
     /** Only the first answer counts. No process has ended if a firewall has sent the refusals, or if the peer was slow to start. */
