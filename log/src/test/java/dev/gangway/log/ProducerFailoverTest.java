@@ -559,6 +559,23 @@ class ProducerFailoverTest {
         assertThat(isSilentAt(51_000)).isFalse();
     }
 
+    /** log1 has never seen log2's former process, and finds it silent after its own start at 26 s. */
+    @Test
+    void laterBootAddsOnlyHalfARequestTimeout() {
+        startProducer(1, JAVA, true, LIVE_PARTITION);
+        failureMs = getTimeMs();
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).cutPower());
+        cluster.runForMs(18_000);
+        cluster.getHost("log0").restartProcess();
+        cluster.runForMs(8_000);
+        cluster.getHost("log1").restartProcess();
+        cluster.runForMs(3_000);
+        cluster.getHost("log2").restartProcess();
+
+        assertThat(isSilentAt(44_000)).isTrue();
+        assertThat(isSilentAt(52_000)).isFalse();
+    }
+
     /** The host of log2's former address may never answer its clients. */
     @Test
     void silenceOfAReplacedHostOutlastsTheRequestTimeout() {
