@@ -127,6 +127,23 @@ class CoordinatorFailoverTest {
     }
 
     @Test
+    void drainedCoordinatorThatIsDownDegradesTheCluster() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 1, 4, 3);
+        String drainedId = cluster.consensus.getLeaderId();
+        cluster.changeNode(drainedId, AdminService::drainNode);
+        cluster.waitUntil(() -> cluster.getNode(drainedId).safeToStop(), 2);
+        cluster.runForMs(2_000);
+        assertThat(cluster.getClusterStatus().degradations()).isEmpty();
+
+        cluster.getHost(drainedId).killProcess();
+        cluster.runForMs(2_000);
+
+        assertThat(cluster.getClusterStatus().degradations())
+                .singleElement()
+                .matches(degradation -> degradation.formatDetail().equals(drainedId + " is drained and down"));
+    }
+
+    @Test
     void statusWithOneCoordinatorDownSaysThatTheOthersAreNotSafeToStop() {
         SimulatedCluster cluster = new SimulatedCluster(1, 1, 4, 3);
         cluster.getLeaderHost().killProcess();

@@ -6,7 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.log.fixture.LogCluster;
 import dev.gangway.log.fixture.TestBatches;
 import dev.gangway.log.node.PartitionService.Status;
+import dev.gangway.log.storage.Envelope;
 import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.simulatedruntime.SimulatedHost;
+import dev.gangway.testsupport.KnownIssue;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -115,6 +121,66 @@ class RandomClockStepsTest {
         cluster.runForMs(8_000);
 
         assertThat(cluster.readValues(INPUT_TOPIC, 0)).hasSize(INITIAL_RECORD_COUNT);
+    }
+
+    /** Each run of the log lasts {@code uptimeMs}, and is followed by a step. */
+    private static void runWithSteps(LogCluster cluster, int stepCount, long uptimeMs) {
+        for (int index = 0; index < stepCount; index++) {
+            cluster.runForMs(uptimeMs);
+            restartNodes(cluster, cluster.getNodeIds(), 1_000);
+        }
+        cluster.awaitHealthy();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void shortRunsCountAfterLongerOnesHaveFilledTheFile(int nodeCount) {
+        LogCluster cluster = createCluster(1, nodeCount, Duration.ofSeconds(40));
+        runWithSteps(cluster, 64, 11_000);
+        cluster.produceBatches(0, INITIAL_RECORD_COUNT);
+        runWithSteps(cluster, 5, 6_000);
+        assertThat(cluster.readValues(INPUT_TOPIC, 0)).hasSize(INITIAL_RECORD_COUNT);
+
+        runWithSteps(cluster, 7, 6_000);
+
+        assertThat(cluster.readValues(INPUT_TOPIC, 0)).isEmpty();
+    }
+
+    @Test
+    void retentionThatSpansMoreStepsThanTheFileHoldsEnds() throws Exception {
+        LogCluster cluster = createCluster(1, 1, Duration.ofMinutes(7));
+        runWithSteps(cluster, 100, 6_000);
+
+        KnownIssue.expectFailure(
+                "retention-spans-over-62-steps",
+                "expired records",
+                () -> assertThat(cluster.readValues(INPUT_TOPIC, 0))
+                        .as("expired records")
+                        .isEmpty());
+    }
+
+    /** Release 0.6.0 stores the accounted times of all nodes as empty steps, newest first, and never advances them. */
+    @Test
+    void timeOnTheFormerReleaseCountsAfterAnotherUpgrade() {
+        LogCluster cluster = createCluster(1, 3, Duration.ofMinutes(1));
+        long downgradeMs = cluster.getSimulator().getCurrentTimeMs();
+        ByteBuf data = Unpooled.buffer().writeZero(Envelope.HEADER_BYTES);
+        LongStream.of(downgradeMs + 8_000, downgradeMs + 4_000, downgradeMs)
+                .forEach(timeMs -> data.writeLong(timeMs).writeLong(timeMs));
+        Envelope.sealBuffer(data);
+        cluster.runForMs(40_000);
+        for (String nodeId : cluster.getNodeIds()) {
+            SimulatedHost host = cluster.getHost(nodeId);
+            host.killProcess();
+            host.getDisk().writeFile("clock-steps", ByteBufUtil.getBytes(data));
+            host.restartProcess();
+            cluster.awaitHealthy();
+        }
+        assertThat(cluster.readValues(INPUT_TOPIC, 0)).hasSize(INITIAL_RECORD_COUNT);
+
+        cluster.runForMs(downgradeMs + 70_000 - cluster.getSimulator().getCurrentTimeMs());
+
+        assertThat(cluster.readValues(INPUT_TOPIC, 0)).isEmpty();
     }
 
     /** log2 is down for most of the retention, and returns alone or in a restart of all nodes. */

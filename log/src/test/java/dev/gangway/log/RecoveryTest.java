@@ -13,6 +13,7 @@ import dev.gangway.log.storage.EntryType;
 import dev.gangway.log.storage.Envelope;
 import dev.gangway.log.storage.NodeMetadata;
 import dev.gangway.protocol.cluster.ShardReport;
+import dev.gangway.protocol.wire.VersionRange;
 import dev.gangway.simulatedruntime.SimulatedDisk;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import io.netty.buffer.ByteBuf;
@@ -28,6 +29,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Uses shard 1, which log0 leads at first. */
 class RecoveryTest {
+    private static final int FORMAT_VERSION_OF_0_6_0 = 6;
+
     private final LogCluster cluster = new LogCluster(4);
     private final FakeCoordinator coordinator = cluster.getCoordinator();
 
@@ -206,6 +209,25 @@ class RecoveryTest {
                 .runUntil(() -> !cluster.readSegmentFiles("log0", 1).equals(files), LogCluster.TIMEOUT);
         assertThat(host.getDisk().readFile("node.meta")[8]).isEqualTo((byte) NodeMetadata.FINALIZED_FORMAT_VERSION);
         cluster.awaitHealthy();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, FORMAT_VERSION_OF_0_6_0})
+    void keepsFormatVersionOfFormerReleaseUntilTheFinalization(int storedVersion) {
+        SimulatedHost host = cluster.getHost("log0");
+        host.killProcess();
+        setFormatVersion(host, storedVersion);
+        coordinator.setClusterVersion(VersionRange.VERSION_8 - 1);
+        host.restartProcess();
+        cluster.awaitHealthy();
+        cluster.produceBatches(0, 10);
+        cluster.runForMs(1_000);
+        assertThat(host.getDisk().readFile("node.meta")[8]).isEqualTo((byte) FORMAT_VERSION_OF_0_6_0);
+
+        coordinator.setClusterVersion(VersionRange.VERSION_8);
+        cluster.runForMs(1_000);
+
+        assertThat(host.getDisk().readFile("node.meta")[8]).isEqualTo((byte) NodeMetadata.FINALIZED_FORMAT_VERSION);
     }
 
     @Test

@@ -71,7 +71,7 @@ final class Incarnation implements AutoCloseable {
         this.store = store;
         this.relay = relay;
         this.approvals = approvals;
-        storedLogs = store.readStoredLogs();
+        storedLogs = store.readStoredLogs(config.replicas().keySet());
         storedLogSummaries = storedLogs.stream().map(StoredLog::createSummary).toList();
         peerId = PeerIds.createPeerId(config.nodeId(), id);
         Parameters parameters = new Parameters();

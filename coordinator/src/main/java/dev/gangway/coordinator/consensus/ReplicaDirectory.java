@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -31,6 +32,7 @@ import org.slf4j.LoggerFactory;
  *   <caption>Layout</caption>
  *   <tr><td>{@code generation}<td>the format version and the highest generation used
  *   <tr><td>{@code incarnations/ID/cluster}<td>the {@link ClusterIdentity} of one incarnation
+ *   <tr><td>{@code incarnations/ID/restored}<td>its identity before a restore, for the coordinators' ids; release 0.6.0 ignores it
  *   <tr><td>{@code incarnations/ID/initial}<td>the snapshot with which it founded its group; only the founders read it
  *   <tr><td>{@code incarnations/ID/GROUP}<td>its Ratis storage and {@link CommitRecord}, kept until a later one is more complete
  *   <tr><td>{@code foreign/ID}<td>an incarnation that is not known to belong to this cluster; never read or deleted
@@ -41,6 +43,7 @@ final class ReplicaDirectory implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaDirectory.class);
 
     private static final String CLUSTER_FILE_NAME = "cluster";
+    private static final String RESTORED_FILE_NAME = "restored";
     private static final FileAttribute<?> OWNER_ONLY =
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
 
@@ -76,6 +79,26 @@ final class ReplicaDirectory implements AutoCloseable {
     /** Returns the stored logs, after deleting those that an intact one supersedes. No incarnation may be running. */
     List<StoredLog> readStoredLogs() throws IOException {
         return List.copyOf(readLogsByDirectory().values());
+    }
+
+    /**
+     * Like {@link #readStoredLogs()}, but a restored log names its coordinators if they differ from {@code
+     * configuredIds}. Otherwise they add nothing, and a peer of release 0.6.0 can continue the log.
+     */
+    List<StoredLog> readStoredLogs(Set<String> configuredIds) throws IOException {
+        Map<Path, StoredLog> logs = readLogsByDirectory();
+        logs.replaceAll((directory, log) -> {
+            ClusterIdentity cluster = log.cluster();
+            ClusterIdentity original = readIdentity(directory.resolve(RESTORED_FILE_NAME));
+            return cluster == null
+                            || cluster.hasAddresses()
+                            || original == null
+                            || original.coordinators().keySet().equals(configuredIds)
+                    ? log
+                    : log.replaceCluster(ClusterIdentity.createRestoredIdentity(
+                            cluster.id(), original.coordinators().keySet()));
+        });
+        return List.copyOf(logs.values());
     }
 
     private Map<Path, StoredLog> readLogsByDirectory() throws IOException {
@@ -115,7 +138,10 @@ final class ReplicaDirectory implements AutoCloseable {
     }
 
     private static @Nullable ClusterIdentity readCluster(Path incarnationDirectory) {
-        Path file = incarnationDirectory.resolve(CLUSTER_FILE_NAME);
+        return readIdentity(incarnationDirectory.resolve(CLUSTER_FILE_NAME));
+    }
+
+    private static @Nullable ClusterIdentity readIdentity(Path file) {
         try {
             return RecoveryRpc.MAPPER.readValue(ChecksummedFile.readPayload(file), ClusterIdentity.class);
         } catch (IOException e) {
@@ -128,8 +154,11 @@ final class ReplicaDirectory implements AutoCloseable {
 
     private static void writeCluster(Path incarnationDirectory, ClusterIdentity cluster) throws IOException {
         Files.createDirectories(incarnationDirectory);
-        ChecksummedFile.writePayload(
-                incarnationDirectory.resolve(CLUSTER_FILE_NAME), RecoveryRpc.MAPPER.writeValueAsBytes(cluster));
+        writeIdentity(incarnationDirectory.resolve(CLUSTER_FILE_NAME), cluster);
+    }
+
+    private static void writeIdentity(Path file, ClusterIdentity cluster) throws IOException {
+        ChecksummedFile.writePayload(file, RecoveryRpc.MAPPER.writeValueAsBytes(cluster));
     }
 
     /** Stores {@code snapshot} as the only log, at the first position of a new group of {@code generation}. */
@@ -162,7 +191,10 @@ final class ReplicaDirectory implements AutoCloseable {
             ClusterIdentity owner = entry.getValue().cluster();
             ClusterIdentity newest = entries.get(entries.size() - 1).getValue().cluster();
             if (owner == null || newest == null || owner.id().equals(newest.id())) {
-                writeCluster(entry.getKey(), ClusterIdentity.createRestoredIdentity(clusterId, owner));
+                if (owner != null && !owner.coordinators().isEmpty()) {
+                    writeIdentity(entry.getKey().resolve(RESTORED_FILE_NAME), owner);
+                }
+                writeCluster(entry.getKey(), new ClusterIdentity(clusterId, Map.of()));
             }
         }
         return !entries.isEmpty();

@@ -37,6 +37,10 @@ record StoredLog(
             RaftPosition requiredPosition,
             boolean coversCommits) {}
 
+    StoredLog replaceCluster(ClusterIdentity newCluster) {
+        return new StoredLog(groupId, newCluster, snapshot, entries, lastPosition, recordedCommit);
+    }
+
     Stream<StoredContent> listContents() {
         return Stream.concat(Stream.ofNullable(snapshot), entries.stream())
                 .flatMap(entry -> Stream.ofNullable(entry.content()));

@@ -8,6 +8,7 @@ import dev.gangway.protocol.admin.Timeliness;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Summarizes the nodes and jobs that are not healthy. */
@@ -19,9 +20,10 @@ final class Degradations {
     static List<Degradation> listDegradations(
             List<NodeStatus> nodes, List<ShardStatus> shards, Collection<JobStatus> jobs) {
         List<Degradation> degradations = new ArrayList<>();
-        addNodes(degradations, nodes, NodeStatus.State.DOWN, "down");
-        addNodes(degradations, nodes, NodeStatus.State.RECOVERING, "catching up");
-        addNodes(degradations, nodes, NodeStatus.State.EXCLUDED, "excluded");
+        addNodes(degradations, nodes, node -> node.state() == NodeStatus.State.DOWN, "down");
+        addNodes(degradations, nodes, Degradations::isDrainedCoordinatorDown, "drained and down");
+        addNodes(degradations, nodes, node -> node.state() == NodeStatus.State.RECOVERING, "catching up");
+        addNodes(degradations, nodes, node -> node.state() == NodeStatus.State.EXCLUDED, "excluded");
         long shardCount = shards.stream()
                 .filter(shard ->
                         shard.healthyReplicas().size() < shard.replicas().size())
@@ -41,12 +43,16 @@ final class Degradations {
         return degradations;
     }
 
+    /** A drained coordinator remains a voter, so its absence reduces the fault tolerance. */
+    private static boolean isDrainedCoordinatorDown(NodeStatus node) {
+        return node.role() == NodeStatus.NodeRole.COORDINATOR
+                && node.state() == NodeStatus.State.DRAINED
+                && !node.alive();
+    }
+
     private static void addNodes(
-            List<Degradation> degradations, List<NodeStatus> nodes, NodeStatus.State state, String predicate) {
-        List<String> ids = nodes.stream()
-                .filter(node -> node.state() == state)
-                .map(NodeStatus::id)
-                .toList();
+            List<Degradation> degradations, List<NodeStatus> nodes, Predicate<NodeStatus> filter, String predicate) {
+        List<String> ids = nodes.stream().filter(filter).map(NodeStatus::id).toList();
         if (!ids.isEmpty()) {
             degradations.add(new Degradation(
                     null,

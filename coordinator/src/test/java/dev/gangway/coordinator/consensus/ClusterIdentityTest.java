@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -88,9 +90,25 @@ class ClusterIdentityTest {
         assertThat(cluster.getDataDirectory("coordinator-0").resolve("foreign")).isNotEmptyDirectory();
     }
 
+    /** Release 0.6.0 draws another cluster id if a stored or a reported identity has an address that is not configured. */
+    @Test
+    void restoredIdentityHasNoCoordinatorsUnlessOthersAreConfigured() throws IOException {
+        writeCluster(1);
+        Path dataDirectory = cluster.getDataDirectory("coordinator-0");
+        MetadataBackup.assignClusterId(dataDirectory, "restored");
+
+        try (ReplicaDirectory store = new ReplicaDirectory(dataDirectory)) {
+            for (List<StoredLog> logs :
+                    List.of(store.readStoredLogs(), store.readStoredLogs(Set.of("coordinator-0")))) {
+                assertThat(logs).extracting(StoredLog::cluster).containsOnly(new ClusterIdentity("restored", Map.of()));
+            }
+        }
+    }
+
     @Test
     void restoredDirectoryOfOneCoordinatorStartsWithThree() throws IOException {
         writeCluster(1);
+        MetadataBackup.assignClusterId(cluster.getDataDirectory("coordinator-0"), "interrupted");
         identity = "restored";
         MetadataBackup.assignClusterId(cluster.getDataDirectory("coordinator-0"), identity);
         cluster.close();

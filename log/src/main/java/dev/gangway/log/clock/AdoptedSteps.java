@@ -39,7 +39,7 @@ final class AdoptedSteps {
     /** A clock that runs this far inside a period has not jumped over the rest of it. */
     private static final long UNUSED_STEP_MARGIN_MS = 30_000;
 
-    /** Above {@link #MAX_STEP_COUNT}, the closest steps are joined, unless one is as short as the drift of a clock. */
+    /** Above {@link #MAX_STEP_COUNT}, two steps are joined, unless one is as short as the drift of a clock. */
     private static final long DRIFT_DIVISOR = 1_000;
 
     /** A running node relies on a peer only for a longer period, as after a suspension, lest both skip small steps. */
@@ -83,7 +83,10 @@ final class AdoptedSteps {
         }
         data.release();
         accountedMs = listEmptyStepTimes(stored).min().orElse(0);
-        maxAccountedMs = listEmptyStepTimes(stored).max().orElse(0);
+        // The last entry is the maximum. Release 0.6.0 adds the empty steps of other nodes, whose maximum is no
+        // evidence
+        // that the clock has gone back, and stores them newest first: then the last one equals accountedMs.
+        maxAccountedMs = listEmptyStepTimes(stored).reduce(0, (previousMs, timeMs) -> timeMs);
         mergeSteps(stored);
     }
 
@@ -175,18 +178,37 @@ final class AdoptedSteps {
                 });
         while (merged.size() > MAX_STEP_COUNT) {
             ClockReport.Step shortest = Collections.min(merged, Comparator.comparingLong(AdoptedSteps::getLengthMs));
-            int closestIndex = IntStream.range(1, merged.size())
-                    .boxed()
-                    .min(Comparator.comparingLong(index -> getGapMs(merged, index)))
+            long minGapMs = IntStream.range(1, merged.size())
+                    .mapToLong(index -> getGapMs(merged, index))
+                    .min()
                     .orElseThrow();
-            if (getLengthMs(shortest) <= getGapMs(merged, closestIndex) / DRIFT_DIVISOR) {
+            if (getLengthMs(shortest) <= minGapMs / DRIFT_DIVISOR) {
                 merged.remove(shortest);
             } else {
-                joinSteps(merged, closestIndex);
+                joinSteps(merged, findJoinIndex(merged));
             }
         }
         changed |= !merged.equals(steps);
         steps = merged;
+    }
+
+    /**
+     * The index of the gap that is the smallest fraction of the measured time since its start. Its loss extends only a
+     * retention that is longer than the newer gaps together, and by about that fraction.
+     */
+    private static int findJoinIndex(List<ClockReport.Step> steps) {
+        int joinIndex = 1;
+        double minFraction = 1;
+        long measuredMs = 0;
+        for (int index = 1; index < steps.size(); index++) {
+            measuredMs += getGapMs(steps, index);
+            double fraction = (double) getGapMs(steps, index) / measuredMs;
+            if (fraction <= minFraction) {
+                minFraction = fraction;
+                joinIndex = index;
+            }
+        }
+        return joinIndex;
     }
 
     /** From the end of the step at {@code index} to the start of the next newer one. */
