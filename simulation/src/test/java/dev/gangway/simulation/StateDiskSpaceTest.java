@@ -55,7 +55,7 @@ class StateDiskSpaceTest {
         appendEvents(300);
         fixture.startSending(() -> appendBatch(1));
         base.runForSeconds(5);
-        assertThat(base.getJob(JOB).timeliness().cause()).contains("refuse producers");
+        assertThat(base.getJob(JOB).timeliness().cause()).contains("no disk space for producers");
 
         fixture.updateJob(createLiveJob(new JobSpec.Deduplicate("id", 5_000, null), CARDS));
 
