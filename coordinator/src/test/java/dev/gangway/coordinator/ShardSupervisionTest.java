@@ -12,6 +12,7 @@ import dev.gangway.protocol.admin.Incident;
 import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.protocol.admin.ShardStatus;
 import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.testsupport.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -269,6 +270,30 @@ class ShardSupervisionTest {
         cluster.getHost(nodeId).restartProcess();
         cluster.runForMs(5_000);
         assertThat(cluster.getNode(nodeId).state()).isEqualTo(NodeStatus.State.UP);
+    }
+
+    /** After a failover, the removing coordinator has had no session with the paused worker. */
+    @ParameterizedTest(name = "hasFailover={0}")
+    @ValueSource(booleans = {false, true})
+    void workerThatIsRemovedDuringItsPauseStaysRemoved(boolean hasFailover) throws Exception {
+        SimulatedCluster cluster = startJob(4);
+        cluster.getHost("worker-0").pauseProcess();
+        if (hasFailover) {
+            cluster.getLeaderHost().restartProcess();
+        }
+        cluster.runForMs(10_000);
+        cluster.changeNode("worker-0", AdminService::removeNode);
+        cluster.waitUntil(() -> cluster.getNode("worker-0") == null, 60);
+
+        cluster.getHost("worker-0").resumeProcess();
+        cluster.runForMs(5_000);
+
+        NodeStatus.State state = cluster.getNode("worker-0").state();
+        KnownIssue.expectFailureIf(
+                hasFailover,
+                "removed-worker-without-session",
+                "but was: UP",
+                () -> assertThat(state).isEqualTo(NodeStatus.State.REMOVED));
     }
 
     @Test

@@ -18,15 +18,19 @@ import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.protocol.log.LostOffsets;
 import dev.gangway.protocol.log.RecordBatches;
 import dev.gangway.simulatedruntime.SimulatedDisk;
+import dev.gangway.testsupport.KnownIssue;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProducerTest {
     private final LogCluster cluster = new LogCluster(1);
@@ -132,6 +136,41 @@ class ProducerTest {
         restartEightDaysLater();
 
         assertThat(produceBatch(0, 0, 3).baseOffset()).isZero();
+    }
+
+    /** 100,000 producers with one window each fill the table. Every segment stores it, so the segments are large. */
+    @ParameterizedTest(name = "stepMinutes={0}")
+    @ValueSource(ints = {9, 11})
+    void retryInAFullTableAfterAStepOfTheClocksIsADuplicate(int stepMinutes) throws Exception {
+        LogCluster log = new LogCluster(1, 1, config -> config.withSegmentBytes(64 << 20));
+        int producerCount = 100_000;
+        for (int firstId = 1; firstId <= producerCount; firstId += 1_000) {
+            List<ProducedBatch> batches = IntStream.range(firstId, firstId + 1_000)
+                    .mapToObj(id -> new ProducedBatch(0, TestBatches.createBatch(id, 0, 0, 1, 0, 0, 0), result -> {}))
+                    .toList();
+            log.callService("log0", service -> service.appendBatches(1, INPUT_TOPIC, batches));
+            log.runForMs(50);
+        }
+        IntFunction<ProduceResult> produceFirstBatch =
+                id -> log.produceBatch(2, 0, TestBatches.createBatch(id, 0, 0, 1, 0, 0, 0));
+        assertThat(produceFirstBatch.apply(producerCount + 1).status()).isEqualTo(Status.TOO_MANY_PRODUCERS);
+
+        log.getHost("log0").setClockOffset(Duration.ofMinutes(stepMinutes));
+        // A running node ignores the step.
+        log.getHost("log0").restartProcess();
+        log.awaitHealthy();
+        ProduceResult newProducerResult = produceFirstBatch.apply(producerCount + 1);
+        long endOffset = producerCount + (newProducerResult.status() == Status.OK ? 1L : 0L);
+        ProduceResult retryResult = produceFirstBatch.apply(1);
+
+        assertThat(retryResult.status()).isIn(Status.OK, Status.DUPLICATE_SEQUENCE);
+        KnownIssue.expectFailureIf(
+                stepMinutes > 10,
+                "full-table-clock-step",
+                "endOffset after the retry",
+                () -> assertThat(log.getOffsetRange(INPUT_TOPIC, 0).endOffset())
+                        .as("endOffset after the retry")
+                        .isEqualTo(endOffset));
     }
 
     private void expireProducerAndRestart() {

@@ -21,6 +21,7 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Lookups and corrections of a stage that starts or ends between two distant window ends. */
 class CoarseSlideTest {
@@ -39,8 +40,8 @@ class CoarseSlideTest {
         SUCCESSOR
     }
 
-    private final CountingFixture fixture = new CountingFixture(new RecoveryFixture(1, 1, 16));
-    private final RecoveryFixture base = fixture.base;
+    private CountingFixture fixture = new CountingFixture(new RecoveryFixture(1, 1, 16));
+    private RecoveryFixture base = fixture.base;
     private final List<CountingFixture.Event> events = new ArrayList<>();
 
     /** The stage {@link #TOPIC} is absent if {@code minMerchant} is negative. */
@@ -66,6 +67,11 @@ class CoarseSlideTest {
         return spec.replaceStages(
                         "job", Objects.requireNonNull(spec.deduplicate()).replaceRetention(30_000), spec.windows())
                 .replaceCorrections(new Corrections("job-corrections", false, 30_000));
+    }
+
+    private void startBeforeFinalization() {
+        fixture = new CountingFixture(RecoveryFixture.createBeforeFinalization(1, 1, 16));
+        base = fixture.base;
     }
 
     /** Returns the window end, 3 s after it. */
@@ -155,6 +161,26 @@ class CoarseSlideTest {
         }
     }
 
+    @ParameterizedTest(name = "isFinalized={0}")
+    @ValueSource(booleans = {false, true})
+    void lastWindowIsAnsweredAfterALatestStart(boolean isFinalized) throws Exception {
+        if (!isFinalized) {
+            startBeforeFinalization();
+        }
+        fixture.requestLookup();
+        sendUntilWindowEnd(5);
+        fixture.submitJob(createJob(JobSpec.Source.LATEST, 0));
+        base.runForSeconds(10);
+
+        String response = requestCount(TOPIC);
+        KnownIssue.expectFailureIf(
+                !isFinalized,
+                "unfinalized-recovery",
+                "lookup response",
+                () -> assertThat(response).as("lookup response").contains("count_3m"));
+        assertAnswer(TOPIC, sendUntilWindowEnd(1), 0);
+    }
+
     /** The input of the first row is retained, but not that of the window before it. */
     @ParameterizedTest
     @EnumSource(names = {"LATEST", "ADDED_STAGE"})
@@ -208,6 +234,15 @@ class CoarseSlideTest {
                         format.formatted(1, windowEnd, countEvents(windowEnd, 0)), format.formatted(2, windowEnd, 1));
     }
 
+    @Test
+    void cancellationBeforeTheFinalizationWritesTheCorrectionsOfTheOpenRound() throws Exception {
+        startBeforeFinalization();
+        sendLateEvents();
+        cancelJob();
+
+        expectMissingCorrections("unfinalized-recovery");
+    }
+
     /** The job has no tasks that could write them. */
     @Test
     void cancellationOfASuspendedJobNamesTheOpenRound() throws Exception {
@@ -216,9 +251,13 @@ class CoarseSlideTest {
         fixture.waitForJob("job", status -> status.state() == JobState.SUSPENDED);
 
         assertThat(cancelJob().reason()).contains(Instant.ofEpochMilli(windowEnd) + " on may not be corrected");
+        expectMissingCorrections("stopped-cancel");
+    }
+
+    private void expectMissingCorrections(String issueId) throws Exception {
         List<String> corrections = fixture.readRows("job-corrections");
         KnownIssue.expectFailure(
-                "stopped-cancel",
+                issueId,
                 "corrections of the open round",
                 () -> assertThat(corrections)
                         .as("corrections of the open round")

@@ -14,6 +14,7 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.JobSpec.Mode;
 import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.protocol.log.ProgressHeader;
+import dev.gangway.testsupport.KnownIssue;
 import dev.gangway.verifier.recount.LogRecord;
 import java.time.Duration;
 import java.util.List;
@@ -24,8 +25,10 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.SimpleRecord;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -34,8 +37,8 @@ class CompleteRowsTest {
     private static final JobSpec.Window CARDS = createWindow("card", "cards");
     private static final JobSpec.Window MERCHANTS = createWindow("merchant", "merchants");
 
-    private final CountingFixture fixture = new CountingFixture();
-    private final RecoveryFixture base = fixture.base;
+    private CountingFixture fixture = new CountingFixture();
+    private RecoveryFixture base = fixture.base;
 
     private static JobSpec createLiveJob(JobSpec.Window... windows) {
         return createJob("job", null, Mode.LIVE, EARLIEST, windows);
@@ -370,12 +373,23 @@ class CompleteRowsTest {
                         assertThat(timesMs.get(index) - timesMs.get(index - 1)).isBetween(3_001L, 3_460L));
     }
 
-    /** The rebuild's own read-back is retained and unambiguous. */
-    @Test
-    void rebuildAndUpdateKeepTheLineThatRowsMayDiffer() {
+    /** The rebuild's own read-back is retained and unambiguous. Before the finalization, only one without event times can be. */
+    @ParameterizedTest(name = "isFinalized={0}, eventTimeField={1}")
+    @CsvSource({"true, time", "true,", "false,"})
+    void rebuildAndUpdateKeepTheLineThatRowsMayDiffer(boolean isFinalized, @Nullable String eventTimeField)
+            throws Exception {
+        if (!isFinalized) {
+            fixture = new CountingFixture(RecoveryFixture.createBeforeFinalization(1, 1));
+            base = fixture.base;
+        }
         fixture.startSending(() -> fixture.sendCopy(new CountingFixture.Event(-1, 1, 1, fixture.getTimeMs())));
         deleteOldInput();
-        fixture.submitJob(createJob("job", null, Mode.LIVE, JobSpec.Source.LATEST, CARDS));
+        JobSpec update = createJob("job", null, Mode.LIVE, JobSpec.Source.LATEST, CARDS, MERCHANTS);
+        JobSpec.Source source = new SourceBuilder(update.source())
+                .setEventTimeField(eventTimeField)
+                .buildSource();
+        fixture.submitJob(
+                createJob("job", null, Mode.LIVE, JobSpec.Source.LATEST, CARDS).replaceSource(source));
         base.runForSeconds(5);
         fixture.stopSending("job");
         base.callAdmin((service, requestId) -> service.alterTopic(
@@ -387,13 +401,22 @@ class CompleteRowsTest {
         assertThat(base.getJob("job").coverage())
                 .anyMatch(limit -> limit.detail().contains("may differ"));
 
+        KnownIssue.expectFailureIf(
+                !isFinalized,
+                "unfinalized-recovery",
+                "coverage after a rebuild",
+                () -> assertRebuildsAndUpdateKeepTheLine(update.replaceSource(source)));
+    }
+
+    private void assertRebuildsAndUpdateKeepTheLine(JobSpec update) {
         for (int rebuildCount = 0; rebuildCount < 2; rebuildCount++) {
             fixture.loseChangelogs("cards");
             fixture.stopSending("job");
             assertThat(base.getJob("job").coverage())
+                    .as("coverage after a rebuild")
                     .anyMatch(limit -> limit.detail().contains("may differ"));
         }
-        fixture.updateJob(createJob("job", null, Mode.LIVE, JobSpec.Source.LATEST, CARDS, MERCHANTS));
+        fixture.updateJob(update);
         fixture.stopSending("job");
         assertThat(base.getJob("job").coverage())
                 .anyMatch(limit -> limit.detail().contains("may differ"));

@@ -35,6 +35,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.header.Header;
@@ -45,6 +46,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rows plus corrections of a continued backfill equal the plain recount of prompt events, however far ahead its rows end. */
 class ContinuationRecountTest {
@@ -69,6 +71,11 @@ class ContinuationRecountTest {
                 slideSeconds * 1_000,
                 emit,
                 "merchants");
+    }
+
+    private void startBeforeFinalization() {
+        fixture = new CountingFixture(RecoveryFixture.createBeforeFinalization(1, 1));
+        base = fixture.base;
     }
 
     private void finishBackfill(JobSpec live) {
@@ -185,8 +192,12 @@ class ContinuationRecountTest {
     }
 
     /** The reader's ids recur. It selects their copies by its own {@code retention} until the writer's rows end. */
-    @Test
-    void readerKeepsRecurringIdsOfTheBackfill() {
+    @ParameterizedTest(name = "isFinalized={0}")
+    @ValueSource(booleans = {false, true})
+    void readerKeepsRecurringIdsOfTheBackfill(boolean isFinalized) throws Exception {
+        if (!isFinalized) {
+            startBeforeFinalization();
+        }
         JobSpec writer = createJob("job", createCoarseWindow(20, 5, JobSpec.Emit.EVERY_WINDOW));
         for (int index = 0; index < 5; index++) {
             fixture.sendEvent(1, fixture.getTimeMs());
@@ -200,14 +211,23 @@ class ContinuationRecountTest {
         fixture.submitJob(reader);
         base.runForSeconds(25);
 
-        assertThat(fixture.readRows("reader-unique")).hasSize(5);
+        List<String> rows = fixture.readRows("reader-unique");
+        KnownIssue.expectFailureIf(
+                !isFinalized,
+                "continuation-bounds",
+                "unique rows of the reader",
+                () -> assertThat(rows).as("unique rows of the reader").hasSize(5));
         assertThat(runVerifier(reader).describeMismatches()).isEmpty();
     }
 
     /** The backfill has read no event of one partition, or the bridge's progress there is far behind its last event. */
     @ParameterizedTest
-    @CsvSource({"BRIDGED, false", "BRIDGED, true", "LIVE, true"})
-    void eventsAfterTheProgressOfABridgeAreCounted(JobSpec.Mode mode, boolean statesProgress) throws IOException {
+    @CsvSource({"BRIDGED, false, true", "BRIDGED, true, true", "LIVE, true, true", "BRIDGED, true, false"})
+    void eventsAfterTheProgressOfABridgeAreCounted(JobSpec.Mode mode, boolean statesProgress, boolean isFinalized)
+            throws Exception {
+        if (!isFinalized) {
+            startBeforeFinalization();
+        }
         JobSpec job = createJob("job", CARDS);
         job = job.replaceSource(job.source().replaceTiming(300, mode));
         long startMs = fixture.getTimeMs();
@@ -228,7 +248,43 @@ class ContinuationRecountTest {
         }
         fixture.waitForJob("job", status -> status.committedWatermark() > startMs + 310_000);
 
-        assertThat(readCorrectedCounts(job)).isEqualTo(recountEvents(job));
+        assertCorrectedCounts(job, !isFinalized);
+    }
+
+    /** The job's {@code computeMaxFaultHoldMs} is 17 s. The backlog of the longer outage holds a live watermark further back. */
+    @ParameterizedTest(name = "outageSeconds={0}")
+    @ValueSource(ints = {12, 90})
+    void backlogOfAnOutageIsCountedIfTheBackfillIsSubmittedDuringIt(int outageSeconds) throws Exception {
+        JobSpec job = createJob("job", CARDS, createCoarseWindow(20, 5, JobSpec.Emit.EVERY_WINDOW));
+        JobSpec reference = createJob("reference", CARDS.replaceOutputTopic("reference-cards"));
+        fixture.submitJob(reference);
+        sendEvents(new Random(1), 5);
+        AtomicLong eventTimeMs = new AtomicLong(fixture.getTimeMs());
+        base.getLogNode(0).pauseProcess();
+        base.runForSeconds(outageSeconds);
+        base.getLogNode(0).resumeProcess();
+        fixture.startSending(() -> fixture.sendEventToAllPartitions(
+                eventTimeMs.updateAndGet(timeMs -> Math.min(timeMs + 100, fixture.getTimeMs()))));
+        base.runForSeconds(1);
+
+        finishBackfill(job);
+        fixture.updateJob(job);
+        base.runForSeconds(35);
+        fixture.stopSending("job");
+        base.runForSeconds(25);
+
+        assertThat(base.getJob("reference").totals().late()).isZero();
+        assertCorrectedCounts(job, outageSeconds * 1_000L > job.source().computeMaxFaultHoldMs());
+    }
+
+    private void assertCorrectedCounts(JobSpec job, boolean isBoundTooHigh) throws Exception {
+        Map<RowId, Long> counts = readCorrectedCounts(job);
+        Map<RowId, Long> expected = recountEvents(job);
+        KnownIssue.expectFailureIf(
+                isBoundTooHigh,
+                "continuation-bounds",
+                "corrected counts",
+                () -> assertThat(counts).as("corrected counts").isEqualTo(expected));
     }
 
     private void appendBridgedEvent(int partition, int id, long timeMs, @Nullable Long progressMs) {

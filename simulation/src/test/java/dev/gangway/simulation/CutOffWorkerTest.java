@@ -2,6 +2,7 @@ package dev.gangway.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.coordinator.metadata.FormerRules;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.protocol.admin.JobStatus;
@@ -14,11 +15,14 @@ import dev.gangway.simulation.client.AdminSession;
 import dev.gangway.simulation.cluster.SimulatedCluster;
 import dev.gangway.simulation.scenario.ClusterShape;
 import dev.gangway.simulation.scenario.Experiments;
+import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Workers that reach the coordinators, but not their peers or the log. Each such worker must be excluded within 15 s. */
 class CutOffWorkerTest {
@@ -29,6 +33,7 @@ class CutOffWorkerTest {
     private final Simulator simulator = new Simulator(1);
     private SimulatedCluster cluster;
     private AdminSession admin;
+    private boolean isFinalized = true;
 
     /** The job's three tasks need two workers, which each report the path between them. */
     @Test
@@ -67,8 +72,10 @@ class CutOffWorkerTest {
     }
 
     /** The drain begins after the first exclusion of worker-4 has ended. The other three have slots for the job. */
-    @Test
-    void drainDoesNotWaitForAWorkerThatReachesNoLogNode() throws Exception {
+    @ParameterizedTest(name = "isFinalized={0}")
+    @ValueSource(booleans = {false, true})
+    void drainDoesNotWaitForAWorkerThatReachesNoLogNode(boolean isFinalized) throws Exception {
+        this.isFinalized = isFinalized;
         startCluster(5, 1, 4);
         startJob(4, List.of());
         cutLinks(List.of(simulator.getHost("worker-4")), cluster.getLogNodes());
@@ -80,8 +87,10 @@ class CutOffWorkerTest {
         JobStatus job = getJob();
         assertThat(job.timeliness().state()).isEqualTo(Timeliness.State.ON_TIME);
 
-        assertThat(job.workers()).as("workers after the drain").doesNotContain("worker-0");
-        assertThat(listExcludedIds()).containsExactly("worker-4");
+        KnownIssue.expectFailureIf(!isFinalized, "path-checks", "workers after the drain", () -> {
+            assertThat(job.workers()).as("workers after the drain").doesNotContain("worker-0");
+            assertThat(listExcludedIds()).containsExactly("worker-4");
+        });
     }
 
     /** The job needs every slot, so only the log's leaders can avoid the paths. */
@@ -110,6 +119,29 @@ class CutOffWorkerTest {
         simulator.getNetwork().healAllLinks();
         simulator.runFor(EXCLUSION_TIMEOUT);
         assertThat(getJob().timeliness().state()).isEqualTo(Timeliness.State.ON_TIME);
+    }
+
+    /** Only a job with {@code minParallelism} 3 needs the slots of worker-2. */
+    @ParameterizedTest(name = "minParallelism={0}")
+    @ValueSource(ints = {2, 3})
+    void jobDoesNotRestartOnceItsCutOffWorkerIsExcluded(int minParallelism) throws Exception {
+        startCluster(3, 1, 2);
+        startJob(3, minParallelism, List.of());
+        cutLinks(List.of(simulator.getHost("worker-2")), cluster.getWorkers());
+        simulator.runFor(Duration.ofSeconds(25));
+        assertThat(listExcludedIds()).containsExactly("worker-2");
+        long restartCount = getJob().restartCount();
+
+        simulator.runFor(Duration.ofSeconds(60));
+
+        long laterRestartCount = getJob().restartCount() - restartCount;
+        KnownIssue.expectFailureIf(
+                minParallelism == 3,
+                "path-checks",
+                "restarts after the exclusion",
+                () -> assertThat(laterRestartCount)
+                        .as("restarts after the exclusion")
+                        .isZero());
     }
 
     @Test
@@ -157,6 +189,9 @@ class CutOffWorkerTest {
                 true,
                 Experiments.NONE);
         cluster = new SimulatedCluster(simulator, shape, workersPerHost);
+        if (!isFinalized) {
+            FormerRules.beginAtFirstVersion(cluster.getConsensus());
+        }
         admin = new AdminSession(cluster, "request");
         simulator.runFor(Duration.ofSeconds(3));
         callAdmin((service, requestId) -> service.createTopic(

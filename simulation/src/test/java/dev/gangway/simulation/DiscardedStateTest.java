@@ -8,6 +8,7 @@ import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.simulatedruntime.SimulatedHost;
+import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,8 +27,8 @@ class DiscardedStateTest {
     /** What a stage of the fixture's jobs reads before its window, with some slack. */
     private static final long READ_BACK_SECONDS = 80;
 
-    private final CountingFixture fixture = new CountingFixture();
-    private final RecoveryFixture base = fixture.base;
+    private CountingFixture fixture = new CountingFixture();
+    private RecoveryFixture base = fixture.base;
     private final Random random = new Random();
 
     static LongStream listSeeds() {
@@ -45,6 +47,11 @@ class DiscardedStateTest {
                         EARLIEST,
                         merchants,
                         CountingFixture.createWindow("card", sizeSeconds, "cards"));
+    }
+
+    private void startBeforeFinalization() {
+        fixture = new CountingFixture(RecoveryFixture.createBeforeFinalization(1, 1));
+        base = fixture.base;
     }
 
     private void sendEvents(long durationSeconds) {
@@ -122,8 +129,11 @@ class DiscardedStateTest {
 
     /** The stage {@code cards} is replaced, or added if {@code oldSeconds} is 0. */
     @ParameterizedTest
-    @ValueSource(longs = {0, 30})
-    void readerLacksTheRowsThatItsWriterHasSkipped(long oldSeconds) {
+    @CsvSource({"0, true", "30, true", "0, false"})
+    void readerLacksTheRowsThatItsWriterHasSkipped(long oldSeconds, boolean isFinalized) throws Exception {
+        if (!isFinalized) {
+            startBeforeFinalization();
+        }
         startJob(oldSeconds, 5);
         fixture.updateJobDiscardingState(createJob(31));
         long firstRowMs = base.getJob("job").coverage().get(0).untilMs();
@@ -134,10 +144,16 @@ class DiscardedStateTest {
         sendEvents(30);
 
         assertThat(responses).singleElement().asString().contains("missing input");
-        assertThat(base.getJob("reader").coverage()).anySatisfy(limit -> {
-            assertThat(limit.detail()).contains("the writer of cards has not written all of its rows");
-            assertThat(limit.untilMs()).isGreaterThan(firstRowMs);
-        });
+        KnownIssue.expectFailureIf(
+                !isFinalized,
+                "unfinalized-recovery",
+                "coverage of the reader",
+                () -> assertThat(base.getJob("reader").coverage())
+                        .as("coverage of the reader")
+                        .anySatisfy(limit -> {
+                            assertThat(limit.detail()).contains("the writer of cards has not written all of its rows");
+                            assertThat(limit.untilMs()).isGreaterThan(firstRowMs);
+                        }));
         assertThat(base.getJob("job").coverage().stream().map(JobStatus.Coverage::untilMs))
                 .isEqualTo(oldSeconds == 0 ? List.of() : List.of(firstRowMs - 1));
     }
@@ -232,8 +248,12 @@ class DiscardedStateTest {
     }
 
     /** The outputs of the writer share their shards. */
-    @Test
-    void readerIsRefusedOnlyForDeletionsInItsOwnInput() {
+    @ParameterizedTest(name = "isFinalized={0}")
+    @ValueSource(booleans = {false, true})
+    void readerIsRefusedOnlyForDeletionsInItsOwnInput(boolean isFinalized) throws Exception {
+        if (!isFinalized) {
+            startBeforeFinalization();
+        }
         fixture.submitJob(createJob(4));
         JobSpec reader = ChainedJobsTest.createReader("cards", "window_end", "card");
         JobSpec update = reader.replaceStages(
@@ -247,8 +267,13 @@ class DiscardedStateTest {
 
         setRetention("cards", 2_000);
         sendEvents(10);
-        setRetention("cards", 86_400_000);
         assertThat(readRefusal(update)).contains("--discard-state");
+
+        setRetention("cards", 86_400_000);
+        KnownIssue.expectFailureIf(!isFinalized, "unfinalized-recovery", "update is accepted", () -> {
+            assertThat(tryUpdate(update)).as("update is accepted").isFalse();
+            assertThat(readRefusal(update)).contains("--discard-state");
+        });
     }
 
     private void setRetention(String topic, long retentionMs) {

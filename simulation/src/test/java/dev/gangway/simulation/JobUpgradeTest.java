@@ -19,17 +19,16 @@ import dev.gangway.protocol.job.DecodingRules;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.UpdateHistory;
 import dev.gangway.protocol.job.Watermarks;
-import java.time.Duration;
+import dev.gangway.testsupport.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import org.apache.kafka.common.record.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stored job of an earlier release continues exactly, is repaired, or gets a successor. */
 class JobUpgradeTest {
@@ -94,15 +93,11 @@ class JobUpgradeTest {
         base.cluster.refreshTopology();
         assertThat(base.cluster.getTopic("job-corrections").id()).isNotEqualTo(formerTopicId);
 
-        int[] eventCount = {0};
-        fixture.startSending(() -> fixture.sendEvent(eventCount[0]++ % 10, fixture.getTimeMs() - 1_500));
-        base.runForSeconds(40);
-        fixture.stopSending("job");
-        base.runForSeconds(10);
+        int eventCount = sendLateEvents();
 
         List<String> rows = readRetainedValues("cards");
         List<String> corrections = readRetainedValues("job-corrections");
-        assertThat(rows).hasSizeLessThan(eventCount[0] / 4);
+        assertThat(rows).hasSizeLessThan(eventCount / 4);
         assertThat(corrections).hasSizeLessThan(4 * rows.size());
         // A late event's own row is never right, so its round deletes it.
         List<String> deletions = corrections.stream()
@@ -110,6 +105,42 @@ class JobUpgradeTest {
                 .map(JobUpgradeTest::findRowIdentity)
                 .toList();
         assertThat(rows).map(JobUpgradeTest::findRowIdentity).isNotEmpty().isSubsetOf(deletions);
+    }
+
+    /** The rows of {@code merchants} exceed only the smaller limit. */
+    @ParameterizedTest(name = "merchantsLimitKib={0}")
+    @ValueSource(longs = {32, 1_024})
+    void correctionsExpireWithTheRowsOfTheirOwnTopic(long merchantsLimitKib) throws Exception {
+        fixture.submitJob(createJob(null, CARDS, createWindow("merchant", "merchants")));
+        for (String topic : List.of("job-unique", "job-exceptions", "cards", "merchants")) {
+            long limitBytes = (topic.equals("merchants") ? merchantsLimitKib : 32) << 10;
+            base.callAdmin((service, id) ->
+                    service.alterTopic(new AdminRequest.AlterTopic(id, topic, null, limitBytes, null)));
+        }
+        int eventCount = sendLateEvents();
+
+        int rowCount = readRetainedValues("cards").size();
+        long correctionCount = readRetainedValues("job-corrections").stream()
+                .filter(correction -> correction.contains("\"card\":"))
+                .count();
+        assertThat(rowCount).isBetween(1, eventCount / 4);
+        KnownIssue.expectFailureIf(
+                merchantsLimitKib > 32,
+                "corrections-size",
+                "retained corrections of cards",
+                () -> assertThat(correctionCount)
+                        .as("retained corrections of cards")
+                        .isLessThan(4L * rowCount));
+    }
+
+    /** Returns the number of events, once retention has applied to their rows. */
+    private int sendLateEvents() {
+        int[] eventCount = {0};
+        fixture.startSending(() -> fixture.sendEvent(eventCount[0]++ % 10, fixture.getTimeMs() - 1_500));
+        base.runForSeconds(40);
+        fixture.stopSending("job");
+        base.runForSeconds(10);
+        return eventCount[0];
     }
 
     private static String findRowIdentity(String row) {
@@ -126,16 +157,10 @@ class JobUpgradeTest {
                     .service();
             PartitionService.OffsetRange range = log.getOffsetRange(topic.id(), partition);
             for (long offset = range.startOffset(); offset < range.endOffset(); ) {
-                CompletableFuture<PartitionService.ReadResult> read = new CompletableFuture<>();
-                log.readPartition(topic.id(), partition, offset, 1 << 20, read::complete);
-                base.simulator.runUntil(read::isDone, Duration.ofSeconds(5));
-                for (var record : MemoryRecords.readableRecords(
-                                read.join().batches().nioBuffer())
-                        .records()) {
+                for (var record : base.readPartition(topicName, partition, offset)) {
                     values.add(UTF_8.decode(record.value()).toString());
                     offset = record.offset() + 1;
                 }
-                read.join().batches().release();
             }
         }
         return values;

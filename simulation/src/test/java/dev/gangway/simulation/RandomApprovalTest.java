@@ -10,6 +10,7 @@ import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulation.client.History;
 import dev.gangway.simulation.cluster.SimulatedCluster;
+import dev.gangway.testsupport.KnownIssue;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
@@ -47,14 +48,14 @@ class RandomApprovalTest {
                                 // One report covers all the damaged segments that are known.
                                 .filter(second ->
                                         first != FirstLoss.SEGMENT || second != SecondLoss.SEGMENT_BEFORE_APPROVAL)
-                                // Cluster version 7 stores no approved end.
-                                .flatMap(second -> (second == SecondLoss.END ? Stream.of(8) : Stream.of(7, 8))
-                                        .map(version -> Arguments.of(seed, first, second, version)))));
+                                .flatMap(second ->
+                                        Stream.of(7, 8).map(version -> Arguments.of(seed, first, second, version)))));
     }
 
     @ParameterizedTest(name = "seed={0}, first={1}, second={2}, clusterVersion={3}")
     @MethodSource("listCases")
-    void secondLossNeedsItsOwnApproval(long seed, FirstLoss first, SecondLoss second, int clusterVersion) {
+    void secondLossNeedsItsOwnApproval(long seed, FirstLoss first, SecondLoss second, int clusterVersion)
+            throws Exception {
         RecoveryFixture fixture = clusterVersion == 7
                 ? RecoveryFixture.createBeforeFinalization(3, seed)
                 : new RecoveryFixture(3, seed, 8);
@@ -117,6 +118,15 @@ class RandomApprovalTest {
         fixture.runForSeconds(4);
         readRecords(fixture);
 
+        // Cluster version 7 stores no approved end.
+        KnownIssue.expectFailureIf(
+                clusterVersion == 7 && second == SecondLoss.END,
+                "unfinalized-recovery",
+                "but was: NONE",
+                () -> assertShardWaitsForApproval(fixture, second));
+    }
+
+    private static void assertShardWaitsForApproval(RecoveryFixture fixture, SecondLoss second) {
         assertThat(fixture.getStatus().shards().get(0).waitsFor())
                 .isEqualTo(second == SecondLoss.END ? Wait.RECORDED_POSITION : Wait.SEALED_SEGMENTS);
         assertThat(fixture.acceptDataLoss().losses())

@@ -29,6 +29,8 @@ import dev.gangway.simulation.client.ProducerSettings;
 import dev.gangway.simulation.cluster.SimulatedCluster;
 import dev.gangway.simulation.scenario.ClusterShape;
 import dev.gangway.simulation.scenario.Experiments;
+import io.netty.buffer.ByteBufUtil;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,6 +41,8 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.record.MemoryRecords;
+import org.apache.kafka.common.record.Record;
 
 /** A small cluster, and the steps from which the tests of lost and foreign data are built. */
 final class RecoveryFixture {
@@ -351,6 +355,19 @@ final class RecoveryFixture {
                 .service()
                 .getOffsetRange(topic.id(), partition);
         return range.status() == PartitionService.Status.OK ? range.endOffset() : -1;
+    }
+
+    /** The records of one read at the partition's leader, from the batch that contains {@code offset} on. */
+    Iterable<Record> readPartition(String topicName, int partition, long offset) {
+        TopicInfo topic = cluster.getTopic(topicName);
+        CompletableFuture<PartitionService.ReadResult> read = new CompletableFuture<>();
+        cluster.getLogEndpoint(cluster.getShard(topic, partition).leader())
+                .service()
+                .readPartition(topic.id(), partition, offset, 1 << 20, read::complete);
+        simulator.runUntil(read::isDone, TIMEOUT);
+        byte[] batches = ByteBufUtil.getBytes(read.join().batches());
+        read.join().batches().release();
+        return MemoryRecords.readableRecords(ByteBuffer.wrap(batches)).records();
     }
 
     List<String> listShardDirectories(TopicKind kind) {

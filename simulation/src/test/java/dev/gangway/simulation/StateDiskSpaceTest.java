@@ -11,9 +11,13 @@ import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.simulatedruntime.SimulatedDisk;
+import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job's state fills the log's disk, and the documented remedy frees it. */
 class StateDiskSpaceTest {
@@ -27,18 +31,8 @@ class StateDiskSpaceTest {
     /** The read-back of a removed stage would need the space, and pins the input. */
     @Test
     void previousFileUndoesAnAddedStageThatFillsTheDisk() throws Exception {
-        fixture.submitJob(createLiveJob(null, CARDS));
-        appendEvents(100);
-        base.runForSeconds(3);
-        disk.setTotalBytes(disk.getUsedBytes() * 5 / 2);
-        fixture.startSending(() -> appendBatch(1));
-        fixture.updateJob(createLiveJob(
-                null,
-                CARDS,
-                CountingFixture.createWindow("id", 3_600, "first"),
-                CountingFixture.createWindow("id", 3_600, "second"),
-                CountingFixture.createWindow("id", 3_600, "third")));
-        base.runForSeconds(15);
+        startJobOnASmallDisk();
+        addLargeStages();
 
         fixture.updateJob(createLiveJob(null, CARDS));
         shortenInputRetention();
@@ -46,20 +40,85 @@ class StateDiskSpaceTest {
         assertRecovery();
     }
 
+    @ParameterizedTest(name = "addsStages={0}")
+    @ValueSource(booleans = {false, true})
+    void existingStageContinuesWhileAnAddedStageLacksSpace(boolean addsStages) throws Exception {
+        startJobOnASmallDisk();
+        if (addsStages) {
+            addLargeStages();
+        }
+        base.runForSeconds(15);
+        int rowCount = fixture.readValues("cards").size();
+        base.runForSeconds(20);
+
+        int newRowCount = fixture.readValues("cards").size() - rowCount;
+        KnownIssue.expectFailureIf(
+                addsStages,
+                "full-disk-backlog",
+                "new rows of the existing stage",
+                () -> assertThat(newRowCount)
+                        .as("new rows of the existing stage")
+                        .isPositive());
+    }
+
+    private void startJobOnASmallDisk() {
+        fixture.submitJob(createLiveJob(null, CARDS));
+        appendEvents(100);
+        base.runForSeconds(3);
+        disk.setTotalBytes(disk.getUsedBytes() * 5 / 2);
+        fixture.startSending(() -> appendBatch(1));
+    }
+
+    private void addLargeStages() {
+        fixture.updateJob(createLiveJob(
+                null,
+                CARDS,
+                CountingFixture.createWindow("id", 3_600, "first"),
+                CountingFixture.createWindow("id", 3_600, "second"),
+                CountingFixture.createWindow("id", 3_600, "third")));
+        base.runForSeconds(15);
+    }
+
     /** The former retention applies until the watermark has passed the switch, but the full disk holds the watermark. */
     @Test
     void shorterRetentionFreesADiskThatIdsHaveFilled() throws Exception {
-        shortenInputRetention();
-        fixture.submitJob(createLiveJob(new JobSpec.Deduplicate("id", 1_200_000, null), CARDS));
-        disk.setTotalBytes(4 << 20);
-        appendEvents(300);
-        fixture.startSending(() -> appendBatch(1));
-        base.runForSeconds(5);
-        assertThat(base.getJob(JOB).timeliness().cause()).contains("no disk space for producers");
+        fillDiskWithIds(() -> appendBatch(1));
 
         fixture.updateJob(createLiveJob(new JobSpec.Deduplicate("id", 5_000, null), CARDS));
 
         assertRecovery();
+    }
+
+    /** The larger backlog has 5 MB, which exceeds the disk. Its producer sends batches until the log has accepted that many records. */
+    @ParameterizedTest(name = "backlogSize={0}")
+    @ValueSource(ints = {100, 20_000})
+    void shorterRetentionFreesTheDiskWhileAProducerSendsItsBacklog(int backlogSize) throws Exception {
+        AtomicLong backlogEndOffset = new AtomicLong();
+        fillDiskWithIds(() -> appendBatch(base.findEndOffset(TOPIC, 0) < backlogEndOffset.get() ? 20 : 1));
+        backlogEndOffset.set(base.findEndOffset(TOPIC, 0) + backlogSize);
+        long updateMs = fixture.getTimeMs();
+
+        fixture.updateJob(createLiveJob(new JobSpec.Deduplicate("id", 5_000, null), CARDS));
+        base.runForSeconds(150);
+
+        JobStatus job = base.getJob(JOB);
+        KnownIssue.expectFailureIf(
+                backlogSize > 100,
+                "full-disk-backlog",
+                "no disk space for producers",
+                () -> assertThat(job.committedWatermark())
+                        .as("committedWatermark, with %s", job.timeliness())
+                        .isGreaterThan(updateMs));
+    }
+
+    private void fillDiskWithIds(Runnable sender) {
+        shortenInputRetention();
+        fixture.submitJob(createLiveJob(new JobSpec.Deduplicate("id", 1_200_000, null), CARDS));
+        disk.setTotalBytes(4 << 20);
+        appendEvents(300);
+        fixture.startSending(sender);
+        base.runForSeconds(5);
+        assertThat(base.getJob(JOB).timeliness().cause()).contains("no disk space for producers");
     }
 
     /** The promise is that the input accepts records and the job commits again. */

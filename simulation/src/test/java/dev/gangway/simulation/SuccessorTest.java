@@ -17,16 +17,21 @@ import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulation.check.OutputCheck;
 import dev.gangway.simulation.client.History;
 import dev.gangway.simulation.client.ModelConsumers;
+import dev.gangway.simulation.client.ModelProducer;
+import dev.gangway.testsupport.KnownIssue;
 import dev.gangway.verifier.recount.LogRecord;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which jobs get a successor, and its names and slots. */
 class SuccessorTest {
@@ -143,6 +148,48 @@ class SuccessorTest {
                 .hasSameSizeAs(oldRows.stream()
                         .filter(row -> row.timestampMs() >= overlapFromMs)
                         .toList());
+    }
+
+    /** The workers and the log continue without the coordinators, so the fence reaches neither. */
+    @ParameterizedTest(name = "isCutOff={0}")
+    @ValueSource(booleans = {false, true})
+    void oldTopicHasNoRowAfterTheOverlap(boolean isCutOff) throws Exception {
+        fixture.submitJob(SPEC);
+        fixture.produceRecords(TOPIC, 12);
+        fixture.runForSeconds(1);
+        loseSecondSegment(TopicKind.OUTPUT);
+        ModelProducer producer = fixture.startProducer(TOPIC, fixture.history);
+        fixture.awaitJobProgress();
+        if (isCutOff) {
+            fixture.simulator
+                    .getNetwork()
+                    .partitionHosts(
+                            Stream.concat(fixture.cluster.getWorkers().stream(), fixture.cluster.getLogNodes().stream())
+                                    .toList());
+        }
+
+        long overlapUntilMs = fixture.acceptDataLoss().successions().get(0).overlapUntilMs();
+        fixture.runForSeconds(10);
+        fixture.simulator.getNetwork().healAllLinks();
+        fixture.finishProducer(producer);
+        fixture.awaitJobProgress();
+
+        long lastRowMs = findLastTimestampMs("job-unique");
+        KnownIssue.expectFailureIf(
+                isCutOff,
+                "late-successor-rows",
+                "last row of the old topic",
+                () -> assertThat(lastRowMs).as("last row of the old topic").isLessThanOrEqualTo(overlapUntilMs));
+    }
+
+    private long findLastTimestampMs(String topic) {
+        return IntStream.range(0, SPEC.maxParallelism())
+                .mapToObj(partition ->
+                        fixture.readPartition(topic, partition, fixture.findEndOffset(topic, partition) - 1))
+                .flatMap(records -> StreamSupport.stream(records.spliterator(), false))
+                .mapToLong(record -> record.timestamp())
+                .max()
+                .orElseThrow();
     }
 
     private List<LogRecord> readRecords(String topic) {

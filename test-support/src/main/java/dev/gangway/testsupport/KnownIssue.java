@@ -25,4 +25,14 @@ public final class KnownIssue {
         throw new AssertionError(
                 "known issue " + issueId + " no longer shows: make this a plain test, and remove it from README.md");
     }
+
+    /** As {@link #expectFailure} if {@code hasTrigger}. Otherwise {@code check} must pass, as the control case. */
+    public static void expectFailureIf(boolean hasTrigger, String issueId, String expectedMessage, Check check)
+            throws Exception {
+        if (hasTrigger) {
+            expectFailure(issueId, expectedMessage, check);
+        } else {
+            check.assertPromise();
+        }
+    }
 }
