@@ -14,6 +14,18 @@ import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.protocol.job.WindowRules;
 import dev.gangway.protocol.job.WindowRules.Function;
 import dev.gangway.protocol.log.ProgressHeader;
+import dev.gangway.protocol.cluster.LogTopology;
+import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.log.LogRequest;
+import dev.gangway.protocol.log.LogResponse;
+import dev.gangway.runtime.Environment;
+import dev.gangway.simulatedruntime.SimulatedHost;
+import dev.gangway.worker.log.LogClient;
+import io.netty.buffer.Unpooled;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -149,6 +161,40 @@ final class MemoryLimitFixture {
                         "%s: %s (state=%s, committedWatermark=%d, expected %d)",
                         phase, job.reason(), job.state(), job.committedWatermark(), watermark)
                 .isTrue();
+    }
+
+    /** Reads from the log which key groups have stored a snapshot or a run after {@code timeMs}. Requires one stateful stage. */
+    List<Integer> listKeyGroupsWithManifestAfter(long timeMs) {
+        LogTopology topology = base.cluster.refreshTopology();
+        TopicInfo changelog = topology.topics().stream()
+                .filter(topic -> topic.kind() == TopicKind.CHANGELOG)
+                .findFirst()
+                .orElseThrow();
+        SimulatedHost host =
+                base.simulator.addHost("reader-" + base.simulator.getHosts().size());
+        Environment environment = host.start().createEnvironment();
+        LogClient log = new LogClient(environment);
+        log.updateTopology(topology);
+        Map<Integer, Boolean> hasManifestByKeyGroup = new TreeMap<>();
+        IntConsumer reader = keyGroup -> log.submitRequest(
+                this,
+                changelog.findShardId(keyGroup),
+                requestId -> new LogRequest.FetchChangelog(
+                        requestId,
+                        changelog.findShardId(keyGroup),
+                        changelog.id(),
+                        changelog.findLanePartition(keyGroup, TopicInfo.MANIFEST_LANE),
+                        topology.version(),
+                        timeMs,
+                        0,
+                        1),
+                Unpooled.EMPTY_BUFFER,
+                (response, payload) -> hasManifestByKeyGroup.put(
+                        keyGroup, response instanceof LogResponse.Changelog && payload.isReadable()));
+        environment.loop().executeTask(() -> IntStream.range(0, changelog.partitionCount()).forEach(reader));
+        base.waitUntil(cluster -> hasManifestByKeyGroup.size() == changelog.partitionCount());
+        host.killProcess();
+        return hasManifestByKeyGroup.keySet().stream().filter(hasManifestByKeyGroup::get).toList();
     }
 
     void suspendJob() {

@@ -99,10 +99,17 @@ class WindowMemoryLimitTest {
         fixture.counting.submitJob(createJob(16, null, createWindow(1, List.of(), HOUR_SECONDS)));
         String prefix = "x".repeat(200);
         fixture.importEvents(70_000, 20, index -> "\"key\":\"" + prefix + index % 7_000 + "\"");
+        fixture.assertJobCatchesUp("before the snapshots");
 
         for (int round = 0; round < 3; round++) {
+            long startMs = fixture.getEventTimeMs();
             fixture.advanceEventTime(250_000);
             fixture.assertJobCatchesUp("without new keys");
+            fixture.base.runForSeconds(3);
+            fixture.assertJobCatchesUp("after the snapshots");
+            assertThat(fixture.listKeyGroupsWithManifestAfter(startMs))
+                    .as("key groups with a snapshot in round=%d", round)
+                    .hasSize(16);
         }
     }
 

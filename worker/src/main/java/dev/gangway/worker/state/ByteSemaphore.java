@@ -31,6 +31,11 @@ final class ByteSemaphore {
         grantPermits();
     }
 
+    /** A replica may keep a permit beyond the attempt, and would then retain the replicas that wait. */
+    void cancelRequests() {
+        requests.clear();
+    }
+
     long getCapacityBytes() {
         return capacityBytes.getAsLong();
     }

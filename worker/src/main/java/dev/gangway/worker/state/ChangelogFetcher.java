@@ -7,7 +7,9 @@ import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.runtime.EventLoop;
 import dev.gangway.worker.log.LogClient;
 import io.netty.buffer.Unpooled;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -22,6 +24,10 @@ public final class ChangelogFetcher {
     final LogClient log;
     final Deployment deployment;
     final SliceQueue coldSlices;
+
+    /** Each adds and removes itself. */
+    final Set<TierConnection> attachedTiers = new LinkedHashSet<>();
+
     boolean closed;
 
     public enum Result {
@@ -64,6 +70,7 @@ public final class ChangelogFetcher {
     public void close() {
         closed = true;
         log.cancelRequests(this);
+        List.copyOf(attachedTiers).forEach(TierConnection::detachFetcher);
     }
 
     private void restoreAfter(VersionedKeyGroup replica, long afterTimestamp, Consumer<Result> callback) {

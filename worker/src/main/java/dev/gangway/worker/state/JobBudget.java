@@ -69,6 +69,7 @@ final class JobBudget {
     /** Begins or ends an attempt, which drops the reservations of the previous one. */
     void setOwnedTiers(List<TierConnection> tiers) {
         loop.removeJob(this);
+        List.of(restorePermits, runPermits, snapshotPermits).forEach(ByteSemaphore::cancelRequests);
         restorePermits = createRestorePermits();
         runPermits = createRunPermits();
         snapshotPermits = createSnapshotPermits();

@@ -5,7 +5,11 @@ import dev.gangway.operators.stage.DeferredState;
 import dev.gangway.protocol.job.Watermarks;
 import org.jspecify.annotations.Nullable;
 
-/** Connects a replica's {@link ColdTier} to the job's budget, and to the log for the member or follower that uses the replica now. */
+/**
+ * Connects a replica's {@link ColdTier} to the job's budget, and to the log for the member or follower that uses the replica now.
+ *
+ * <p>Invariant: it has no callback of a closed member or follower. That would keep their buffers and dropped replicas on the heap, in no account.
+ */
 final class TierConnection implements LogColdStore.Listener {
     private record Attachment(
             ChangelogFetcher fetcher, boolean isOwner, Runnable progressListener, Runnable deletionListener) {}
@@ -82,10 +86,9 @@ final class TierConnection implements LogColdStore.Listener {
     void attachFetcher(
             ChangelogFetcher fetcher, boolean isOwner, Runnable progressListener, Runnable deletionListener) {
         if (attachment == null || !attachment.fetcher.equals(fetcher)) {
-            close();
+            detachFetcher();
             attachment = new Attachment(fetcher, isOwner, progressListener, deletionListener);
-            waitingTask = null;
-            isMaintenanceScheduled = false;
+            fetcher.attachedTiers.add(this);
         }
         isLoaded |= !maySpill() || replica.getStartPosition() == Watermarks.MIN;
         openStore(attachment);
@@ -136,7 +139,7 @@ final class TierConnection implements LogColdStore.Listener {
         if (current != null && !isMaintenanceScheduled && maySpill()) {
             isMaintenanceScheduled = true;
             current.fetcher.coldSlices.addSlice(() -> {
-                if (!current.fetcher.closed && current.fetcher.hasChangelog(replica.getId())) {
+                if (current.equals(attachment) && current.fetcher.hasChangelog(replica.getId())) {
                     isMaintenanceScheduled = false;
                     openStore(current);
                     replica.repeatCommit();
@@ -176,9 +179,16 @@ final class TierConnection implements LogColdStore.Listener {
         }
     }
 
-    void close() {
+    /** Closes the store, and drops the callbacks. It runs when the fetcher or the replica is closed. */
+    void detachFetcher() {
         if (store != null) {
             store.close();
         }
+        if (attachment != null) {
+            attachment.fetcher.attachedTiers.remove(this);
+        }
+        attachment = null;
+        waitingTask = null;
+        isMaintenanceScheduled = false;
     }
 }

@@ -124,7 +124,7 @@ public final class VersionedKeyGroup {
     }
 
     void close() {
-        tier.close();
+        tier.detachFetcher();
         state.getMemory().close();
     }
 
