@@ -7,3 +7,4 @@
 **Fix.** A snapshot first reserves its buffer from a sixteenth of the loop's limit. The key groups of a thread share one encoder buffer. See [the design](../../decisions/bounded-snapshots.md).
 
 **Test.** `WindowMemoryLimitTest.snapshotsOfAllKeyGroupsFit` and `worthwhileSnapshotsOfAllKeyGroupsFit`. Since G59, the first and the reproduction write no snapshot; both also passed before that change.
+The second reads the manifests from the log, and requires a new one of each key group in each round.

@@ -61,7 +61,8 @@ class EndedAttemptMemoryTest {
         fixture.counting.submitJob(createScaledJob(1));
 
         for (int parallelism : new int[] {2, 1, 3, 2}) {
-            fixture.importEvents(3_000, 20, index -> "\"id\":" + (10_000 * parallelism + index) + ",\"key\":" + index % 50);
+            fixture.importEvents(
+                    3_000, 20, index -> "\"id\":" + (10_000 * parallelism + index) + ",\"key\":" + index % 50);
             fixture.counting.updateJob(createScaledJob(parallelism));
             fixture.counting.waitForJob(JOB, job -> job.parallelism() == parallelism);
             fixture.base.simulator.runFor(Duration.ofMillis(300));
@@ -72,13 +73,17 @@ class EndedAttemptMemoryTest {
 
         fixture.suspendJob();
         fixture.base.runForSeconds(1);
-        assertThat(tracker.countReachableTasks()).as("reachable tasks after the suspension").isZero();
+        assertThat(tracker.countReachableTasks())
+                .as("reachable tasks after the suspension")
+                .isZero();
         fixture.resumeJob();
         fixture.assertJobCatchesUp("after the resume");
     }
 
     private static JobSpec createScaledJob(int parallelism) {
-        JobSpec job = createJob(KEY_GROUP_COUNT, new JobSpec.Deduplicate("id", 240_000, null), createWindow(1, List.of(), 240));
-        return new JobSpec(JOB, parallelism, 1, KEY_GROUP_COUNT, job.source(), job.deduplicate(), job.windows(), "exceptions");
+        JobSpec job = createJob(
+                KEY_GROUP_COUNT, new JobSpec.Deduplicate("id", 240_000, null), createWindow(1, List.of(), 240));
+        return new JobSpec(
+                JOB, parallelism, 1, KEY_GROUP_COUNT, job.source(), job.deduplicate(), job.windows(), "exceptions");
     }
 }

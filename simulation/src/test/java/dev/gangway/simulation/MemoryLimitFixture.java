@@ -8,27 +8,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.cluster.LogTopology;
+import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.ExpressionParser;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.protocol.job.WindowRules;
 import dev.gangway.protocol.job.WindowRules.Function;
-import dev.gangway.protocol.log.ProgressHeader;
-import dev.gangway.protocol.cluster.LogTopology;
-import dev.gangway.protocol.cluster.TopicInfo;
-import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
+import dev.gangway.protocol.log.ProgressHeader;
 import dev.gangway.runtime.Environment;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.worker.log.LogClient;
 import io.netty.buffer.Unpooled;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.IntConsumer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -191,10 +191,15 @@ final class MemoryLimitFixture {
                 Unpooled.EMPTY_BUFFER,
                 (response, payload) -> hasManifestByKeyGroup.put(
                         keyGroup, response instanceof LogResponse.Changelog && payload.isReadable()));
-        environment.loop().executeTask(() -> IntStream.range(0, changelog.partitionCount()).forEach(reader));
+        environment
+                .loop()
+                .executeTask(
+                        () -> IntStream.range(0, changelog.partitionCount()).forEach(reader));
         base.waitUntil(cluster -> hasManifestByKeyGroup.size() == changelog.partitionCount());
         host.killProcess();
-        return hasManifestByKeyGroup.keySet().stream().filter(hasManifestByKeyGroup::get).toList();
+        return hasManifestByKeyGroup.keySet().stream()
+                .filter(hasManifestByKeyGroup::get)
+                .toList();
     }
 
     void suspendJob() {

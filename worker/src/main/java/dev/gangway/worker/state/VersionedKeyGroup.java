@@ -239,8 +239,20 @@ public final class VersionedKeyGroup {
     public void markCommitted(long watermark, long position) {
         committedThrough = Math.min(appliedThrough, watermark);
         jobWatermark = Math.max(jobWatermark, watermark);
-        releasedThrough = Math.max(releasedThrough, Math.min(appliedThrough, position));
+        releasedThrough = Math.max(releasedThrough, Math.min(appliedThrough, findReleasePosition(position)));
         repeatCommit();
+    }
+
+    /**
+     * Lagging rows read a committed changelog of any size, also while no commit advances their {@code position}. So an exhausted loop
+     * frees their undo history too. {@link #undoTo} then refuses, and a restart before the next commit restores the key group.
+     */
+    private long findReleasePosition(long position) {
+        return position < committedThrough
+                        && state instanceof DeferredState windows
+                        && tier.getBudget().isExhausted()
+                ? Math.max(position, Math.min(committedThrough, windows.getEmittedThrough()))
+                : position;
     }
 
     /** Frees the memory behind the last commit, under the current budget. */
