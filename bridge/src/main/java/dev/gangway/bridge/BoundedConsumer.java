@@ -18,11 +18,25 @@ final class BoundedConsumer extends KafkaConsumer<byte[], byte[]> {
     /** The last record may exceed it. */
     static final int MAX_POLL_BYTES = 8 << 20;
 
+    /** About what a batch needs for a record besides its content. */
+    private static final int RECORD_OVERHEAD_BYTES = 12;
+
     private static final class ByteCounter {
+        long maxPollBytes = MAX_POLL_BYTES;
         long byteCount;
+        boolean hasKey;
         boolean hasValue;
 
+        void checkLimit(boolean hasEarlierRecord) {
+            if (hasEarlierRecord && byteCount >= maxPollBytes) {
+                throw new SerializationException("the poll has reached maxPollBytes=" + maxPollBytes);
+            }
+        }
+
+        /** A null value reaches no deserializer, so keys end a poll too. */
         byte[] countKey(byte[] key) {
+            checkLimit(hasKey);
+            hasKey = true;
             byteCount += key.length;
             return key;
         }
@@ -31,9 +45,7 @@ final class BoundedConsumer extends KafkaConsumer<byte[], byte[]> {
     private record ValueDeserializer(ByteCounter counter) implements Deserializer<byte[]> {
         @Override
         public byte[] deserialize(String topic, byte[] value) {
-            if (counter.hasValue && counter.byteCount >= MAX_POLL_BYTES) {
-                throw new SerializationException("the poll has reached maxPollBytes=" + MAX_POLL_BYTES);
-            }
+            counter.checkLimit(counter.hasValue);
             counter.hasValue = true;
             counter.byteCount += value.length;
             return value;
@@ -62,8 +74,16 @@ final class BoundedConsumer extends KafkaConsumer<byte[], byte[]> {
     @Override
     public ConsumerRecords<byte[], byte[]> poll(Duration timeout) {
         counter.byteCount = 0;
+        counter.hasKey = false;
         counter.hasValue = false;
-        return super.poll(timeout);
+        ConsumerRecords<byte[], byte[]> records = super.poll(timeout);
+        counter.byteCount += (long) RECORD_OVERHEAD_BYTES * records.count();
+        return records;
+    }
+
+    /** Applies to later polls, up to {@link #MAX_POLL_BYTES}. */
+    void setMaxPollBytes(long maxPollBytes) {
+        counter.maxPollBytes = Math.min(maxPollBytes, MAX_POLL_BYTES);
     }
 
     long getLastPollBytes() {

@@ -7,6 +7,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -29,6 +30,11 @@ final class ExportTransactions {
     private final ExportSequences sequences;
     private final ExportHeartbeat heartbeat;
     private final ReadWriteLock lock = new ReentrantReadWriteLock(true);
+    private final TransactionBudget budget = new TransactionBudget(SourceMonitor::getMonotonicTimeMs);
+
+    /** Admits the threads' polls to the budget in their order of arrival, so that no partition starves. */
+    private final Lock admissionLock = new ReentrantLock(true);
+
     private final Semaphore changes = new Semaphore(0);
     private final SourcePosition position;
     private volatile Header targetEnds;
@@ -54,9 +60,24 @@ final class ExportTransactions {
         producer.beginTransaction();
     }
 
-    /** Adds the records that {@code send} sends, and then the position of {@code reader}, to one transaction. */
-    void addRecords(SourceReader reader, Runnable send) {
-        runLocked(lock.readLock(), () -> {
+    TransactionBudget getBudget() {
+        return budget;
+    }
+
+    /**
+     * Adds the records that {@code send} sends, and then the position of {@code reader}, to the next transaction with capacity.
+     * The last poll of {@code reader} counts toward the budget; {@code send} must count any further ones.
+     */
+    void addRecords(SourceReader reader, Runnable send) throws InterruptedException {
+        admissionLock.lockInterruptibly();
+        try {
+            budget.waitForCapacity();
+            lock.readLock().lock();
+            budget.addBytes(reader.getLastPollBytes());
+        } finally {
+            admissionLock.unlock();
+        }
+        runAndUnlock(lock.readLock(), () -> {
             send.run();
             copyPosition(reader);
             changes.release();
@@ -71,8 +92,7 @@ final class ExportTransactions {
         }
     }
 
-    private void runLocked(Lock heldLock, Runnable action) {
-        heldLock.lock();
+    private void runAndUnlock(Lock heldLock, Runnable action) {
         try {
             Throwable cause = failure;
             if (cause != null) {
@@ -104,7 +124,8 @@ final class ExportTransactions {
         while (true) {
             boolean hasChanged = changes.tryAcquire(Takeover.HEARTBEAT_INTERVAL_MS, TimeUnit.MILLISECONDS);
             Thread.sleep(LINGER_MS);
-            runLocked(lock.writeLock(), () -> {
+            lock.writeLock().lock();
+            runAndUnlock(lock.writeLock(), () -> {
                 boolean hasNewPosition = changes.drainPermits() > 0 || hasChanged;
                 markerCount = hasNewPosition ? 0 : (markerCount + 1) % MAX_CONSECUTIVE_MARKERS;
                 commitRecord(markerCount == 0 ? createPositionRecord() : positionTopic.createMarker());
@@ -127,8 +148,10 @@ final class ExportTransactions {
     /** A failed send makes the commit fail. */
     @SuppressWarnings("FutureReturnValueIgnored")
     private void commitRecord(ProducerRecord<byte[], byte[]> record) {
+        long commitStartMs = SourceMonitor.getMonotonicTimeMs();
         producer.send(record);
         producer.commitTransaction();
+        budget.recordCommit(commitStartMs);
         heartbeat.recordCommit();
         producer.beginTransaction();
     }

@@ -42,15 +42,29 @@ final class RecordSender {
     }
 
     /** Ends only with an error or an interrupt. */
-    void copyRecords(SourceReader reader, ExportTransactions transactions) {
+    void copyRecords(SourceReader reader, ExportTransactions transactions) throws InterruptedException {
+        TransactionBudget budget = transactions.getBudget();
         while (true) {
             SourcePosition previous = reader.getPosition().copyPosition();
-            ConsumerRecords<byte[], byte[]> polled = reader.pollRecords(POLL_TIMEOUT);
+            ConsumerRecords<byte[], byte[]> polled = reader.pollRecords(POLL_TIMEOUT, budget.getLimitBytes());
             // An accepted loss changes the position without a record.
             if (!reader.getPosition().equals(previous)) {
-                transactions.addRecords(reader, () -> reader.drainRecords(polled, this::sendRecords));
+                transactions.addRecords(
+                        reader,
+                        () -> reader.drainRecords(polled, () -> pollWithinBudget(reader, budget), this::sendRecords));
             }
         }
+    }
+
+    /** Reserves the bytes first, since other threads poll for the same transaction. */
+    private static ConsumerRecords<byte[], byte[]> pollWithinBudget(SourceReader reader, TransactionBudget budget) {
+        long reservedBytes = budget.reserveBytes(2 * reader.getLastPollBytes());
+        if (reservedBytes == 0) {
+            return ConsumerRecords.empty();
+        }
+        ConsumerRecords<byte[], byte[]> records = reader.pollRecords(Duration.ZERO, reservedBytes);
+        budget.addBytes(reader.getLastPollBytes() - reservedBytes);
+        return records;
     }
 
     /** The last record for each target partition carries its sequence number. A failed send makes the commit fail. */

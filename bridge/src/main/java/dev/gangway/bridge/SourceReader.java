@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -186,6 +187,16 @@ final class SourceReader implements AutoCloseable {
         }
     }
 
+    /** The last record may exceed {@code maxPollBytes}. */
+    ConsumerRecords<byte[], byte[]> pollRecords(Duration timeout, long maxPollBytes) {
+        consumer.setMaxPollBytes(maxPollBytes);
+        return pollRecords(timeout);
+    }
+
+    long getLastPollBytes() {
+        return consumer.getLastPollBytes();
+    }
+
     /** Ends the session if the topic has gained partitions or was created again. */
     ConsumerRecords<byte[], byte[]> pollRecords(Duration timeout) {
         if (System.nanoTime() - lastCheckNs > TOPIC_CHECK_INTERVAL_NS) {
@@ -210,15 +221,22 @@ final class SourceReader implements AutoCloseable {
         }
     }
 
+    void drainRecords(ConsumerRecords<byte[], byte[]> polled, Consumer<ConsumerRecords<byte[], byte[]>> visitor) {
+        drainRecords(polled, () -> pollRecords(Duration.ZERO), visitor);
+    }
+
     /**
-     * Passes {@code polled} to {@code visitor}, and then further polls while records are available, for up to {@link
+     * Passes {@code polled} to {@code visitor}, and then the results of {@code nextPoll} while records are available, for up to {@link
      * #MAX_DRAIN_MS} and the bytes of one full poll. The records may be committed only after this call has returned.
      */
-    void drainRecords(ConsumerRecords<byte[], byte[]> polled, Consumer<ConsumerRecords<byte[], byte[]>> visitor) {
+    void drainRecords(
+            ConsumerRecords<byte[], byte[]> polled,
+            Supplier<ConsumerRecords<byte[], byte[]>> nextPoll,
+            Consumer<ConsumerRecords<byte[], byte[]>> visitor) {
         long endMs = SourceMonitor.getMonotonicTimeMs() + MAX_DRAIN_MS;
         Set<TopicPartition> readPartitions = new HashSet<>();
         long byteCount = 0;
-        for (ConsumerRecords<byte[], byte[]> records = polled; ; records = pollRecords(Duration.ZERO)) {
+        for (ConsumerRecords<byte[], byte[]> records = polled; ; records = nextPoll.get()) {
             readPartitions.addAll(records.nextOffsets().keySet());
             visitor.accept(records);
             byteCount += consumer.getLastPollBytes();

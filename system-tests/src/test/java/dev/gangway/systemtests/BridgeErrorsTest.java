@@ -5,18 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.protocol.log.ProgressHeader;
 import dev.gangway.systemtests.support.Command;
 import dev.gangway.systemtests.support.Event;
-import dev.gangway.systemtests.support.KafkaBroker;
 import dev.gangway.systemtests.support.KafkaClients;
 import dev.gangway.systemtests.support.TestCluster;
 import dev.gangway.systemtests.support.TestJob;
 import dev.gangway.systemtests.support.Waiting;
-import dev.gangway.testsupport.TestPorts;
 import dev.gangway.verifier.recount.LogRecord;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,32 +24,13 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Each bridge either copies a record in time, or ends with the cause. */
-class BridgeErrorsTest {
+class BridgeErrorsTest extends KafkaBrokerFixture {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster("--workers=1 --slots=8 --log-nodes=1 --coordinators=1");
-
-    private static KafkaBroker broker;
-    private static KafkaClients kafka;
-    private static Path kafkaConfig;
-
-    @BeforeAll
-    static void startBroker(@TempDir Path directory) throws IOException {
-        broker = new KafkaBroker(directory, TestPorts.getBasePort() + 990);
-        kafka = broker.getClients();
-        kafkaConfig = broker.writeClientConfig("secret");
-    }
-
-    @AfterAll
-    static void stopBroker() throws IOException {
-        broker.close();
-    }
 
     @Test
     void restartedImportDetectsATruncatedPartition() throws Exception {

@@ -3,13 +3,12 @@ package dev.gangway.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.systemtests.support.Command;
-import dev.gangway.systemtests.support.KafkaBroker;
 import dev.gangway.systemtests.support.KafkaClients;
 import dev.gangway.systemtests.support.TestCluster;
 import dev.gangway.systemtests.support.Waiting;
-import dev.gangway.testsupport.TestPorts;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,32 +20,14 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Bridges under a quota of Kafka, and with a small heap. */
-class BridgeLimitsTest {
+class BridgeLimitsTest extends KafkaBrokerFixture {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster("--workers=1 --slots=1 --log-nodes=1 --coordinators=1");
-
-    private static KafkaBroker broker;
-    private static KafkaClients kafka;
-    private static Path kafkaConfig;
-
-    @BeforeAll
-    static void startBroker(@TempDir Path directory) throws IOException {
-        broker = new KafkaBroker(directory, TestPorts.getBasePort() + 990);
-        kafka = broker.getClients();
-        kafkaConfig = broker.writeClientConfig("secret");
-    }
-
-    @AfterAll
-    static void stopBroker() throws IOException {
-        broker.close();
-    }
 
     /** One poll of 2,000 records would take 600 MB. */
     @Test
@@ -115,6 +96,38 @@ class BridgeLimitsTest {
         }
     }
 
+    /** One unlimited poll would take 2 minutes. The quota has its own client id, so its usage throttles no other test. */
+    @Test
+    void throttledExportCommitsABacklogInParts(@TempDir Path directory) throws Exception {
+        int recordCount = 8_000;
+        kafka.createTopic("backlog", 4);
+        CLUSTER.getClients().createTopic("backlog", 32);
+        produceNumbers(CLUSTER.getClients(), "backlog", recordCount, 4_000, "none");
+        Path config = Files.writeString(
+                directory.resolve("kafka.properties"), Files.readString(kafkaConfig) + "client.id=backlog\n");
+        var entity = Map.of(ClientQuotaEntity.USER, "test", ClientQuotaEntity.CLIENT_ID, "backlog");
+        setProducerQuota(entity, 64.0 * 1024);
+        try (Command export = CLUSTER.startCommand(
+                "bridge export", "backlog", "backlog", "--threads=4", "--kafka-config=" + config)) {
+            // Kafka's burst has about 170 records.
+            assertThat(waitForCommittedNumbers("backlog", 200)).hasSizeLessThan(recordCount / 8);
+            setProducerQuota(entity, Integer.MAX_VALUE);
+
+            assertThat(waitForCommittedNumbers("backlog", recordCount))
+                    .isEqualTo(IntStream.range(0, recordCount).boxed().toList());
+            assertThat(export.readStderr()).doesNotContain("Timeout");
+        }
+    }
+
+    private static List<Integer> waitForCommittedNumbers(String topic, int minCount) {
+        return Waiting.waitUntil(
+                () -> kafka.readTopics(List.of(topic), "read_committed").stream()
+                        .map(record -> ByteBuffer.wrap(record.value()).getInt())
+                        .sorted()
+                        .toList(),
+                numbers -> numbers.size() >= minCount);
+    }
+
     @Test
     void exportWarnsWhenItIsBehindByHalfTheRetention() throws Exception {
         kafka.createTopic("behind", 1);
@@ -132,9 +145,13 @@ class BridgeLimitsTest {
     }
 
     private static void setProducerQuota(double bytesPerSecond) throws Exception {
+        setProducerQuota(Map.of(ClientQuotaEntity.USER, "test"), bytesPerSecond);
+    }
+
+    private static void setProducerQuota(Map<String, String> entity, double bytesPerSecond) throws Exception {
         try (Admin admin = kafka.createAdmin()) {
             admin.alterClientQuotas(List.of(new ClientQuotaAlteration(
-                            new ClientQuotaEntity(Map.of(ClientQuotaEntity.USER, "test")),
+                            new ClientQuotaEntity(entity),
                             List.of(new ClientQuotaAlteration.Op("producer_byte_rate", bytesPerSecond)))))
                     .all()
                     .get();
