@@ -112,6 +112,7 @@ final class PositionTopic {
         uncommitted.assign(List.of(partition));
         uncommitted.seek(partition, Math.max(fetchStartOffset(uncommitted), endOffset - RECENT_OFFSET_COUNT));
         Map<BridgeTask, Long> silencesMs = new HashMap<>();
+        Map<BridgeTask, Long> lastTimestampsMs = new HashMap<>();
         takeover.waitUntilVacant(
                 partition.topic(),
                 () -> {
@@ -121,7 +122,11 @@ final class PositionTopic {
                     LastRecords.readUntil(uncommitted, Map.of(partition, lastOffset), record -> {
                         BridgeTask writer = BridgeTask.parseHeader(record);
                         boolean isImpaired = record.headers().lastHeader(IMPAIRED_HEADER) != null;
-                        silencesMs.put(writer, isImpaired ? 0 : readSilenceMs(record));
+                        // A position from before the throttling began may arrive after the heartbeat that announces it.
+                        Long previousMs = lastTimestampsMs.put(writer, record.timestamp());
+                        boolean isDelayed = previousMs != null && record.timestamp() <= previousMs;
+                        long minSilenceMs = isDelayed ? silencesMs.getOrDefault(writer, 0L) : 0;
+                        silencesMs.put(writer, isImpaired ? 0 : Math.max(minSilenceMs, readSilenceMs(record)));
                         if (record.offset() >= endOffset && !isImpaired) {
                             writers.add(writer);
                         }
