@@ -143,6 +143,7 @@ The [manual](../README.md) describes the present.
 - [parallel-bridges](decisions/parallel-bridges.md): Threads and processes share a bridge's partitions, and one priority rule decides each takeover.
 - [rolling-upgrades](decisions/rolling-upgrades.md): One committed cluster version, and each value is written in the oldest version that represents it.
 - [version-8](decisions/version-8.md): A changed rule applies from an append time that each job stores after the finalization.
+- [export-transaction-size](decisions/export-transaction-size.md): An export's threads share a limit in bytes that follows Kafka's rate.
 - [export-sequences](decisions/export-sequences.md): Sequence numbers in the exported rows reveal a lost export position.
 - [job-run](decisions/job-run.md): `job run` replaces the shuffle with an external sort, on all cores and in bounded memory.
 - [local-cluster](decisions/local-cluster.md): A marker on the command line identifies a node's process, and `cluster stop` sends SIGKILL.
